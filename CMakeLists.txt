@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(millrace VERSION 0.1.0 LANGUAGES CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  message(FATAL_ERROR "Millrace needs Clang (g++ 12 miscompiles coroutines). Run ./dev build.")
+endif()
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off)
+add_compile_definitions(XXH_INLINE_ALL)
+add_link_options(-fuse-ld=lld-22)
+
+enable_testing()
+find_package(GTest REQUIRED)
+include(cmake/layer.cmake)
+
+# In the order of their dependencies: each layer uses only those before it.
+foreach(layer base runtime sim column format expr consensus lsm partition catalog feed window query server
+              node grid cli)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
+    add_subdirectory(src/${layer})
+  endif()
+endforeach()

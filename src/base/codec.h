@@ -1,0 +1,183 @@
+// The binary form of messages, log entries and manifests.
+//
+// Numbers are little-endian at their own width; strings and containers have a 32-bit count first; a plain
+// struct is its fields in order. Any other class takes part by defining
+//   void encode(Buffer&) const;  and  static T decode(Reader&);
+// Nothing is tagged, so changing a stored struct means a new format version for its file.
+#pragma once
+
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <optional>
+#include <ranges>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace millrace {
+
+// A position in encoded bytes. Reading past their end throws.
+class Reader {
+ public:
+  explicit Reader(Bytes bytes) : bytes_(std::move(bytes)) {}
+
+  size_t remaining() const { return bytes_.size() - offset_; }
+
+  std::string_view view(size_t size) {
+    if (size > remaining()) [[unlikely]]
+      throw Error(sqlstate::kDamaged, "encoded data ends too early");
+    return {bytes_.data() + std::exchange(offset_, offset_ + size), size};
+  }
+
+  // Shares the underlying storage.
+  Bytes bytes(size_t size) {
+    view(size);
+    return bytes_.slice(offset_ - size, size);
+  }
+
+  template <class T>
+  T get() {
+    T value;
+    std::memcpy(&value, view(sizeof(T)).data(), sizeof(T));
+    return value;
+  }
+
+ private:
+  Bytes bytes_;
+  size_t offset_ = 0;
+};
+
+namespace codec_detail {
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIs = false;
+template <template <class...> class Template, class... Args>
+inline constexpr bool kIs<Template<Args...>, Template> = true;
+
+template <class T>
+concept Plain = std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, __int128> ||
+                kIs<T, std::chrono::duration> || kIs<T, std::chrono::time_point>;
+
+template <class T>
+concept PlainArray = std::ranges::contiguous_range<T> && Plain<std::ranges::range_value_t<T>>;
+
+template <class T>
+struct Element {
+  using Type = T::value_type;
+};
+template <class T>
+  requires requires { typename T::mapped_type; }
+struct Element<T> {
+  using Type = std::pair<typename T::key_type, typename T::mapped_type>;
+};
+
+}  // namespace codec_detail
+
+template <class T>
+void encode(Buffer& out, const T& value) {
+  using namespace codec_detail;
+  if constexpr (requires { value.encode(out); }) {
+    value.encode(out);
+  } else if constexpr (Plain<T>) {
+    out.put(value);
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    encode(out, value.view());
+  } else if constexpr (std::is_same_v<T, Error>) {
+    encode(out, value.code());
+    encode(out, value.message());
+  } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
+    out.put(static_cast<bool>(value));
+    if (value) encode(out, *value);
+  } else if constexpr (kIs<T, std::variant>) {
+    out.put(static_cast<uint8_t>(value.index()));
+    std::visit([&](const auto& held) { encode(out, held); }, value);
+  } else if constexpr (kIs<T, std::pair>) {
+    encode(out, value.first);
+    encode(out, value.second);
+  } else if constexpr (PlainArray<T>) {
+    out.put(static_cast<uint32_t>(value.size()));
+    out.append({reinterpret_cast<const char*>(value.data()), value.size() * sizeof(*value.data())});
+  } else if constexpr (std::ranges::sized_range<T>) {
+    out.put(static_cast<uint32_t>(value.size()));
+    for (const auto& element : value) encode(out, element);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { encode(out, field); });
+  }
+}
+
+template <class T>
+T decode(Reader& in);
+
+namespace codec_detail {
+
+template <class Variant, size_t kIndex = 0>
+Variant decode_alternative(Reader& in, size_t index) {
+  if constexpr (kIndex == std::variant_size_v<Variant>) {
+    throw Error(sqlstate::kDamaged, "encoded data has unknown kind {}", index);
+  } else {
+    if (index != kIndex) return decode_alternative<Variant, kIndex + 1>(in, index);
+    return Variant(std::in_place_index<kIndex>, decode<std::variant_alternative_t<kIndex, Variant>>(in));
+  }
+}
+
+}  // namespace codec_detail
+
+template <class T>
+T decode(Reader& in) {
+  using namespace codec_detail;
+  if constexpr (requires { T::decode(in); }) {
+    return T::decode(in);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    return in.get<uint8_t>() != 0;
+  } else if constexpr (Plain<T>) {
+    return in.get<T>();
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    return in.bytes(in.get<uint32_t>());
+  } else if constexpr (std::is_same_v<T, Error>) {
+    const auto code = decode<std::string>(in);
+    return Error(code, "{}", decode<std::string>(in));
+  } else if constexpr (kIs<T, std::optional>) {
+    return decode<bool>(in) ? T(decode<typename T::value_type>(in)) : T();
+  } else if constexpr (kIs<T, std::shared_ptr>) {
+    using Held = std::remove_const_t<typename T::element_type>;
+    return decode<bool>(in) ? std::make_shared<Held>(decode<Held>(in)) : nullptr;
+  } else if constexpr (kIs<T, std::variant>) {
+    return decode_alternative<T>(in, in.get<uint8_t>());
+  } else if constexpr (kIs<T, std::pair>) {
+    return T{decode<typename T::first_type>(in), decode<typename T::second_type>(in)};
+  } else if constexpr (PlainArray<T>) {
+    const size_t count = in.get<uint32_t>();
+    const std::string_view bytes = in.view(count * sizeof(typename T::value_type));
+    T values(count, {});
+    if (count > 0) std::memcpy(values.data(), bytes.data(), bytes.size());
+    return values;
+  } else if constexpr (std::ranges::sized_range<T>) {
+    T values;
+    for (auto left = in.get<uint32_t>(); left > 0; --left) {
+      values.insert(values.end(), decode<typename Element<T>::Type>(in));
+    }
+    return values;
+  } else {
+    T value{};
+    if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) { field = decode<Field>(in); });
+    }
+    return value;
+  }
+}
+
+template <class T>
+Bytes to_bytes(const T& value) {
+  Buffer out;
+  encode(out, value);
+  return out.share();
+}
+
+template <class T>
+T from_bytes(Bytes bytes) {
+  Reader in(std::move(bytes));
+  return decode<T>(in);
+}
+
+}  // namespace millrace

@@ -1,0 +1,63 @@
+// A node's data directory. Calls block, may come from any thread, and throw Error (kIo) when they fail.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace millrace {
+
+// An open file. It stays readable after it is removed.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t size() const = 0;
+  // Returns fewer bytes only at the end of the file. The result is aligned and padded like a Buffer.
+  virtual Bytes read(uint64_t offset, size_t size) const = 0;
+  virtual void write(uint64_t offset, std::string_view bytes) = 0;
+  // Makes the contents durable. The name is durable only after Disk::sync_directory.
+  virtual void sync() = 0;
+};
+
+enum class OpenMode : uint8_t {
+  kRead,    // Must exist.
+  kWrite,   // Created if it is missing.
+  kDirect,  // As kWrite, but writes skip the page cache: address, offset and size must be kDirectAlignment's.
+};
+
+inline constexpr size_t kDirectAlignment = 4096;
+
+// Paths are relative to the data directory.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::shared_ptr<File> open(const std::string& path, OpenMode mode) = 0;
+  virtual bool exists(const std::string& path) = 0;
+  // The names in a directory, sorted. Empty if it is missing.
+  virtual std::vector<std::string> list(const std::string& directory) = 0;
+  // With its parents, durably.
+  virtual void make_directory(const std::string& path) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // A file or a whole directory. A missing one is no error.
+  virtual void remove(const std::string& path) = 0;
+  virtual void sync_directory(const std::string& path) = 0;
+  virtual uint64_t free_bytes() = 0;
+
+  // The witness: a few bytes outside the data directory that outlast the process but not a reboot. Writing
+  // is atomic and costs about as much as a copy.
+  virtual std::optional<Bytes> read_witness() = 0;
+  virtual void write_witness(std::string_view bytes) = 0;
+};
+
+// Small files that are replaced whole, such as manifests: a format version, a checksum, then the contents.
+// Writing is atomic and durable on return.
+void write_document(Disk& disk, const std::string& path, uint32_t version, std::string_view contents);
+// Empty if the file is missing. Throws kDamaged on a bad checksum, and kUnsupported on a newer version.
+std::optional<Bytes> read_document(Disk& disk, const std::string& path, uint32_t version);
+
+}  // namespace millrace

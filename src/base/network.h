@@ -1,0 +1,36 @@
+// Messages between processes. Use Rpc, which is built on this.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace millrace {
+
+// "host:port". A node's advertised address is also its name in the cluster.
+using Address = std::string;
+
+// Messages arrive whole, checked and in order, or the link breaks and some are lost. Links open on demand.
+class Network {
+ public:
+  static constexpr size_t kMessageBytesMax = size_t{256} << 20;
+
+  struct Receiver {
+    // `from` is a node's advertised address or, for a client, a name that send() accepts while it is linked.
+    std::function<void(const Address& from, Bytes message)> on_message;
+    std::function<void(const Address& peer)> on_link_broken;
+  };
+
+  virtual ~Network() = default;
+
+  // Empty in a client, which does not listen.
+  virtual const Address& self() const = 0;
+  virtual void set_receiver(Receiver receiver) = 0;
+  // Never blocks, and never calls the receiver. Messages sent in one turn of the loop leave together. A link
+  // whose queue overflows is broken.
+  virtual void send(const Address& to, Bytes message) = 0;
+  virtual size_t queued_bytes(const Address& to) const = 0;
+};
+
+}  // namespace millrace

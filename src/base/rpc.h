@@ -1,0 +1,117 @@
+// Typed requests and one-way messages between processes.
+//
+// A message is a plain struct (see codec.h) with `static constexpr std::string_view kName`. A request also
+// has `using Reply = ...`.
+#pragma once
+
+#include "base/async.h"
+#include "base/codec.h"
+
+namespace millrace {
+
+// Who sent a request.
+struct Caller {
+  Address address;
+};
+
+class Rpc {
+ public:
+  // A peer that owes a reply is pinged. After this much silence its calls fail, however long their timeout.
+  static constexpr Duration kSilenceMax = 1s;
+
+  // Becomes the receiver of the runtime's network.
+  explicit Rpc(Runtime& runtime);
+  ~Rpc();
+
+  Runtime& runtime() const { return runtime_; }
+  const Address& self() const { return runtime_.network().self(); }
+
+  // Fails with kUnavailable on a broken link, silence or timeout, when the request may or may not have run;
+  // otherwise with the Error that the handler threw. A call to self() skips the network. Cancelling the
+  // call, or its timing out, cancels the handler if the peer can be told.
+  template <class Request>
+  Task<Result<typename Request::Reply>> call(Address to, const Request& request, Duration timeout) {
+    return decoded<typename Request::Reply>(call_encoded(std::move(to), frame(request), timeout));
+  }
+
+  // `handler` is Task<Reply>(Caller, Request), and throws Error to fail the call. Destroying the returned
+  // handle withdraws it and cancels its running calls. A request that has no handler fails with kUnavailable.
+  template <class Request, class Handler>
+  [[nodiscard]] std::shared_ptr<void> serve(Handler handler) {
+    return serve_encoded(method_id(Request::kName),
+                         [handler = std::move(handler)](Caller caller, Bytes body) -> Task<Buffer> {
+                           const typename Request::Reply reply =
+                               co_await handler(std::move(caller), from_bytes<Request>(std::move(body)));
+                           co_return with_header_room(reply);
+                         });
+  }
+
+  // May be lost.
+  template <class Message>
+  void send(const Address& to, const Message& message) {
+    send_encoded(to, frame(message));
+  }
+
+  // `handler` is void(const Address& from, Message). Destroying the returned handle withdraws it.
+  template <class Message, class Handler>
+  [[nodiscard]] std::shared_ptr<void> listen(Handler handler) {
+    return listen_encoded(method_id(Message::kName),
+                          [handler = std::move(handler)](const Address& from, Bytes body) mutable {
+                            handler(from, from_bytes<Message>(std::move(body)));
+                          });
+  }
+
+  // True if the last news of `peer` is a broken link or silence. A hint for routing, never for safety. Asking
+  // keeps the peer probed for a while, so that the answer follows its going down and coming back.
+  bool suspects(const Address& peer);
+
+  // Calls `handler` when a link breaks, which is the earliest sign of a killed process.
+  [[nodiscard]] std::shared_ptr<void> on_link_broken(std::function<void(const Address& peer)> handler);
+
+ private:
+  // Every message starts with this much room, which the untyped half fills in.
+  static constexpr size_t kHeaderBytes = 16;
+
+  struct Frame {
+    uint32_t method;
+    Buffer bytes;
+  };
+
+  static constexpr uint32_t method_id(std::string_view name) {
+    uint32_t hash = 2166136261U;  // FNV-1a
+    for (const char c : name) hash = (hash ^ static_cast<uint8_t>(c)) * 16777619U;
+    return hash;
+  }
+
+  template <class T>
+  static Buffer with_header_room(const T& body) {
+    Buffer bytes;
+    bytes.extend(kHeaderBytes);
+    encode(bytes, body);
+    return bytes;
+  }
+
+  template <class Message>
+  static Frame frame(const Message& message) {
+    return {method_id(Message::kName), with_header_room(message)};
+  }
+
+  template <class Reply>
+  static Task<Result<Reply>> decoded(Task<Result<Bytes>> call) {
+    Result<Bytes> reply = co_await call;
+    if (!reply) co_return std::unexpected(reply.error());
+    co_return from_bytes<Reply>(std::move(*reply));
+  }
+
+  Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
+  void send_encoded(const Address& to, Frame frame);
+  std::shared_ptr<void> serve_encoded(uint32_t method, std::function<Task<Buffer>(Caller, Bytes)> handler);
+  std::shared_ptr<void> listen_encoded(uint32_t method, std::function<void(const Address&, Bytes)> handler);
+
+  class Impl;
+
+  Runtime& runtime_;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace millrace

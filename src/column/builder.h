@@ -1,0 +1,81 @@
+// Building columns and batches, by value or in bulk.
+#pragma once
+
+#include <memory>
+
+#include "column/column.h"
+
+namespace millrace {
+
+// An append-only column. What view() returned stays valid, on any thread, while more is appended.
+class ColumnBuilder {
+ public:
+  explicit ColumnBuilder(Type type);
+  ColumnBuilder(ColumnBuilder&&) noexcept;
+  ColumnBuilder& operator=(ColumnBuilder&&) noexcept;
+  ~ColumnBuilder();
+
+  Type type() const { return type_; }
+  size_t size() const { return size_; }
+  void reserve(size_t rows);
+
+  // T is the type's slot (see TypeId).
+  template <class T>
+  void add(T value) {
+    *extend<T>(1) = value;
+  }
+  void add_string(std::string_view value);
+  void add_null();
+
+  // Adds `rows` values that are not NULL, for the caller to fill in. Not for strings.
+  template <class T>
+  T* extend(size_t rows) {
+    size_ += rows;
+    if (has_nulls_) std::memset(nulls_.extend(rows), 0, rows);
+    return values_.extend<T>(rows);
+  }
+
+  void append(const Column& from, size_t begin, size_t end);
+  void append(const Column& from, RowSpan rows);
+
+  // Drops the rows from `rows` on, which nobody may still be reading.
+  void truncate(size_t rows);
+
+  Column view() const;
+  size_t memory_bytes() const;
+
+ private:
+  class Dictionary;
+
+  Type type_;
+  size_t size_ = 0;
+  bool has_nulls_ = false;
+  Buffer values_;
+  Buffer nulls_;
+  std::unique_ptr<Dictionary> dictionary_;
+};
+
+class BatchBuilder {
+ public:
+  explicit BatchBuilder(std::span<const Type> types);
+
+  // For adding values one at a time: give every column the same number.
+  ColumnBuilder& operator[](size_t column) { return columns_[column]; }
+  size_t size() const;
+  void reserve(size_t rows);
+
+  // Columns that `from` lacks at the end, because they were added to the table since, become NULL.
+  void append(const Batch& from, size_t begin, size_t end);
+  void append(const Batch& from, RowSpan rows);
+  void append(const Batch& from) { append(from, 0, from.rows); }
+  void truncate(size_t rows);
+
+  Batch view() const;
+  size_t memory_bytes() const;
+
+ private:
+  std::vector<ColumnBuilder> columns_;
+  size_t rows_without_columns_ = 0;
+};
+
+}  // namespace millrace
