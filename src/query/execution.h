@@ -1,0 +1,59 @@
+// A running statement, as a wire protocol sees it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "column/column.h"
+
+namespace millrace::query {
+
+// The options of a COPY, with the defaults of its format filled in.
+struct CopyOptions {
+  enum class Format : uint8_t { kText, kCsv, kBinary };
+
+  Format format = Format::kText;
+  bool header = false;
+  char delimiter = '\t';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text = "\\N";
+  std::string table;  // COPY FROM only.
+};
+
+// Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only
+// destroy it. It must not outlive its Session.
+class Execution {
+ public:
+  enum class Kind : uint8_t {
+    kCommand,  // Already done: only tag() is left.
+    kRows,     // Call next() until it gives nothing.
+    kCopyOut,  // As kRows, to be written as copy_options() say.
+    kCopyIn,   // Parse the client's data as copy_options() say, write() it, then finish().
+  };
+
+  virtual ~Execution() = default;
+
+  virtual Kind kind() const = 0;
+  // Of the batches that next() gives or write() takes.
+  virtual const Schema& columns() const;
+  virtual const CopyOptions& copy_options() const;
+
+  // The next rows, never an empty batch; nothing at the end. Over subscribe() there is no end, so send each
+  // batch as it comes.
+  virtual Task<std::optional<Batch>> next();
+
+  // Waits while too much is unacknowledged.
+  virtual Task<> write(Batch rows);
+  // Sets aside input that could not be parsed. Only under Session::sets_invalid_aside().
+  virtual Task<> write_invalid(std::vector<std::string> raw_rows);
+  // Waits for every row's outcome. Throws unless all are saved, or the session expects rows set aside.
+  virtual Task<> finish();
+
+  // PostgreSQL's command tag, such as "INSERT 0 3", once the statement has ended.
+  virtual std::string tag() const = 0;
+};
+
+}  // namespace millrace::query

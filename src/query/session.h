@@ -1,0 +1,66 @@
+// One client's conversation in SQL: the API that every wire protocol calls.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "query/execution.h"
+#include "query/statement.h"
+
+namespace millrace::query {
+
+class Service;
+
+// A statement whose names and types have been checked. Running it plans it again, against the catalog of
+// that moment.
+struct Prepared {
+  Statement statement;
+  std::vector<Type> parameter_types;
+  std::optional<Schema> columns;  // Only if running it gives Execution::Kind::kRows.
+};
+
+// Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure
+// is a thrown Error. To cancel a call, destroy its task.
+class Session {
+ public:
+  // The protocol's status letters. An error does not abort a transaction block, since nothing is undone.
+  enum class Transaction : char { kIdle = 'I', kOpen = 'T' };
+
+  // `user` has been authenticated. On a cluster without users, any name has every right.
+  Session(Service& service, std::string user);
+  ~Session();
+
+  // Parameter types that are empty or missing are inferred, as text if nothing says otherwise.
+  Task<Prepared> prepare(Statement statement, std::vector<std::optional<Type>> parameter_types = {});
+
+  // Each parameter is a column of one row, of the prepared type. Fails if the result's columns have changed
+  // since it was prepared.
+  Task<std::unique_ptr<Execution>> execute(Prepared prepared, std::vector<Column> parameters);
+  // Without parameters.
+  Task<std::unique_ptr<Execution>> execute(Statement statement);
+
+  // Statements by name: the extended protocol's share this map with PREPARE, DEALLOCATE and DISCARD.
+  std::map<std::string, Prepared>& prepared_statements();
+
+  // The warnings raised since the last call. Send them before a statement's tag or error.
+  std::vector<Error> take_warnings();
+
+  const std::string& user() const;
+  Transaction transaction() const;
+
+  // As SET and SHOW; names ignore case. `as_default` is for a startup packet: RESET returns to that value.
+  void set(std::string_view name, std::string_view value, bool as_default = false);
+  std::string show(std::string_view name) const;
+  // The settings that PostgreSQL reports in ParameterStatus, such as TimeZone, that changed since the last
+  // call. At first, all of them.
+  std::map<std::string, std::string> take_changed_settings();
+  // Whether millrace.on_error is 'aside'.
+  bool sets_invalid_aside() const;
+
+  struct State;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millrace::query

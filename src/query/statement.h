@@ -1,0 +1,35 @@
+// SQL text, split and parsed.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+struct PgQuery__Node;
+
+namespace millrace::query {
+
+// One parsed statement. Immutable, and cheap to copy.
+class Statement {
+ public:
+  static constexpr size_t kTextBytesMax = size_t{16} << 20;
+
+  // The statements of `sql`, in order; none if it is blank. Throws on a syntax error anywhere in it, and
+  // kLimitExceeded if it is too long or nested too deeply.
+  static std::vector<Statement> parse(std::string_view sql);
+
+  // Without its semicolon.
+  std::string_view text() const { return text_; }
+  const PgQuery__Node& tree() const { return *tree_; }
+  // The whole text that was parsed, which the tree's locations refer to.
+  std::string_view source() const;
+
+ private:
+  struct Script;
+
+  std::shared_ptr<const Script> script_;
+  const PgQuery__Node* tree_ = nullptr;
+  std::string_view text_;
+};
+
+}  // namespace millrace::query
