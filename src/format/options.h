@@ -1,0 +1,26 @@
+// The session settings that reading and printing values depend on.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <string_view>
+
+namespace millrace::format {
+
+// What a bare number counts, when it is given as a timestamp.
+enum class EpochUnit : uint8_t { kNone, kSeconds, kMillis, kMicros };
+
+struct Options {
+  absl::TimeZone zone = absl::UTCTimeZone();  // For timestamps that name none, and for printing.
+  EpochUnit epoch = EpochUnit::kNone;
+};
+
+// "s", "ms" or "us". Throws kInvalidParameter.
+EpochUnit parse_epoch_unit(std::string_view text);
+
+// A zone as PostgreSQL names it, in any case: "Europe/Berlin", "UTC", "CEST", or the POSIX forms "UTC+2" and
+// "+02:00", which count westwards. Throws kInvalidParameter.
+absl::TimeZone find_zone(std::string_view name);
+
+}  // namespace millrace::format

@@ -1,0 +1,50 @@
+// Values from text, as PostgreSQL 15 reads them. Bad text throws an Error with PostgreSQL's SQLSTATE.
+// Results are slots as column/type.h describes them. All of this may be used from any thread.
+#pragma once
+
+#include "column/builder.h"
+#include "format/options.h"
+
+namespace millrace::format {
+
+// Reads the values of one column.
+class ValueParser {
+ public:
+  explicit ValueParser(Type type, Options options = {});
+
+  // Adds one value to a builder of the parser's type, or throws and adds none.
+  void append(std::string_view text, ColumnBuilder& out) const { append_(text, options_, out); }
+
+ private:
+  void (*append_)(std::string_view, const Options&, ColumnBuilder&);
+  Options options_;
+};
+
+bool parse_boolean(std::string_view text);
+// `type` is smallint, integer or bigint.
+int64_t parse_integer(std::string_view text, TypeId type = TypeId::kBigint);
+// The value times 10^scale, rounded half away from zero. `type` has a precision. NaN is refused.
+Int128 parse_numeric(std::string_view text, Type type);
+// Unconstrained numeric: " +1.50e1" gives "15.0". NaN and the infinities are refused.
+std::string normalize_numeric(std::string_view text);
+double parse_double(std::string_view text);
+float parse_real(std::string_view text);
+Int128 parse_uuid(std::string_view text);
+
+// Microseconds since the Unix epoch, for the years 1 to 9999 (and 4713 BC to 294246 AD). Takes ISO 8601,
+// RFC 2822, month names, AM and PM, zone names, and numbers if `options` has an epoch unit. Refused are dates
+// whose order is a guess ("03/04/2027"), "infinity", and words that need a clock ("now").
+int64_t parse_timestamp(std::string_view text, const Options& options = {});
+// Days since the Unix epoch.
+int32_t parse_date(std::string_view text);
+// "1 day 2 hours", "1.5h", "01:30:00", "1-2", "3 days ago" or "P1DT2H".
+Interval parse_interval(std::string_view text);
+
+inline constexpr size_t kJsonDepthMax = 64;
+// The text that PostgreSQL prints for this jsonb: keys sorted and distinct, numbers as numerics.
+std::string normalize_jsonb(std::string_view text);
+
+// Throws unless `text` is UTF-8 without a zero byte.
+void check_utf8(std::string_view text);
+
+}  // namespace millrace::format
