@@ -1,0 +1,96 @@
+// The one way that records enter a table: HTTP, COPY, INSERT, Kafka, `millrace feed` and the generator all
+// use it. It partitions, sends to leaders, retries across failovers, and keeps each feed's progress.
+#pragma once
+
+#include <array>
+
+#include "partition/router.h"
+
+namespace millrace::feed {
+
+using partition::Outcome;
+
+// What a sender says of its progress when a request ends.
+struct Progress {
+  enum class Kind : uint8_t {
+    kFromRecords,  // The median of recent event times, less the lateness.
+    kUnchanged,
+    kNow,     // Caught up: the cluster's clock when the request began, less the lateness.
+    kStated,  // `time`
+  };
+
+  Kind kind = Kind::kFromRecords;
+  Timestamp time;
+};
+
+// Rows counted by outcome.
+struct Tally {
+  std::array<uint64_t, 8> rows{};
+
+  uint64_t operator[](Outcome outcome) const { return rows[static_cast<size_t>(outcome)]; }
+  void add(std::span<const Outcome> outcomes);
+  uint64_t set_aside() const;
+  // Such as "3 rows were set aside (2 late, 1 conflict)".
+  std::string describe_aside() const;
+};
+
+class Channel;
+
+// One request of a feed: any number of writes, then finish(). It holds the watermark while it lives. Progress
+// counts only once every earlier request that this Client made for the feed has ended, so many may be in
+// flight.
+class Request {
+ public:
+  // Waits for a majority, or for room, for as long as it takes.
+  static constexpr Duration kForever = 24h * 365;
+
+  Request(Request&&) noexcept;
+  ~Request();
+
+  const partition::TablePtr& table() const { return table_; }
+
+  // Gives each row's outcome. `records` has the columns of table(), in order. Writes may run side by side.
+  // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
+  // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped.
+  Task<std::vector<Outcome>> write(Batch records, Duration patience);
+
+  // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged.
+  Task<std::vector<Outcome>> write_invalid(std::vector<std::string> raw_rows, Duration patience);
+
+  // Of all writes so far.
+  const Tally& tally() const { return tally_; }
+
+  // Call after the last write has returned. It moves the feed's progress unless a row is unacknowledged; a
+  // request that is destroyed without it moves nothing. Throws if stated progress is ahead of the cluster's
+  // clock or could not be recorded.
+  Task<> finish(Progress progress = {});
+
+ private:
+  friend class Client;
+
+  Request(std::shared_ptr<Channel> channel, partition::TablePtr table);
+
+  std::shared_ptr<Channel> channel_;
+  partition::TablePtr table_;
+  uint64_t number_;
+  Tally tally_;
+};
+
+// One per process, on its event loop.
+class Client {
+ public:
+  explicit Client(partition::Router& router);
+  ~Client();
+
+  partition::Router& router() const { return router_; }
+
+  // An empty `feed` makes an unnamed write. To close a feed, see partition/clock/client.h. Throws if the
+  // name is longer than 200 bytes or is not printable UTF-8.
+  Request begin(partition::TablePtr table, const std::string& feed);
+
+ private:
+  partition::Router& router_;
+  std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<Channel>> channels_;
+};
+
+}  // namespace millrace::feed

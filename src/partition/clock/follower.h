@@ -1,0 +1,38 @@
+// A node's running copy of one table clock's reading.
+#pragma once
+
+#include "partition/clock/reading.h"
+#include "partition/router.h"
+
+namespace millrace::partition {
+
+// Keeps one request waiting at the clock's leader, so that it hears of a change at once. The same request
+// tells the clock this node's wall time and the partitions that it leads.
+class ClockFollower {
+ public:
+  using LedPartitions = std::function<std::vector<PartitionId>()>;
+
+  ClockFollower(Router& router, TableId table, LedPartitions led_partitions);
+
+  // Version 0 until the clock first answers.
+  const ClockReading& reading() const { return reading_; }
+  // Notified at each answer: on every change, and about twice a second while the clock has a leader.
+  Signal& changed() { return changed_; }
+  // False while the clock has not answered lately, as when it has no majority.
+  bool in_touch() const;
+  // The cluster's clock, carried forward from the last answer.
+  Timestamp now() const;
+
+ private:
+  Task<> follow();
+
+  Router& router_;
+  TableId table_;
+  LedPartitions led_partitions_;
+  ClockReading reading_;
+  std::optional<Instant> heard_at_;
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

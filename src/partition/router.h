@@ -1,0 +1,60 @@
+// Finding partitions' leaders, from a node or a client.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/rpc.h"
+#include "partition/table.h"
+
+namespace millrace::partition {
+
+// A node's answer for a partition that it cannot serve now.
+struct Redirect {
+  PartitionId partition;
+  Address leader;  // Empty if it knows of none.
+};
+
+using Redirects = std::vector<Redirect>;
+
+// Guesses each partition's leader, and learns from wrong guesses. It needs no catalog quorum.
+class Router {
+ public:
+  // Gives the newest known definition, or null for a table that does not exist.
+  using Lookup = std::function<TablePtr(TableId)>;
+
+  Router(Rpc& rpc, Lookup lookup) : rpc_(rpc), lookup_(std::move(lookup)) {}
+
+  Rpc& rpc() const { return rpc_; }
+  Runtime& runtime() const { return rpc_.runtime(); }
+
+  // Throws if the table has been dropped.
+  TablePtr table(TableId id) const;
+
+  const Address& leader(const TableDef& table, PartitionId partition);
+  // Notes that `asked` did not serve a partition.
+  void redirect(const TableDef& table, const Address& asked, const Redirect& redirect);
+
+ private:
+  Address& guess(const TableDef& table, PartitionId partition);
+
+  Rpc& rpc_;
+  Lookup lookup_;
+  std::map<TableId, std::vector<Address>> guesses_;  // By partition, with the clock last.
+};
+
+// Asks one node for some partitions. It either uses the node's answer and returns the partitions that the
+// answer leaves out, or uses nothing and fails.
+using Attempt = std::function<Task<Result<Redirects>>(Address node, std::vector<PartitionId> partitions)>;
+
+// Has each of `partitions` served exactly once, by its leader, with one attempt per node side by side.
+// Partitions that are redirected, or whose attempt fails with kUnavailable, are tried again until `patience`
+// has passed since the call; any other error is thrown, and cancels the other attempts. Returns the
+// partitions that were never served, in order.
+Task<std::vector<PartitionId>> scatter(Router& router, TableId table, std::vector<PartitionId> partitions,
+                                       Duration patience, Attempt attempt);
+
+// The error for partitions that scatter() did not reach.
+Error unreachable(const TableDef& table, std::span<const PartitionId> partitions);
+
+}  // namespace millrace::partition

@@ -1,0 +1,77 @@
+// A stream table's definition and placement.
+#pragma once
+
+#include <memory>
+
+#include "base/network.h"
+#include "base/time.h"
+#include "column/column.h"
+
+namespace millrace::partition {
+
+using TableId = uint32_t;  // From 1, and never reused.
+using PartitionId = uint32_t;
+
+// The nodes of one Raft group. The first is the preferred leader.
+using Replicas = std::vector<Address>;
+
+// Stands for the table clock where a PartitionId is expected, since it is placed and reached like one.
+inline constexpr PartitionId kClock = UINT32_MAX;
+
+struct TableOptions {
+  Duration lateness = 30s;
+  Duration max_ahead = 10min;
+  std::optional<Duration> retention;
+  std::optional<Duration> feed_timeout = 5min;
+  std::optional<Duration> idle_advance;
+  std::optional<uint32_t> open_column;
+
+  bool operator==(const TableOptions&) const = default;
+};
+
+struct TableDef {
+  TableId id = 0;
+  std::string name;
+  uint64_t version = 1;  // Rises with every change, placement included.
+
+  Schema schema;                   // Columns are only ever added, at the end.
+  std::vector<uint32_t> key;       // The primary key, as declared. It includes event_time.
+  std::vector<uint32_t> hash_key;  // The part of the key that chooses the partition.
+  uint32_t event_time = 0;
+  TableOptions options;
+
+  std::vector<Replicas> partitions;
+  Replicas clock;
+
+  const Replicas& replicas(PartitionId partition) const {
+    return partition == kClock ? clock : partitions[partition];
+  }
+  std::vector<PartitionId> partition_ids() const;
+
+  // `hash` is hash_rows() over hash_key.
+  PartitionId partition_of(uint64_t hash) const {
+    return static_cast<PartitionId>(((hash >> 32) * partitions.size()) >> 32);
+  }
+};
+
+using TablePtr = std::shared_ptr<const TableDef>;
+
+// What became of a record. Those from kLate to kInvalid are set aside. These numbers are sent to clients.
+enum class Outcome : uint8_t {
+  kSaved,
+  kDuplicate,
+  kLate,
+  kFuture,
+  kExpired,
+  kConflict,
+  kInvalid,
+  kUnacknowledged
+};
+
+std::string_view name_of(Outcome outcome);
+
+// The columns of <table>_aside: the table's, all nullable, then aside_reason, aside_feed, aside_at,
+// aside_raw.
+Schema aside_schema(const TableDef& table);
+
+}  // namespace millrace::partition
