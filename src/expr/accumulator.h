@@ -1,0 +1,61 @@
+// One aggregate state for each of many groups.
+#pragma once
+
+#include "expr/aggregate.h"
+#include "expr/evaluator.h"
+
+namespace millrace::expr {
+
+class Cells;
+
+// A column of states, indexed by group id. Ids passed in must be below size(). Copies are deep. Const calls
+// may run on several threads.
+class Accumulator {
+ public:
+  explicit Accumulator(const State& state);
+  Accumulator(const Accumulator&);
+  Accumulator(Accumulator&&) noexcept;
+  Accumulator& operator=(Accumulator) noexcept;
+  ~Accumulator();
+
+  const State& state() const;
+  size_t size() const;
+  // Adds groups that have no rows. Never shrinks.
+  void grow(size_t groups);
+  // Drops every group.
+  void clear();
+
+  // Evaluates the state's filter and inputs, and adds the i-th selected row to groups[i]. If that throws,
+  // nothing has changed.
+  void update(const Batch& batch, RowSpan groups, Selection rows = {});
+
+  // Adds the i-th selected group of `from` to groups[i]. `from` is another accumulator of the same kind and
+  // input types. `groups` may repeat, as in a roll-up; `from_groups` may not.
+  void merge(const Accumulator& from, RowSpan groups, Selection from_groups = {});
+  // Undoes such a merge. Only if the state is invertible.
+  void subtract(const Accumulator& from, RowSpan groups, Selection from_groups = {});
+  // Adds each group of `from` to the one with the same id, growing if needed. Faster than through ids.
+  void merge(const Accumulator& from);
+  void subtract(const Accumulator& from);
+
+  // A new accumulator with the given groups, in that order. They may not repeat.
+  Accumulator take(RowSpan groups) const;
+
+  // The selected groups' values, of type state().type().
+  Column finish(Selection groups = {}) const;
+  size_t memory_bytes() const;
+
+  // The groups alone, without the State. load() replaces all groups, and checks what it reads.
+  void save(Buffer& out) const;
+  void load(Reader& in);
+
+ private:
+  struct Plan;
+
+  Accumulator(std::shared_ptr<const Plan> plan);
+
+  std::shared_ptr<const Plan> plan_;
+  std::unique_ptr<Cells> cells_;
+};
+
+}  // namespace millrace::expr
