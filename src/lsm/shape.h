@@ -1,0 +1,40 @@
+// What a tree needs to know about its records.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "column/type.h"
+
+namespace millrace::lsm {
+
+// A place in the partition's log. The first is 1.
+using Position = uint64_t;
+
+struct Shape {
+  std::vector<Type> types;
+  // The columns of a record's identity, which include `time` and are never NULL. If there are none, records
+  // have no identity, and can only be appended.
+  std::vector<uint32_t> key;
+  // The event time: a timestamp that is never NULL.
+  uint32_t time = 0;
+
+  // The columns that components are sorted by: the rest of the key, then time.
+  std::vector<uint32_t> order() const {
+    std::vector<uint32_t> columns = key;
+    std::erase(columns, time);
+    columns.push_back(time);
+    return columns;
+  }
+};
+
+// How an offered row relates to what the tree holds.
+enum class Verdict : uint8_t {
+  kInserted,   // Its key was new, and it is now staged.
+  kSame,       // Its key is held with the same values, perhaps by a row that is only staged.
+  kDifferent,  // Its key is held with other values, likewise.
+  kAbsent,     // Its key is not held, and it was not inserted.
+  kUnknown,    // Its key is not in memory, but may be on disk: ask Snapshot::find.
+};
+
+}  // namespace millrace::lsm

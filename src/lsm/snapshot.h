@@ -1,0 +1,77 @@
+// Reading a tree, away from the event loop.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "column/column.h"
+#include "lsm/shape.h"
+
+namespace millrace::lsm {
+
+// Says that only rows whose `column` is not NULL and is within [low, high] are of interest.
+struct Bound {
+  uint32_t column;
+  // One row each, of the column's type. Unbounded if missing.
+  std::optional<Column> low;
+  std::optional<Column> high;
+};
+
+struct ScanSpec {
+  // Exact.
+  TimeRange time;
+  // The columns of each batch, in this order. May be empty, for counting.
+  std::vector<uint32_t> columns;
+  // Hints that let a scan skip work: rows outside them may still be returned.
+  std::vector<Bound> bounds;
+  // Exact: only rows that were logged after this position. See Snapshot::can_scan_after.
+  std::optional<Position> after;
+};
+
+// Reads one part of a snapshot, which it keeps alive. Use it on one thread at a time.
+class Cursor {
+ public:
+  static constexpr size_t kBatchRowsMax = 8192;
+
+  virtual ~Cursor() = default;
+
+  // One short step, which may read the disk. Nothing at the end; before that, a batch may have no rows. Rows
+  // come in no promised order. Throws kDamaged or kIo, and the tree's owner is told.
+  virtual std::optional<Batch> next() = 0;
+};
+
+// The committed rows of a tree at one position. Immutable, cheap to copy, and safe on any thread. It pins
+// the memory and files that it needs, even if the tree is destroyed.
+class Snapshot {
+ public:
+  struct State;
+
+  // Has no rows.
+  Snapshot();
+  explicit Snapshot(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+
+  Position position() const;
+  // Counts the tree's flushes. See AdmitRules::searched.
+  uint64_t generation() const;
+  // Covers the event time of every row, if there are rows.
+  std::optional<TimeRange> extent() const;
+
+  // False once some rows in `time` that were logged after `position` may have left memory.
+  bool can_scan_after(Position position, TimeRange time) const;
+
+  // Cursors that between them return each selected row once, and may run side by side. They are ordered by
+  // their earliest event time. This call does no I/O. Columns that the tree does not have yet are an error
+  // (kUnavailable).
+  std::vector<std::unique_ptr<Cursor>> scan(const ScanSpec& spec) const;
+
+  // Searches the disk, and only the disk, for the keys of `rows`. Returns kSame, kDifferent or kAbsent for
+  // each, in their order. Throws as Cursor::next does.
+  std::vector<Verdict> find(const Batch& batch, RowSpan rows) const;
+
+ private:
+  std::shared_ptr<const State> state_;
+};
+
+}  // namespace millrace::lsm

@@ -1,0 +1,106 @@
+// One replica's records: slices of event time in memory, and sorted components on disk.
+//
+// Rows are first staged under a log position, then committed. Staged rows count for identity but are not
+// visible. The tree has no log of its own: after a restart, replay the partition's from durable_position().
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/task.h"
+#include "lsm/scheduler.h"
+#include "lsm/snapshot.h"
+
+namespace millrace::lsm {
+
+struct AdmitRules {
+  // A new key whose time is outside this is kAbsent rather than inserted.
+  TimeRange insertable;
+  // The generation of a snapshot whose find() called all these rows absent. A row is then kUnknown only if a
+  // later flush overlaps its time.
+  std::optional<uint64_t> searched;
+};
+
+struct Stats {
+  uint64_t records = 0;  // Committed. Expired ones count until their component is dropped.
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t components = 0;
+  uint64_t merge_backlog_bytes = 0;
+};
+
+// A tree's durable state, for another replica to install.
+struct Export {
+  Position position = 0;  // The log is needed after this.
+  Bytes meta;
+  std::vector<std::shared_ptr<File>> files;  // Immutable, and readable on any thread for as long as held.
+};
+
+// Use it only on the event loop.
+class Tree {
+ public:
+  // Called from the loop, never inside a call to the tree, when stored data fails a check. The owner should
+  // stop answering from this replica, and install() a peer's export.
+  using OnDamage = std::function<void(const Error&)>;
+
+  // Opens the tree in `directory`, or starts an empty one, which touches the disk only when it first flushes.
+  // Reads just the manifest. If that is damaged, the tree is empty and damaged(). Throws kUnsupported for a
+  // newer format.
+  Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage);
+  ~Tree();
+
+  const Shape& shape() const;
+  // Adds those of `types` that lie beyond the present columns. Older rows read NULL there, as do the rows of
+  // any narrower batch. The tree reopens with the wider of its stored and its given shape.
+  void widen(std::span<const Type> types);
+
+  // Writing. Positions never decrease, and several calls may stage under the same one.
+
+  // Decides the identity of `rows` of `batch`, in order, and stages the new ones. Sets verdicts[row] for
+  // each. The first call after a time as follower builds the identity sets.
+  void admit(Position position, const Batch& batch, RowSpan rows, const AdmitRules& rules,
+             std::span<Verdict> verdicts);
+  // Stages every row unchecked, as a follower does. In a replay, rows that are already durable are skipped.
+  void append(Position position, const Batch& batch);
+  // A copy of the rows staged under `position`, in any order: what followers are to append.
+  Batch staged(Position position) const;
+  // Makes the rows staged up to `position` visible. Call it for entries without rows too, so that
+  // durable_position() can pass them. `note` is the owner's small state as of this position. A position that
+  // is not after position() is ignored.
+  void commit(Position position, Bytes note = {});
+  // Forgets all staged rows, and frees the identity sets.
+  void discard_staged();
+
+  // The last position committed, and its note. After opening or install() it is durable_position().
+  Position position() const;
+  const Bytes& note() const;
+  // A restart needs the log only after this.
+  Position durable_position() const;
+
+  // Few rows before `time` are expected any more, so their slices may go to disk. Only a hint.
+  void flush_before(Timestamp time);
+  // Soon brings durable_position() to `position`, or as near as has been committed.
+  void persist_through(Position position);
+  // Hides rows before `cutoff` from later snapshots, and deletes components that lie wholly before it. Pass
+  // no such rows to admit() any more.
+  void drop_before(Timestamp cutoff);
+
+  Snapshot snapshot() const;
+  Stats stats() const;
+  // From a failed check until the next install(). A damaged tree neither flushes nor merges.
+  bool damaged() const;
+
+  Export export_durable() const;
+  // Replaces all contents by an export, durably and atomically. `paths` are synced copies of its files, in
+  // order; they are moved into the tree. Make no other change meanwhile. Throws kDamaged if they don't match.
+  Task<> install(Bytes meta, std::vector<std::string> paths);
+  // Deletes the tree's directory, in the background. Only the destructor may follow.
+  void destroy();
+
+ private:
+  class Impl;
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace millrace::lsm
