@@ -1,0 +1,56 @@
+// What readers and subscribers of a view get.
+#pragma once
+
+#include "base/time.h"
+#include "catalog/state.h"
+
+namespace millrace::window {
+
+enum class Status : uint8_t { kProvisional, kIncomplete, kFinal, kRestated, kFailed };
+
+std::string_view name_of(Status status);
+
+// One window of one view, whole.
+struct WindowResult {
+  TimeRange window;
+  Status status = Status::kFinal;
+  Batch rows;  // The view's columns, without window_status.
+  // The group of each row. Only while the window is provisional or incomplete.
+  Batch keys;
+  // If computing it failed, which leaves it without rows. For a closed window the status is then kFailed.
+  std::optional<Error> error;
+};
+
+// One message of a subscription. Subscribers on one node share it.
+struct Event {
+  enum class Type : uint8_t { kWindow, kProgress };
+
+  // A window with more rows comes in several events.
+  static constexpr size_t kRowsMax = 8192;
+
+  Type type = Type::kWindow;
+  std::shared_ptr<const catalog::ViewDef> view;
+
+  // kWindow
+  TimeRange window;
+  Status status = Status::kFinal;
+  uint32_t revision = 0;  // Rises within a window, for one subscription.
+  Batch rows;             // The view's columns, without window_status. May lack columns if it has no rows.
+  Batch removed;          // Likewise: the last rows published for groups that have left.
+  std::vector<std::string> missing_feeds;
+  bool more = false;
+  std::string cursor;  // Empty while `more`.
+  std::optional<Error> error;
+
+  // kProgress
+  std::optional<Timestamp> watermark;
+  std::optional<Timestamp> final_through;
+  std::vector<std::string> waiting_for;
+
+  // All of the above as one line of JSON, newline included, if the subscription asked for it.
+  Bytes json;
+};
+
+using EventPtr = std::shared_ptr<const Event>;
+
+}  // namespace millrace::window

@@ -1,0 +1,102 @@
+// Standing queries on one node: its share of computing them, and the way to their results.
+#pragma once
+
+#include "base/rpc.h"
+#include "window/event.h"
+
+namespace millrace::catalog {
+class Service;
+}
+namespace millrace::partition {
+class Host;
+class Router;
+}  // namespace millrace::partition
+
+namespace millrace::window {
+
+using ViewPtr = std::shared_ptr<const catalog::ViewDef>;
+
+struct SubscribeRequest {
+  std::vector<ViewPtr> views;
+  bool finals_only = false;
+  std::vector<std::string> after;  // Cursors, at most one a view. They override `from`.
+  std::optional<Timestamp> from;   // Start with the first window that ends after this.
+  bool json = false;               // Fill in Event::json.
+};
+
+// Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.
+class Subscription {
+ public:
+  virtual ~Subscription() = default;
+
+  // Waits for the next events, and returns at least one. Nothing piles up while the caller is away: it skips
+  // revisions, and gets its finals from storage. Outlasts any failure of nodes. Throws if a view is dropped,
+  // or if retention has taken windows that the subscriber has yet to get. May be cancelled without losing
+  // anything.
+  virtual Task<std::vector<EventPtr>> next() = 0;
+};
+
+struct ReadRequest {
+  ViewPtr view;
+  TimeRange ends;  // Only windows whose end is in this range.
+  bool descending = false;
+  bool finals_only = false;
+  // Otherwise a partition without a majority is an error that names it.
+  bool allow_incomplete = false;
+};
+
+// Computes windows only as they are asked for. They count every record acknowledged before read() was called.
+class Reading {
+ public:
+  virtual ~Reading() = default;
+
+  // The next window that has rows, or nothing at the end. Throws the error of a window that failed.
+  virtual Task<std::optional<WindowResult>> next() = 0;
+  // Under allow_incomplete, what has been left out so far.
+  virtual std::optional<Error> warning() const = 0;
+};
+
+// A row of millrace.views.
+struct ViewStatus {
+  ViewPtr view;
+  std::string pane_set;
+  Address merger;
+  std::optional<Timestamp> final_through;
+  int64_t subscribers = 0;  // On all nodes.
+};
+
+struct Verification {
+  int64_t windows = 0;
+  int64_t rows = 0;
+  std::vector<TimeRange> wrong;
+};
+
+// Follows the catalog, so a view starts and stops by being created and dropped there. Call
+// partition::register_view() before creating one.
+class Service {
+ public:
+  Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router);
+  ~Service();
+
+  // Throws kInvalidParameter for a bad cursor. Neither result may outlive the service.
+  std::unique_ptr<Subscription> subscribe(SubscribeRequest request);
+  std::unique_ptr<Reading> read(ReadRequest request);
+
+  // For every view, by name. What an unreachable node knows is left out.
+  Task<std::vector<ViewStatus>> status();
+
+  // Lines for EXPLAIN: the view's pane set, and what it shares. A view whose id is 0 has not been created
+  // yet, and is explained as if it were.
+  std::vector<std::string> explain(const catalog::ViewDef& view);
+
+  // Compares the view's finals that end in `ends` with a recomputation from stored records, which shares
+  // nothing with other views or between windows. Only the newest `windows_max` are checked.
+  Task<Verification> verify(ViewPtr view, TimeRange ends, int64_t windows_max);
+
+ private:
+  class Impl;
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace millrace::window

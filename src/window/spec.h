@@ -1,0 +1,57 @@
+// Which windows HOP and TUMBLE make, for standing and ad-hoc queries alike.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <string>
+
+#include "base/time.h"
+
+namespace millrace::window {
+
+// Windows are [start, start + size), starting at multiples of the slide since the Unix epoch.
+struct WindowSpec {
+  static constexpr Duration kSizeMax = std::chrono::days(3660);
+  static constexpr int64_t kOverlapMax = 100'000;  // Windows that hold any one record.
+
+  Duration size{};
+  Duration slide{};  // TUMBLE's is its size. If it is longer, some records are in no window.
+  // Only for TUMBLE: edges are at multiples of the size in this zone's local time, so that a day runs from
+  // midnight to midnight even when it has 23 or 25 hours.
+  std::string zone;
+
+  auto operator<=>(const WindowSpec&) const = default;
+};
+
+// The windows of one spec, in the order of their ends. Immutable, and safe on any thread.
+//
+// Those that hold a time t are:  for (auto w = windows.first_ending_after(t); w.begin <= t; w =
+// windows.next(w))
+class Windows {
+ public:
+  // Throws kInvalidParameter if the spec is not valid.
+  explicit Windows(WindowSpec spec);
+
+  const WindowSpec& spec() const { return spec_; }
+
+  TimeRange first_ending_after(Timestamp time) const;
+  TimeRange last_ending_by(Timestamp time) const;
+  TimeRange first_starting_from(Timestamp time) const;
+  TimeRange last_starting_by(Timestamp time) const;
+  TimeRange next(TimeRange window) const { return first_ending_after(window.end); }
+  TimeRange previous(TimeRange window) const { return last_ending_by(window.end - 1us); }
+
+  // The longest stretch around `time` inside which no window starts or ends.
+  TimeRange between_edges(Timestamp time) const;
+
+ private:
+  Timestamp start_by(Timestamp time) const;
+  Timestamp start_after(Timestamp time) const;
+  bool is_local_edge(Timestamp time) const;
+  Duration offset_at(Timestamp time) const;
+
+  WindowSpec spec_;
+  absl::TimeZone zone_;
+};
+
+}  // namespace millrace::window
