@@ -1,0 +1,1 @@
+millrace_layer(consensus USES millrace_base)

@@ -1,0 +1,80 @@
+// One node's replica of a Raft group, as the layers above see it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/async.h"
+#include "consensus/state_machine.h"
+
+namespace millrace::consensus {
+
+struct GroupStatus {
+  enum class Role : uint8_t { kLeader, kFollower, kRecovering };
+
+  Role role = Role::kFollower;
+  Term term = 0;
+  std::optional<Address> leader;
+  Membership members;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  LogIndex applied_index = 0;
+  std::string waiting;           // Why this replica is not at work, for people. Empty if it is.
+  std::vector<Address> missing;  // The voters that it cannot hear.
+};
+
+// Use it only on the loop, until Host::close() or Host::drop().
+class Group {
+ public:
+  static constexpr size_t kCommandBytesMax = size_t{64} << 20;
+
+  virtual ~Group() = default;
+
+  // True while this replica leads and has applied all that earlier leaders logged. It changes only just
+  // before a call to StateMachine::on_leading().
+  virtual bool leading() const = 0;
+  // A hint for routing.
+  virtual std::optional<Address> leader() const = 0;
+  virtual Term term() const = 0;
+  // Whether a majority of the voters, as far as this node can tell, is up and within reach.
+  virtual bool has_majority() const = 0;
+
+  // The index that the next proposal gets.
+  virtual LogIndex next_index() const = 0;
+  // Only while leading(). The command is committed when it is applied. All proposals of one turn of the loop,
+  // in all groups, share one log write and one message to each peer.
+  virtual LogIndex propose(Bytes command) = 0;
+  // False while too many proposed bytes wait for disks. Proposers should then push back on their senders.
+  virtual bool has_room() const = 0;
+  // The last entry applied, whether a command or one of the group's own.
+  virtual LogIndex applied() const = 0;
+
+  // Confirms with a majority that this replica still leads. When it returns an index, that has been applied,
+  // and so has everything committed before the call. Fails with kUnavailable if it is not leading(), or
+  // stops.
+  virtual Task<Result<LogIndex>> read_index() = 0;
+
+  // Notified when the leader, leading(), has_majority() or the membership changes.
+  virtual Signal& changed() = 0;
+  virtual GroupStatus status() const = 0;
+
+  // The voters that the group should have, preferred leader first. Whenever this replica leads, it moves
+  // toward them one safe step at a time: add a learner, promote it once it has caught up, remove a voter,
+  // hand over leadership. It is not stored, so tell every replica, after each open() and each change.
+  virtual void set_voters(std::vector<Address> voters) = 0;
+  // The newest membership that this replica knows to be committed.
+  virtual Membership members() const = 0;
+  // Hands leadership to a voter that is keeping up, and returns whether it tried. The preferred leader takes
+  // it back after a while, so lasting moves go through set_voters().
+  virtual bool transfer_leadership(const Address& to) = 0;
+
+  // Says that the machine's storage is damaged. The replica stops leading and applying until a snapshot from
+  // a peer is installed. It is not stored: a machine that finds damage as it opens reports it after open().
+  virtual void rebuild(std::string why) = 0;
+
+  // Stops waiting for replicas that are gone for good, though saved commands may have been only on them. If
+  // the rest are no majority, they become the whole group. Call it on every surviving replica.
+  virtual void accept_loss(std::vector<Address> gone) = 0;
+};
+
+}  // namespace millrace::consensus

@@ -1,0 +1,102 @@
+#include "consensus/small_group.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::consensus {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+// Saving this often keeps replay short, and lets the shared log go without pressure.
+constexpr LogIndex kEntriesBetweenSaves = 256;
+
+}  // namespace
+
+SmallGroup::SmallGroup(Host& host, GroupId id, GroupOptions options, std::string path, SmallMachine& machine)
+    : host_(host), id_(id), path_(std::move(path)), machine_(machine), written_(host.runtime()) {
+  try {
+    if (const auto document = read_document(host.runtime().disk(), path_, kFormatVersion)) {
+      durable_ = from_bytes<Saved>(*document);
+    }
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kDamaged)) throw;
+    // Starting from nothing is right: the group replays its whole log if it has that, or else asks a peer.
+    spdlog::error("{}; rebuilding it", error.message());
+    ++host.runtime().metrics()["raft_small_states_damaged_total"];
+  }
+  applied_ = durable_.index;
+  if (applied_ > 0) machine_.load(durable_.state);
+  group_ = &host.open(id, std::move(options), *this);
+}
+
+SmallGroup::~SmallGroup() {
+  fail_proposals();
+  host_.close(id_);
+}
+
+Task<Result<Bytes>> SmallGroup::propose(Bytes command) {
+  if (!group_->leading()) co_return fail(sqlstate::kUnavailable, "this node does not lead the group");
+  if (!group_->has_room()) co_return fail(sqlstate::kUnavailable, "the group's log is busy");
+  if (command.size() > Group::kCommandBytesMax) {
+    co_return fail(sqlstate::kLimitExceeded, "a change of {} bytes is over the limit of {}", command.size(),
+                   Group::kCommandBytesMax);
+  }
+  const Future<Result<Bytes>> result(host_.runtime());
+  proposals_.emplace(group_->propose(std::move(command)), result);
+  co_return co_await result;
+}
+
+void SmallGroup::apply(LogIndex index, Bytes command) {
+  applied_ = index;
+  Bytes result = machine_.apply(index, std::move(command));
+  if (const auto proposal = proposals_.extract(index)) proposal.mapped().set(std::move(result));
+  if (index >= durable_.index + kEntriesBetweenSaves) persist_through(index);
+}
+
+void SmallGroup::on_leading(bool leading) {
+  fail_proposals();
+  machine_.on_leading(leading);
+}
+
+void SmallGroup::fail_proposals() {
+  for (const auto& [index, result] : proposals_) {
+    result.set(fail(sqlstate::kUnavailable, "leadership changed before the outcome was known"));
+  }
+  proposals_.clear();
+}
+
+void SmallGroup::persist_through(LogIndex index) {
+  if (index > durable_.index && !writing_) tasks_.spawn(persist());
+}
+
+Task<> SmallGroup::persist() {
+  const Result<> written = co_await write({applied_, machine_.save()});
+  if (written) co_return;
+  spdlog::warn("cannot save {}: {}", path_, written.error().message());
+}
+
+Task<> SmallGroup::install(ReceivedSnapshot snapshot) {
+  while (writing_) co_await written_.wait();
+  or_throw(co_await write({snapshot.index, Bytes::copy_of(snapshot.meta.view())}));
+  applied_ = durable_.index;
+  if (applied_ > 0) machine_.load(durable_.state);
+}
+
+Task<Result<>> SmallGroup::write(Saved saved) {
+  Result<> result;
+  writing_ = true;
+  try {
+    co_await offload(host_.runtime(), Priority::kFlush,
+                     [&disk = host_.runtime().disk(), path = path_, saved] {
+                       write_document(disk, path, kFormatVersion, to_bytes(saved).view());
+                     });
+    durable_ = std::move(saved);
+  } catch (const Error& error) {
+    result = std::unexpected(error);
+  }
+  writing_ = false;
+  written_.notify();
+  co_return result;
+}
+
+}  // namespace millrace::consensus
