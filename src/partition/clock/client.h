@@ -11,6 +11,9 @@ namespace millrace::partition {
 Task<ClockReading> read_clock(Router& router, TableId table);
 Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table);
 
+// Throws unless `feed` may name a feed.
+void check_feed_name(std::string_view feed);
+
 Task<> open_feed(Router& router, TableId table, std::string feed);
 Task<> close_feed(Router& router, TableId table, std::string feed);
 

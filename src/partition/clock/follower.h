@@ -1,8 +1,7 @@
 // A node's running copy of one table clock's reading.
 #pragma once
 
-#include "partition/clock/reading.h"
-#include "partition/router.h"
+#include "partition/clock/protocol.h"
 
 namespace millrace::partition {
 
@@ -10,9 +9,9 @@ namespace millrace::partition {
 // tells the clock this node's wall time and the partitions that it leads.
 class ClockFollower {
  public:
-  using LedPartitions = std::function<std::vector<PartitionId>()>;
+  using Describe = std::function<NodeReport()>;
 
-  ClockFollower(Router& router, TableId table, LedPartitions led_partitions);
+  ClockFollower(Router& router, TableId table, Describe describe);
 
   // Version 0 until the clock first answers.
   const ClockReading& reading() const { return reading_; }
@@ -23,12 +22,15 @@ class ClockFollower {
   // The cluster's clock, carried forward from the last answer.
   Timestamp now() const;
 
+  // For when the table is dropped while others still hold this.
+  void stop();
+
  private:
   Task<> follow();
 
   Router& router_;
   TableId table_;
-  LedPartitions led_partitions_;
+  Describe describe_;
   ClockReading reading_;
   std::optional<Instant> heard_at_;
   Signal changed_;

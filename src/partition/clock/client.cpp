@@ -1,0 +1,85 @@
+#include "partition/clock/client.h"
+
+#include <simdjson.h>
+
+#include <algorithm>
+#include <array>
+
+#include "partition/clock/protocol.h"
+#include "partition/protocol.h"
+
+namespace millrace::partition {
+namespace {
+
+constexpr Duration kPatience = 6s;
+
+Task<ClockCommand::Answer> command(Router& router, TableId table, ClockCommand::Action action) {
+  auto answer = co_await ask_clock(router, table, kPatience, [&] { return ClockCommand{table, action}; });
+  if (!answer) throw unreachable(*router.table(table), std::array{kClock});
+  co_return std::move(*answer);
+}
+
+// Returns the partitions that did not get there within `patience`.
+Task<std::vector<PartitionId>> await_partitions(Router& router, TableId table, ReadLevel level,
+                                                Duration patience) {
+  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) {
+    return router.rpc().call(std::move(node), AwaitLevel{table, std::move(partitions), level}, 3s);
+  };
+  co_return co_await scatter(router, table, router.table(table)->partition_ids(), patience, attempt);
+}
+
+}  // namespace
+
+Task<ClockReading> read_clock(Router& router, TableId table) {
+  co_return (co_await command(router, table, ClockCommand::Read{})).reading;
+}
+
+Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
+  co_return (co_await command(router, table, ClockCommand::Read{})).feeds;
+}
+
+Task<> open_feed(Router& router, TableId table, std::string feed) {
+  check_feed_name(feed);
+  if (feed.empty()) throw Error(sqlstate::kInvalidParameter, "a feed's name cannot be empty");
+  co_await command(router, table, ClockCommand::OpenFeed{std::move(feed)});
+}
+
+Task<> close_feed(Router& router, TableId table, std::string feed) {
+  co_await command(router, table, ClockCommand::CloseFeed{std::move(feed)});
+}
+
+Task<> register_view(Router& router, TableId table, Duration window_size) {
+  co_await command(router, table, ClockCommand::RegisterView{window_size});
+}
+
+Task<> seal(Router& router, TableId table, Timestamp through) {
+  const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Seal{through});
+  co_await await_partitions(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
+}
+
+Task<> restate(Router& router, TableId table, TimeRange period) {
+  if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
+  const ClockCommand::Restate restate{period, router.runtime().random()};
+  ClockReading reading = (co_await command(router, table, restate)).reading;
+  const size_t number = reading.marks.restatements.size();
+  for (Instant whole_at = router.runtime().now(); !reading.marks.restatements[number - 1].done;) {
+    if (reading.unavailable.empty()) whole_at = router.runtime().now();
+    if (router.runtime().now() - whole_at > kPatience) {
+      throw Error(sqlstate::kUnavailable, "{}; the restatement will finish when that is back",
+                  unreachable(*router.table(table), reading.unavailable).message());
+    }
+    co_await sleep(router.runtime(), 50ms);
+    reading = co_await read_clock(router, table);
+  }
+}
+
+void check_feed_name(std::string_view feed) {
+  constexpr size_t kBytesMax = 200;
+  const auto is_control = [](char c) { return static_cast<unsigned char>(c) < ' '; };
+  if (feed.size() > kBytesMax || std::ranges::any_of(feed, is_control) || !simdjson::validate_utf8(feed)) {
+    throw Error(sqlstate::kInvalidParameter, "a feed's name must be printable UTF-8 of at most {} bytes",
+                kBytesMax);
+  }
+}
+
+}  // namespace millrace::partition

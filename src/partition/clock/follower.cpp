@@ -1,0 +1,44 @@
+#include "partition/clock/follower.h"
+
+namespace millrace::partition {
+
+ClockFollower::ClockFollower(Router& router, TableId table, Describe describe)
+    : router_(router), table_(table), describe_(std::move(describe)), changed_(router.runtime()) {
+  tasks_.spawn(follow());
+}
+
+bool ClockFollower::in_touch() const { return heard_at_ && router_.runtime().now() - *heard_at_ < 2s; }
+
+Timestamp ClockFollower::now() const {
+  const Runtime& runtime = router_.runtime();
+  return heard_at_ ? reading_.now + (runtime.now() - *heard_at_) : runtime.wall_time();
+}
+
+void ClockFollower::stop() {
+  tasks_.cancel();
+  changed_.notify();
+}
+
+Task<> ClockFollower::follow() {
+  Runtime& runtime = router_.runtime();
+  const auto make_request = [&] {
+    FollowClock request{table_, describe_(), reading_.version};
+    request.report.wall_time = runtime.wall_time();
+    return request;
+  };
+  for (Duration pause = 0ms;; pause = 100ms) {
+    co_await sleep(runtime, pause);
+    try {
+      while (std::optional<ClockReading> reading = co_await ask_clock(router_, table_, 1s, make_request)) {
+        if (reading->version < reading_.version) break;  // From a deposed leader.
+        reading_ = std::move(*reading);
+        heard_at_ = runtime.now();
+        changed_.notify();
+      }
+    } catch (const Error&) {
+      continue;  // The table is being dropped, and this follower with it.
+    }
+  }
+}
+
+}  // namespace millrace::partition

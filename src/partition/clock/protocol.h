@@ -1,0 +1,108 @@
+// Requests to a table clock's leader.
+#pragma once
+
+#include "partition/clock/reading.h"
+#include "partition/clock/sample.h"
+#include "partition/router.h"
+
+namespace millrace::partition {
+
+// What one sender has to say of one feed since its last report. Hearing it twice does no harm.
+struct FeedReport {
+  std::string feed;  // Empty for unnamed writes.
+  uint64_t sender = 0;
+  // A request has begun. Only this reopens a closed feed, so a report that was delayed cannot.
+  bool opens = false;
+  // The sender has written, or is waiting for the cluster to take a write.
+  bool active = false;
+  // The unnamed requests under way, by the sender's numbers.
+  std::vector<uint64_t> running;
+
+  // From requests whose every row has an outcome.
+  TimeSample times;
+  std::optional<Timestamp> stated;
+  std::optional<Duration> caught_up_ago;
+};
+
+// What a node has to say of itself.
+struct NodeReport {
+  Timestamp wall_time;
+  std::vector<PartitionId> leads;
+  uint32_t restated = 0;  // The last restatement that all of `leads` have finished.
+};
+
+template <class Answer>
+struct FromLeader {
+  std::optional<Answer> answer;  // Empty if the node does not lead.
+  Address leader;
+};
+
+struct ReportFeed {
+  static constexpr std::string_view kName = "clock.report";
+  using Reply = FromLeader<bool>;  // Whether the report is committed.
+
+  TableId table;
+  FeedReport report;
+  bool durable = false;  // Commit it before answering.
+};
+
+// Answered when the reading's version differs from `known_version`, or after a while.
+struct FollowClock {
+  static constexpr std::string_view kName = "clock.follow";
+  using Reply = FromLeader<ClockReading>;
+
+  TableId table;
+  NodeReport report;
+  uint64_t known_version = 0;
+};
+
+struct ClockCommand {
+  struct Read {};
+  struct OpenFeed {
+    std::string feed;
+  };
+  struct CloseFeed {
+    std::string feed;
+  };
+  struct RegisterView {
+    Duration window_size;
+  };
+  struct Seal {
+    Timestamp through;
+  };
+  struct Restate {
+    TimeRange period;
+    uint64_t token;  // Tells a retry from a second call.
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, RegisterView, Seal, Restate>;
+
+  struct Answer {
+    ClockReading reading;
+    std::vector<FeedStatus> feeds;
+  };
+
+  static constexpr std::string_view kName = "clock.command";
+  using Reply = FromLeader<Answer>;
+
+  TableId table;
+  Action action;
+};
+
+// Sends what `make_request` returns to the clock's leader, afresh for each try. Throws if it is refused, and
+// gives nothing if no leader answers within `patience`.
+template <class MakeRequest, class Request = std::invoke_result_t<MakeRequest&>>
+Task<decltype(Request::Reply::answer)> ask_clock(Router& router, TableId table, Duration patience,
+                                                 MakeRequest make_request) {
+  constexpr Duration kTimeout = 2s;
+  decltype(Request::Reply::answer) answer;
+  const auto attempt = [&](Address node, std::vector<PartitionId> /*clock*/) -> Task<Result<Redirects>> {
+    auto reply = co_await router.rpc().call(std::move(node), make_request(), kTimeout);
+    if (!reply) co_return std::unexpected(reply.error());
+    answer = std::move(reply->answer);
+    co_return answer ? Redirects{} : Redirects{{kClock, reply->leader}};
+  };
+  co_await scatter(router, table, {kClock}, patience, std::cref(attempt));
+  co_return answer;
+}
+
+}  // namespace millrace::partition

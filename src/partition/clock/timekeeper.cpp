@@ -1,0 +1,247 @@
+#include "partition/clock/timekeeper.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+using FeedState = ClockRecord::FeedState;
+
+// A sender with a request under way reports four times a second.
+constexpr Duration kSenderLifetime = 3s;
+// Holds are not replicated, so a new leader gives senders this long to renew them.
+constexpr Duration kHoldRenewal = 600ms;
+// A sender's clock may be this far ahead of the cluster's before its stated progress is refused.
+constexpr Duration kSkewTolerated = 1s;
+
+// An empty time is before every other, so std::max never moves back and std::min waits for a first word.
+void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
+
+Timestamp not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
+  if (time > moment.cluster_time + kSkewTolerated) {
+    throw Error(sqlstate::kInvalidParameter, "{} is {} s ahead of the cluster's clock", what,
+                (time - moment.cluster_time) / 1s);
+  }
+  return std::min(time, moment.cluster_time);
+}
+
+}  // namespace
+
+std::vector<FeedStatus> ClockRecord::feed_status() const {
+  constexpr std::string_view kStates[] = {"open", "silent", "closed"};
+  std::vector<FeedStatus> status;
+  status.reserve(feeds.size());
+  for (const auto& [name, feed] : feeds) {
+    status.push_back({name, std::string(kStates[static_cast<size_t>(feed.state)]), feed.progress,
+                      feed.state == FeedState::kOpen && feed.progress <= marks.watermark});
+  }
+  return status;
+}
+
+void Timekeeper::hear(const FeedReport& report, const Moment& moment) {
+  if (report.feed.empty()) {
+    if (!record_.unnamed) record_.unnamed.emplace();
+    note_holds(report, moment);
+  } else if (const auto known = record_.feeds.find(report.feed);
+             !report.opens && known != record_.feeds.end()) {
+    const FeedState state = known->second.state;
+    if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return;
+  }
+  ClockRecord::Feed& feed = report.feed.empty() ? *record_.unnamed : open(report.feed);
+  Activity& activity = activity_[report.feed];
+
+  if (report.active || report.opens) {
+    note_delivery(moment);
+    activity.delivery_at_last_word = delivery_;
+  }
+  if (!report.times.empty()) {
+    activity.last_second.emplace_back(moment.now, report.times);
+    while (moment.now - activity.last_second.front().first > 1s) activity.last_second.pop_front();
+    activity.last_records.add({.latest = report.times.latest});
+    activity.has_new_times = true;
+  }
+  if (report.caught_up_ago) {
+    const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
+    raise(feed.progress, arrival - moment.options.lateness);
+    raise(record_.event_time, arrival);
+  }
+  if (report.stated) raise(feed.progress, not_ahead(*report.stated, moment, "the stated progress"));
+}
+
+ClockRecord::Feed& Timekeeper::open(const std::string& name) {
+  if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
+    std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
+    if (record_.feeds.size() >= kFeedsMax) {
+      throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
+    }
+  }
+  const auto [place, is_new] = record_.feeds.try_emplace(name);
+  ClockRecord::Feed& feed = place->second;
+  if (!is_new && feed.state == FeedState::kOpen) return feed;
+
+  end_absence(name);
+  // What a closed feed promised ended with it. A silent one takes up where it left off.
+  if (feed.state == FeedState::kClosed) feed.progress.reset();
+  feed.state = FeedState::kOpen;
+  raise(feed.progress, record_.marks.watermark);
+  activity_[name] = {.delivery_at_last_word = delivery_};
+  return feed;
+}
+
+void Timekeeper::end_absence(const std::string& name) {
+  std::vector<Absence>& absences = record_.marks.absences;
+  for (Absence& absence : absences) {
+    if (absence.feed == name && absence.through == kEndOfTime) {
+      absence.through = record_.marks.watermark.value_or(kBeginningOfTime);
+    }
+  }
+  std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
+}
+
+void Timekeeper::note_delivery(const Moment& moment) {
+  const Duration gap = moment.now - std::exchange(delivered_at_, moment.now);
+  if (!moment.partitions_available || !moment.options.feed_timeout) return;
+  // A long gap means that nobody was delivering. It still counts a little, or a feed that died beside a
+  // sparse one would be waited for without end.
+  const Duration timeout = *moment.options.feed_timeout;
+  delivery_ += gap <= std::max<Duration>(timeout / 5, 1200ms) ? gap : timeout / 20;
+}
+
+void Timekeeper::note_holds(const FeedReport& report, const Moment& moment) {
+  Sender& sender = senders_[report.sender];
+  sender.heard_at = moment.now;
+  std::map<uint64_t, Hold> holds;
+  for (const uint64_t request : report.running) {
+    const auto known = sender.holds.find(request);
+    holds[request] = known != sender.holds.end() ? known->second : Hold{moment.now, least_progress()};
+  }
+  sender.holds = std::move(holds);
+}
+
+void Timekeeper::perform(const ClockCommand::Action& action, const Moment& moment) {
+  advance(moment);
+  std::visit([&](const auto& command) { apply(command, moment); }, action);
+  advance(moment);
+}
+
+void Timekeeper::apply(const ClockCommand::OpenFeed& command, const Moment& /*moment*/) {
+  open(command.feed);
+}
+
+void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*moment*/) {
+  const auto known = record_.feeds.find(command.feed);
+  if (known == record_.feeds.end()) {
+    throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
+  }
+  known->second.state = FeedState::kClosed;
+  end_absence(command.feed);
+  activity_.erase(command.feed);
+}
+
+void Timekeeper::apply(const ClockCommand::RegisterView& command, const Moment& /*moment*/) {
+  record_.marks.sealing = true;
+  record_.window_size_max = std::max(record_.window_size_max, command.window_size);
+}
+
+void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) {
+  raise(record_.marks.watermark, not_ahead(command.through, moment, "the time to seal"));
+  record_.marks.sealing = true;
+}
+
+void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*moment*/) {
+  if (std::exchange(record_.restate_token, command.token) == command.token) return;
+  record_.marks.restatements.push_back({command.period, record_.marks.seal()});
+}
+
+void Timekeeper::advance(const Moment& moment) {
+  std::optional<Timestamp> watermark;
+  if (moment.partitions_available) {
+    take_medians(moment);
+    give_up_on_silent_feeds(moment);
+    const std::optional<Duration> idle_advance = moment.options.idle_advance;
+    if (idle_advance && moment.now - delivered_at_ >= *idle_advance) {
+      watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
+    }
+  }
+  raise(watermark, least_progress());
+  raise(record_.marks.watermark, limited_by_holds(watermark, moment));
+  move_cutoff(moment);
+
+  std::vector<Restatement>& restatements = record_.marks.restatements;
+  for (size_t i = 0; i < std::min<size_t>(moment.restated, restatements.size()); ++i)
+    restatements[i].done = true;
+}
+
+void Timekeeper::take_medians(const Moment& moment) {
+  for (auto& [name, activity] : activity_) {
+    if (!std::exchange(activity.has_new_times, false)) continue;
+    TimeSample times;
+    for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
+    if (times.records() < TimeSample::kRecordsMin - 0.5) {
+      times = {};
+      for (const Timestamp time : activity.last_records.latest) times.points.push_back({time, 1});
+    }
+    if (times.empty()) continue;
+    const Timestamp median = std::min(times.median(), moment.cluster_time);
+    raise(record_.event_time, median);
+    if (times.records() < TimeSample::kRecordsMin - 0.5) continue;
+    raise((name.empty() ? *record_.unnamed : record_.feeds.at(name)).progress,
+          median - moment.options.lateness);
+  }
+}
+
+void Timekeeper::give_up_on_silent_feeds(const Moment& moment) {
+  if (!moment.options.feed_timeout) return;
+  std::vector<Absence>& absences = record_.marks.absences;
+  for (auto& [name, feed] : record_.feeds) {
+    if (feed.state != FeedState::kOpen) continue;
+    if (delivery_ - activity_[name].delivery_at_last_word <= *moment.options.feed_timeout) continue;
+    feed.state = FeedState::kSilent;
+    absences.push_back({name, std::max(feed.progress, record_.marks.watermark).value_or(kBeginningOfTime)});
+    if (absences.size() > kAbsencesMax)
+      absences.erase(std::ranges::min_element(absences, {}, &Absence::through));
+  }
+}
+
+std::optional<Timestamp> Timekeeper::least_progress() const {
+  std::optional<Timestamp> least = kEndOfTime;
+  for (const auto& [name, feed] : record_.feeds) {
+    if (feed.state == FeedState::kOpen) least = std::min(least, feed.progress);
+  }
+  if (least != kEndOfTime) return least;
+  return record_.unnamed ? record_.unnamed->progress : std::nullopt;
+}
+
+std::optional<Timestamp> Timekeeper::limited_by_holds(std::optional<Timestamp> watermark,
+                                                      const Moment& moment) {
+  if (record_.unnamed && record_.version > 1 && moment.now - start_ < kHoldRenewal) return std::nullopt;
+  std::erase_if(senders_,
+                [&](const auto& sender) { return moment.now - sender.second.heard_at > kSenderLifetime; });
+  const Duration hold_max = moment.options.feed_timeout.value_or(Duration::max());
+  for (const auto& [id, sender] : senders_) {
+    for (const auto& [request, hold] : sender.holds) {
+      if (moment.now - hold.began_at <= hold_max) watermark = std::min(watermark, hold.limit);
+    }
+  }
+  return watermark;
+}
+
+void Timekeeper::move_cutoff(const Moment& moment) {
+  if (!moment.options.retention) return;
+  const Duration retention = *moment.options.retention;
+  if (moment.now - cutoff_moved_at_ < std::clamp<Duration>(retention / 20, 2s, 10s)) return;
+  cutoff_moved_at_ = moment.now;
+
+  // Going by the watermark of the step before leaves time to publish the windows that it has passed since.
+  Marks& marks = record_.marks;
+  const std::optional<Timestamp> finished = std::exchange(watermark_at_last_cutoff_, marks.watermark);
+  Timestamp cutoff = moment.cluster_time - retention;
+  if (record_.window_size_max > Duration::zero()) {
+    if (!finished) return;
+    cutoff = std::min(cutoff, *finished - record_.window_size_max);
+  }
+  marks.cutoff = std::max(marks.cutoff, floor_to(cutoff, 1s));
+  std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < marks.cutoff; });
+}
+
+}  // namespace millrace::partition

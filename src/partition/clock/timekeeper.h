@@ -1,0 +1,111 @@
+// The rules of a table clock: from feeds' reports to the watermark. It does no I/O.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "partition/clock/protocol.h"
+
+namespace millrace::partition {
+
+// All that a table clock replicates. Each log entry replaces it whole.
+struct ClockRecord {
+  enum class FeedState : uint8_t { kOpen, kSilent, kClosed };
+
+  struct Feed {
+    FeedState state = FeedState::kOpen;
+    std::optional<Timestamp> progress;
+
+    bool operator==(const Feed&) const = default;
+  };
+
+  uint64_t version = 1;
+  Marks marks;
+  std::optional<Timestamp> event_time;
+  std::map<std::string, Feed> feeds;
+  std::optional<Feed> unnamed;  // From the first unnamed write.
+  Duration window_size_max{};
+  uint64_t restate_token = 0;
+
+  std::vector<FeedStatus> feed_status() const;
+  bool operator==(const ClockRecord&) const = default;
+};
+
+// The circumstances of one step.
+struct Moment {
+  Instant now;
+  Timestamp cluster_time;
+  TableOptions options;
+  bool partitions_available = true;
+  uint32_t restated = 0;  // By every partition.
+};
+
+// Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
+// delay the watermark.
+class Timekeeper {
+ public:
+  static constexpr size_t kFeedsMax = 20'000;
+  static constexpr size_t kAbsencesMax = 4'000;
+
+  Timekeeper(ClockRecord record, Instant now)
+      : record_(std::move(record)), start_(now), delivered_at_(now), cutoff_moved_at_(now) {}
+
+  const ClockRecord& record() const { return record_; }
+
+  // Both throw Error on a request that is refused.
+  void hear(const FeedReport& report, const Moment& moment);
+  void perform(const ClockCommand::Action& action, const Moment& moment);
+
+  // Derives the watermark and the cutoff from all that has been heard.
+  void advance(const Moment& moment);
+
+ private:
+  // What has been heard of one feed in this term.
+  struct Activity {
+    std::deque<std::pair<Instant, TimeSample>> last_second;
+    TimeSample last_records;
+    bool has_new_times = false;
+    Duration delivery_at_last_word{};  // delivery_ when it was last heard.
+  };
+
+  // An unnamed request under way keeps the watermark where the feeds had it when the request began.
+  struct Hold {
+    Instant began_at;
+    std::optional<Timestamp> limit;
+  };
+  struct Sender {
+    Instant heard_at;
+    std::map<uint64_t, Hold> holds;
+  };
+
+  ClockRecord::Feed& open(const std::string& name);
+  void end_absence(const std::string& name);
+  void note_delivery(const Moment& moment);
+  void note_holds(const FeedReport& report, const Moment& moment);
+  void take_medians(const Moment& moment);
+  void give_up_on_silent_feeds(const Moment& moment);
+  std::optional<Timestamp> least_progress() const;
+  std::optional<Timestamp> limited_by_holds(std::optional<Timestamp> watermark, const Moment& moment);
+  void move_cutoff(const Moment& moment);
+
+  void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
+  void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
+  void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
+  void apply(const ClockCommand::RegisterView& command, const Moment& moment);
+  void apply(const ClockCommand::Seal& command, const Moment& moment);
+  void apply(const ClockCommand::Restate& command, const Moment& moment);
+
+  ClockRecord record_;
+  Instant start_;
+  std::map<std::string, Activity> activity_;
+  std::map<uint64_t, Sender> senders_;
+
+  // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
+  Duration delivery_{};
+  Instant delivered_at_;
+
+  Instant cutoff_moved_at_;
+  std::optional<Timestamp> watermark_at_last_cutoff_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,142 @@
+#include "partition/router.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace millrace::partition {
+
+TablePtr Router::table(TableId id) const {
+  TablePtr table = lookup_(id);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
+  return table;
+}
+
+Address& Router::guess(const TableDef& table, PartitionId partition) {
+  std::vector<Address>& guesses = guesses_[table.id];
+  guesses.resize(table.partitions.size() + 1);
+  Address& guess = partition == kClock ? guesses.back() : guesses[partition];
+  if (guess.empty()) guess = table.replicas(partition).front();
+  return guess;
+}
+
+const Address& Router::leader(const TableDef& table, PartitionId partition) {
+  return guess(table, partition);
+}
+
+void Router::redirect(const TableDef& table, const Address& asked, const Redirect& redirect) {
+  Address& current = guess(table, redirect.partition);
+  if (current != asked) return;  // Another request has learned something since.
+
+  // A follower names a dead leader until it elects another, and asking that one would cost a timeout.
+  if (!redirect.leader.empty() && !rpc_.suspects(redirect.leader)) {
+    current = redirect.leader;
+    return;
+  }
+  const Replicas& replicas = table.replicas(redirect.partition);
+  const auto place = static_cast<size_t>(std::ranges::find(replicas, asked) - replicas.begin());
+  for (size_t step = 1; step <= replicas.size(); ++step) {
+    current = replicas[(place + step) % replicas.size()];
+    if (!rpc_.suspects(current)) return;
+  }
+  current = replicas[(place + 1) % replicas.size()];
+}
+
+namespace {
+
+class Scatter {
+ public:
+  Scatter(Router& router, TableId table, Duration patience, Attempt attempt)
+      : router_(router),
+        table_(table),
+        deadline_(router.runtime().now() + patience),
+        attempt_(std::move(attempt)),
+        ended_(router.runtime()) {}
+
+  Task<std::vector<PartitionId>> run(std::vector<PartitionId> partitions) {
+    left_ = partitions.size();
+    if (left_ == 0) co_return partitions;
+    start(partitions, 0);
+    if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);
+    std::ranges::sort(unserved_);
+    co_return std::move(unserved_);
+  }
+
+ private:
+  void start(std::span<const PartitionId> partitions, int failures) {
+    const TablePtr table = router_.table(table_);
+    std::map<Address, std::vector<PartitionId>> by_node;
+    for (const PartitionId partition : partitions)
+      by_node[router_.leader(*table, partition)].push_back(partition);
+    for (auto& [node, share] : by_node) tasks_.spawn(ask(node, std::move(share), failures));
+  }
+
+  Task<> ask(Address node, std::vector<PartitionId> partitions, int failures) {
+    try {
+      Result<Redirects> answer = co_await attempt_(node, partitions);
+      if (!answer && !answer.error().is(sqlstate::kUnavailable)) throw Error(answer.error());
+      if (!answer) {
+        answer.emplace();
+        for (const PartitionId partition : partitions) answer->push_back({partition, {}});
+      }
+      settle(partitions.size() - answer->size());
+      if (!answer->empty()) co_await retry(node, std::move(*answer), failures);
+    } catch (...) {
+      ended_.set(std::current_exception());
+    }
+  }
+
+  Task<> retry(const Address& node, Redirects redirects, int failures) {
+    const TablePtr table = router_.table(table_);
+    std::vector<PartitionId> partitions;
+    for (const Redirect& redirect : redirects) {
+      router_.redirect(*table, node, redirect);
+      partitions.push_back(redirect.partition);
+    }
+    const Duration pause = failures == 0 ? 0ms : std::min<Duration>(2ms * (1 << std::min(failures, 6)), 80ms);
+    if (router_.runtime().now() + pause >= deadline_) {
+      unserved_.insert(unserved_.end(), partitions.begin(), partitions.end());
+      settle(partitions.size());
+      co_return;
+    }
+    co_await sleep(router_.runtime(), pause);
+    start(partitions, failures + 1);
+  }
+
+  void settle(size_t partitions) {
+    left_ -= partitions;
+    if (left_ == 0) ended_.set(nullptr);
+  }
+
+  Router& router_;
+  TableId table_;
+  Instant deadline_;
+  Attempt attempt_;
+  size_t left_ = 0;
+  std::vector<PartitionId> unserved_;
+  Future<std::exception_ptr> ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<std::vector<PartitionId>> scatter(Router& router, TableId table, std::vector<PartitionId> partitions,
+                                       Duration patience, Attempt attempt) {
+  Scatter scatter(router, table, patience, std::move(attempt));
+  co_return co_await scatter.run(std::move(partitions));
+}
+
+Error unreachable(const TableDef& table, std::span<const PartitionId> partitions) {
+  if (partitions.front() == kClock) {
+    return {sqlstate::kUnavailable, "the clock of table \"{}\" has no majority", table.name};
+  }
+  constexpr size_t kNamedMax = 16;
+  std::vector<std::string> names;
+  for (const PartitionId partition : partitions.first(std::min(partitions.size(), kNamedMax))) {
+    names.push_back(fmt::format("partition {}", partition));
+  }
+  if (partitions.size() > kNamedMax) names.push_back(fmt::format("{} more", partitions.size() - kNamedMax));
+  return {sqlstate::kUnavailable, "table \"{}\" has no majority for {}", table.name, fmt::join(names, ", ")};
+}
+
+}  // namespace millrace::partition

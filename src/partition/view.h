@@ -1,0 +1,43 @@
+// One partition at one place in its log.
+#pragma once
+
+#include "lsm/snapshot.h"
+#include "partition/table.h"
+
+namespace millrace::partition {
+
+// The late records that a restatement took out of the aside table.
+struct Moved {
+  TimeRange period;
+  Timestamp set_aside_through;
+
+  bool operator==(const Moved&) const = default;
+};
+
+// A partition's state apart from its rows. Every log entry carries it whole.
+struct Header {
+  // No record before this is added any more, except by a restatement.
+  Timestamp seal = kBeginningOfTime;
+  // Records before this are past retention. Some may still be stored, so readers must leave them out.
+  Timestamp cutoff = kBeginningOfTime;
+  // The number of the last finished restatement.
+  uint32_t restated = 0;
+  // The period of the next one, while it is under way and only some of its records are in.
+  std::optional<TimeRange> restating;
+  // The newest aside_at. Each row set aside gets a later one than the row before it.
+  Timestamp last_aside_at = kBeginningOfTime;
+  std::vector<Moved> moved;
+
+  bool operator==(const Header&) const = default;
+};
+
+// Immutable, and usable on any thread.
+struct View {
+  PartitionId partition;
+  uint64_t position;  // The last log entry that it holds.
+  Header header;
+  lsm::Snapshot records;
+  lsm::Snapshot aside;  // Read it with AsideReader (partition/aside.h).
+};
+
+}  // namespace millrace::partition
