@@ -31,10 +31,12 @@ double parse_double(std::string_view text);
 float parse_real(std::string_view text);
 Int128 parse_uuid(std::string_view text);
 
-// Microseconds since the Unix epoch, for the years 1 to 9999 (and 4713 BC to 294246 AD). Takes ISO 8601,
+// Microseconds since the Unix epoch, from 4713 BC to the year 99999. Takes ISO 8601,
 // RFC 2822, month names, AM and PM, zone names, and numbers if `options` has an epoch unit. Refused are dates
 // whose order is a guess ("03/04/2027"), "infinity", and words that need a clock ("now").
 int64_t parse_timestamp(std::string_view text, const Options& options = {});
+// A timestamp without time zone: any zone in the text is ignored.
+int64_t parse_local_timestamp(std::string_view text);
 // Days since the Unix epoch.
 int32_t parse_date(std::string_view text);
 // "1 day 2 hours", "1.5h", "01:30:00", "1-2", "3 days ago" or "P1DT2H".

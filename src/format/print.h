@@ -15,6 +15,8 @@ void print_real(Buffer& out, float value);
 void print_uuid(Buffer& out, Int128 value);
 // "2027-01-05 14:30:00.25+01"
 void print_timestamp(Buffer& out, int64_t micros, const absl::TimeZone& zone = absl::UTCTimeZone());
+// "2027-01-05 14:30:00.25", or with a T.
+void print_local_timestamp(Buffer& out, int64_t micros, char separator = ' ');
 // "2027-01-05T13:30:00.25Z"
 void print_rfc3339(Buffer& out, int64_t micros);
 void print_date(Buffer& out, int32_t days);

@@ -57,6 +57,7 @@ class RowWriter {
     ValueWriter writer;
   };
 
+  static RowWriter json(const Schema& schema, bool with_names);
   static RowWriter delimited(const Schema& schema, Style style, const Options& options, char delimiter);
 
   std::vector<Cell> cells_;

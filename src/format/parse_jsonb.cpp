@@ -1,0 +1,133 @@
+// JSON text to the form in which PostgreSQL prints jsonb.
+#include <simdjson.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "format/parse.h"
+#include "format/print.h"
+#include "format/scan.h"
+
+namespace millrace::format {
+namespace {
+
+namespace ondemand = simdjson::ondemand;
+
+// A short number such as 1e100000 has many digits, so the result needs a limit of its own.
+constexpr size_t kResultBytesMax = size_t{64} << 20;
+
+bool is_json_number(std::string_view token) {
+  Scanner in(token);
+  in.take('-');
+  const std::string_view whole = in.take_digits();
+  if (whole.empty() || (whole.size() > 1 && whole.front() == '0')) return false;
+  if (in.take('.') && in.take_digits().empty()) return false;
+  if (in.take('e') || in.take('E')) {
+    in.take_minus();
+    if (in.take_digits().empty()) return false;
+  }
+  return in.done();
+}
+
+class Normalizer {
+ public:
+  std::string take() const { return std::string(out_.view()); }
+
+  void add_value(ondemand::value value, size_t depth) {
+    const ondemand::json_type type = value.type();
+    const bool nests = type == ondemand::json_type::object || type == ondemand::json_type::array;
+    if (nests && depth == kJsonDepthMax) {
+      throw Error(sqlstate::kLimitExceeded, "JSON is nested more than {} levels deep", kJsonDepthMax);
+    }
+    if (out_.size() > kResultBytesMax)
+      throw Error(sqlstate::kLimitExceeded, "a jsonb value is limited to 64 MiB");
+    if (type == ondemand::json_type::object) return add_object(value.get_object(), depth + 1);
+    if (type == ondemand::json_type::array) return add_array(value.get_array(), depth + 1);
+    if (type == ondemand::json_type::string) return add_string(value.get_string());
+    add_atom(trim(value.raw_json_token()));
+  }
+
+ private:
+  // Where `"key": value` lies in the output, counted from the object's first member.
+  struct Member {
+    std::string_view key;
+    size_t begin;
+    size_t end;
+  };
+
+  void add_atom(std::string_view token) {
+    if (token == "true" || token == "false" || token == "null") return out_.append(token);
+    if (!is_json_number(token)) throw simdjson::simdjson_error(simdjson::TAPE_ERROR);
+    out_.append(normalize_numeric(token));
+  }
+
+  void add_string(std::string_view text) {
+    if (text.contains('\0'))
+      throw Error("22P05", "unsupported Unicode escape sequence: \\u0000 cannot be text");
+    if (!simdjson::validate_utf8(text.data(), text.size()))
+      throw simdjson::simdjson_error(simdjson::STRING_ERROR);
+    print_json_string(out_, text);
+  }
+
+  void add_array(ondemand::array array, size_t depth) {
+    out_.put('[');
+    std::string_view separator;
+    for (auto element : array) {
+      out_.append(std::exchange(separator, ", "));
+      add_value(element.value(), depth);
+    }
+    out_.put(']');
+  }
+
+  void add_object(ondemand::object object, size_t depth) {
+    out_.put('{');
+    const size_t start = out_.size();
+    std::vector<Member> members;
+    for (auto field : object) {
+      const size_t begin = out_.size() - start;
+      const std::string_view key = field.unescaped_key();
+      add_string(key);
+      out_.append(": ");
+      add_value(field.value().value(), depth);
+      members.push_back({key, begin, out_.size() - start});
+    }
+    const std::string written(out_.view().substr(start));
+    out_.truncate(start);
+    std::ranges::sort(members, {}, [](const Member& m) { return std::tuple(m.key.size(), m.key, m.begin); });
+    std::string_view separator;
+    for (size_t i = 0; i < members.size(); ++i) {
+      if (i + 1 < members.size() && members[i + 1].key == members[i].key) continue;  // The last one counts.
+      out_.append(std::exchange(separator, ", "));
+      out_.append(std::string_view(written).substr(members[i].begin, members[i].end - members[i].begin));
+    }
+    out_.put('}');
+  }
+
+  Buffer out_;
+};
+
+}  // namespace
+
+std::string normalize_jsonb(std::string_view text) {
+  thread_local ondemand::parser parser;
+  // Inside an array, a lone scalar is a value like any other.
+  std::string wrapped;
+  wrapped.reserve(text.size() + 2 + simdjson::SIMDJSON_PADDING);
+  wrapped.append("[").append(text).append("]");
+  try {
+    ondemand::document document = parser.iterate(wrapped.data(), wrapped.size(), wrapped.capacity());
+    Normalizer normalizer;
+    size_t values = 0;
+    for (auto value : document.get_array()) {
+      if (++values > 1) break;
+      normalizer.add_value(value.value(), 0);
+    }
+    const bool read_all = document.current_location().error() == simdjson::OUT_OF_BOUNDS;
+    if (values != 1 || !read_all) throw_syntax("json", text);
+    return normalizer.take();
+  } catch (const simdjson::simdjson_error&) {
+    throw_syntax("json", text);
+  }
+}
+
+}  // namespace millrace::format

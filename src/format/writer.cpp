@@ -1,0 +1,225 @@
+#include "format/writer.h"
+
+#include <bit>
+#include <cmath>
+
+#include "format/print.h"
+
+namespace millrace::format {
+namespace {
+
+using Settings = ValueWriter::Settings;
+using Write = void (*)(Buffer&, const Column&, size_t, const Settings&);
+
+template <class Slot, auto kPrint>
+void write_slot(Buffer& out, const Column& column, size_t row, const Settings&) {
+  kPrint(out, column.as<Slot>()[row]);
+}
+
+template <class Slot>
+void write_numeric(Buffer& out, const Column& column, size_t row, const Settings&) {
+  print_numeric(out, column.as<Slot>()[row], column.type.scale);
+}
+
+void print_letter(Buffer& out, uint8_t truth) { out.put(truth != 0 ? 't' : 'f'); }
+void print_word(Buffer& out, uint8_t truth) { out.append(truth != 0 ? "true" : "false"); }
+void print_real_slot(Buffer& out, double value) { print_real(out, static_cast<float>(value)); }
+void print_interval_slot(Buffer& out, Int128 value) { print_interval(out, std::bit_cast<Interval>(value)); }
+
+void write_timestamp(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  print_timestamp(out, column.as<int64_t>()[row], settings.zone);
+}
+
+void print_copy_field(Buffer& out, std::string_view text, char delimiter) {
+  constexpr std::string_view kControlLetters = "btnvfr";
+  for (const char c : text) {
+    const bool control = c >= '\b' && c <= '\r';
+    if (control || c == '\\' || c == delimiter) out.put('\\');
+    out.put(control ? kControlLetters[c - '\b'] : c);
+  }
+}
+
+template <Style kStyle>
+void print_string(Buffer& out, std::string_view text, char delimiter) {
+  if constexpr (kStyle == Style::kText) out.append(text);
+  if constexpr (kStyle == Style::kCopyText) print_copy_field(out, text, delimiter);
+  if constexpr (kStyle == Style::kCsv) print_csv_field(out, text, delimiter);
+  if constexpr (kStyle == Style::kJson) print_json_string(out, text);
+}
+
+template <Style kStyle>
+void write_string(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  print_string<kStyle>(out, column.string(row), settings.delimiter);
+}
+
+template <Style kStyle>
+void write_hex(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  std::string text = "\\x";
+  for (const char c : column.string(row)) text += fmt::format("{:02x}", static_cast<uint8_t>(c));
+  print_string<kStyle>(out, text, settings.delimiter);
+}
+
+// Writes a value, then escapes it if it holds the delimiter, as a timestamp may hold a space.
+template <Style kStyle>
+void write_checked(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  print_string<kStyle>(out, to_text(column, row, {.zone = settings.zone}), settings.delimiter);
+}
+
+template <Write kWrite>
+void write_quoted(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  out.put('"');
+  kWrite(out, column, row, settings);
+  out.put('"');
+}
+
+template <Write kWrite>
+void write_json_float(Buffer& out, const Column& column, size_t row, const Settings& settings) {
+  (std::isfinite(column.as<double>()[row]) ? kWrite : write_quoted<kWrite>)(out, column, row, settings);
+}
+
+template <Style kStyle>
+Write choose_text(Type type) {
+  switch (type.id) {
+    case TypeId::kBoolean:
+      return write_slot<uint8_t, print_letter>;
+    case TypeId::kSmallint:
+    case TypeId::kInteger:
+      return write_slot<int32_t, print_integer>;
+    case TypeId::kBigint:
+      return write_slot<int64_t, print_integer>;
+    case TypeId::kNumeric:
+      if (type.layout() == Layout::kString) return write_string<Style::kText>;
+      return type.layout() == Layout::kInt64 ? write_numeric<int64_t> : write_numeric<Int128>;
+    case TypeId::kReal:
+      return write_slot<double, print_real_slot>;
+    case TypeId::kDouble:
+      return write_slot<double, print_double>;
+    case TypeId::kUuid:
+      return write_slot<Int128, print_uuid>;
+    case TypeId::kTimestamp:
+      return write_timestamp;
+    case TypeId::kDate:
+      return write_slot<int32_t, print_date>;
+    case TypeId::kInterval:
+      return write_slot<Int128, print_interval_slot>;
+    case TypeId::kText:
+    case TypeId::kJsonb:
+      return write_string<kStyle>;
+    default:
+      return write_hex<kStyle>;
+  }
+}
+
+template <Style kStyle>
+Write choose_delimited(Type type, char delimiter) {
+  constexpr std::string_view kOnlyInStrings = ",\t;|";
+  return kOnlyInStrings.contains(delimiter) ? choose_text<kStyle>(type) : write_checked<kStyle>;
+}
+
+Write choose_json(Type type) {
+  switch (type.id) {
+    case TypeId::kBoolean:
+      return write_slot<uint8_t, print_word>;
+    case TypeId::kReal:
+      return write_json_float<write_slot<double, print_real_slot>>;
+    case TypeId::kDouble:
+      return write_json_float<write_slot<double, print_double>>;
+    case TypeId::kUuid:
+      return write_quoted<write_slot<Int128, print_uuid>>;
+    case TypeId::kTimestamp:
+      return write_quoted<write_slot<int64_t, print_rfc3339>>;
+    case TypeId::kDate:
+      return write_quoted<write_slot<int32_t, print_date>>;
+    case TypeId::kInterval:
+      return write_quoted<write_slot<Int128, print_interval_slot>>;
+    case TypeId::kJsonb:
+      return write_string<Style::kText>;
+    default:
+      return choose_text<Style::kJson>(type);
+  }
+}
+
+Write choose_writer(Type type, Style style, char delimiter) {
+  if (style == Style::kJson) return choose_json(type);
+  if (style == Style::kCsv) return choose_delimited<Style::kCsv>(type, delimiter);
+  if (style == Style::kCopyText) return choose_delimited<Style::kCopyText>(type, delimiter);
+  return choose_text<Style::kText>(type);
+}
+
+std::string_view null_text(Style style) {
+  return style == Style::kJson ? "null" : style == Style::kCopyText ? "\\N" : "";
+}
+
+}  // namespace
+
+ValueWriter::ValueWriter(Type type, Style style, Options options, char delimiter)
+    : write_(choose_writer(type, style, delimiter)),
+      null_(null_text(style)),
+      settings_{options.zone, delimiter} {}
+
+std::string to_text(const Column& column, size_t row, const Options& options) {
+  Buffer out;
+  ValueWriter(column.type, Style::kText, options).write(out, column, row);
+  return std::string(out.view());
+}
+
+RowWriter RowWriter::json(const Schema& schema, bool with_names) {
+  RowWriter writer;
+  const std::string open = with_names ? "{" : "[";
+  for (const Field& field : schema) {
+    const std::string name = with_names ? to_json_string(field.name) + ":" : "";
+    writer.cells_.push_back({(writer.cells_.empty() ? open : ",") + name, {field.type, Style::kJson}});
+  }
+  writer.suffix_ = (schema.empty() ? open : "") + (with_names ? "}" : "]");
+  writer.between_rows_ = ",";
+  return writer;
+}
+
+RowWriter RowWriter::delimited(const Schema& schema, Style style, const Options& options, char delimiter) {
+  RowWriter writer;
+  Buffer header;
+  for (const Field& field : schema) {
+    const std::string prefix(writer.cells_.empty() ? 0 : 1, delimiter);
+    writer.cells_.push_back({prefix, {field.type, style, options, delimiter}});
+    header.append(prefix);
+    (style == Style::kCsv ? print_csv_field : print_copy_field)(header, field.name, delimiter);
+  }
+  writer.suffix_ = "\n";
+  writer.header_ = std::string(header.view()) + "\n";
+  return writer;
+}
+
+RowWriter RowWriter::json_objects(const Schema& schema) { return json(schema, true); }
+RowWriter RowWriter::json_arrays(const Schema& schema) { return json(schema, false); }
+
+RowWriter RowWriter::csv(const Schema& schema, const Options& options, char delimiter) {
+  return delimited(schema, Style::kCsv, options, delimiter);
+}
+
+RowWriter RowWriter::copy_text(const Schema& schema, const Options& options, char delimiter) {
+  return delimited(schema, Style::kCopyText, options, delimiter);
+}
+
+void RowWriter::write_row(Buffer& out, const Batch& batch, size_t row) const {
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    out.append(cells_[i].prefix);
+    cells_[i].writer.write(out, batch.columns[i], row);
+  }
+  out.append(suffix_);
+}
+
+void RowWriter::write_rows(Buffer& out, const Batch& batch, size_t begin, size_t end) const {
+  for (size_t row = begin; row < end; ++row) {
+    if (row > begin) out.append(between_rows_);
+    write_row(out, batch, row);
+  }
+}
+
+void RowWriter::write_rows(Buffer& out, const Batch& batch, RowSpan rows) const {
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (i > 0) out.append(between_rows_);
+    write_row(out, batch, rows[i]);
+  }
+}
+
+}  // namespace millrace::format
