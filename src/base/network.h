@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/access.h"
 #include "base/bytes.h"
 
 namespace millrace {
@@ -31,6 +32,8 @@ class Network {
   // whose queue overflows is broken.
   virtual void send(const Address& to, Bytes message) = 0;
   virtual size_t queued_bytes(const Address& to) const = 0;
+  // What a linked client presented, unchecked. Null if `peer` is a node.
+  virtual const Credentials* credentials(const Address& peer) const = 0;
 };
 
 }  // namespace millrace

@@ -1,7 +1,8 @@
 // Typed requests and one-way messages between processes.
 //
 // A message is a plain struct (see codec.h) with `static constexpr std::string_view kName`. A request also
-// has `using Reply = ...`.
+// has `using Reply = ...`. Where users are defined, clients may send only the requests that say what they
+// need, with `Permission permission() const`, and no one-way messages.
 #pragma once
 
 #include "base/async.h"
@@ -12,6 +13,7 @@ namespace millrace {
 // Who sent a request.
 struct Caller {
   Address address;
+  std::string user;  // Empty for a node, and where no users are defined.
 };
 
 class Rpc {
@@ -39,9 +41,10 @@ class Rpc {
   template <class Request, class Handler>
   [[nodiscard]] std::shared_ptr<void> serve(Handler handler) {
     return serve_encoded(method_id(Request::kName),
-                         [handler = std::move(handler)](Caller caller, Bytes body) -> Task<Buffer> {
+                         [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Buffer> {
+                           auto [caller, request] = admit<Request>(std::move(from), std::move(body));
                            const typename Request::Reply reply =
-                               co_await handler(std::move(caller), from_bytes<Request>(std::move(body)));
+                               co_await handler(std::move(caller), std::move(request));
                            co_return with_header_room(reply);
                          });
   }
@@ -67,6 +70,11 @@ class Rpc {
 
   // Calls `handler` when a link breaks, which is the earliest sign of a killed process.
   [[nodiscard]] std::shared_ptr<void> on_link_broken(std::function<void(const Address& peer)> handler);
+
+  // Judges each message from a client, and returns the user's name. No permission means "only for nodes".
+  // Without a gate, clients may do all that nodes may.
+  using Gate = std::function<Result<std::string>(const Credentials&, std::optional<Permission>)>;
+  void set_gate(Gate gate);
 
  private:
   // Every message starts with this much room, which the untyped half fills in.
@@ -96,6 +104,16 @@ class Rpc {
     return {method_id(Message::kName), with_header_room(message)};
   }
 
+  // Nothing that a stranger sent is decoded.
+  template <class Request>
+  std::pair<Caller, Request> admit(Address from, Bytes body) {
+    constexpr bool kForClients = requires(const Request& request) { request.permission(); };
+    std::string user = or_throw(pass_gate(from, kForClients ? std::optional(Permission{}) : std::nullopt));
+    auto request = from_bytes<Request>(std::move(body));
+    if constexpr (kForClients) or_throw(pass_gate(from, request.permission()));
+    return {Caller{std::move(from), std::move(user)}, std::move(request)};
+  }
+
   template <class Reply>
   static Task<Result<Reply>> decoded(Task<Result<Bytes>> call) {
     Result<Bytes> reply = co_await call;
@@ -103,15 +121,16 @@ class Rpc {
     co_return from_bytes<Reply>(std::move(*reply));
   }
 
+  Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
   void send_encoded(const Address& to, Frame frame);
-  std::shared_ptr<void> serve_encoded(uint32_t method, std::function<Task<Buffer>(Caller, Bytes)> handler);
+  std::shared_ptr<void> serve_encoded(uint32_t method, std::function<Task<Buffer>(Address, Bytes)> handler);
   std::shared_ptr<void> listen_encoded(uint32_t method, std::function<void(const Address&, Bytes)> handler);
 
   class Impl;
 
   Runtime& runtime_;
-  std::unique_ptr<Impl> impl_;
+  std::shared_ptr<Impl> impl_;
 };
 
 }  // namespace millrace

@@ -1,0 +1,96 @@
+// The ways in which the catalog changes. Each is checked against the state that it meets in the log, and
+// fails with PostgreSQL's SQLSTATE, so IF [NOT] EXISTS is a matter of ignoring one code.
+#pragma once
+
+#include <variant>
+
+#include "catalog/state.h"
+
+namespace millrace::sqlstate {
+inline constexpr std::string_view kDuplicateTable = "42P07";
+inline constexpr std::string_view kDuplicateObject = "42710";
+inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kHasDependents = "2BP01";
+inline constexpr std::string_view kChangedMeanwhile = "40001";  // Read the state again, and repeat.
+}  // namespace millrace::sqlstate
+
+namespace millrace::catalog {
+
+// The catalog fills in the id and the placement. `partitions` is zero for the default.
+struct CreateTable {
+  partition::TableDef table;
+  uint32_t partitions = 0;
+};
+
+// `table` is an edited copy of the current definition, with its version untouched.
+struct AlterTable {
+  partition::TableDef table;
+};
+
+struct CreateReferenceTable {
+  ReferenceTable table;
+};
+
+// `table` is an edited copy of the current one, with its version untouched.
+struct ReplaceReferenceTable {
+  ReferenceTable table;
+};
+
+// Of either kind. With `cascade`, its views and sources go too.
+struct DropTable {
+  std::string name;
+  bool cascade = false;
+};
+
+struct CreateView {
+  ViewDef view;
+};
+
+struct DropView {
+  std::string name;
+};
+
+struct CreateSource {
+  SourceDef source;
+};
+
+struct DropSource {
+  std::string name;
+};
+
+// The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped
+// while other users remain.
+struct CreateUser {
+  User user;
+};
+
+struct SetPassword {
+  std::string user;
+  Verifier verifier;
+};
+
+struct DropUser {
+  std::string name;
+};
+
+struct Grant {
+  std::string user;
+  uint32_t relation = kEveryRelation;
+  uint8_t rights = 0;
+  bool revoke = false;
+};
+
+// Adds the node, or changes its zone or state.
+struct PutNode {
+  NodeDef node;
+};
+
+// Stored by position: add new kinds at the end.
+using Change =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode>;
+
+// The state after `change`. Deterministic.
+Result<State> changed(State state, const Change& change);
+
+}  // namespace millrace::catalog

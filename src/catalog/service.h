@@ -1,0 +1,32 @@
+// A node's copy of the catalog, and its way to change it.
+#pragma once
+
+#include "base/rpc.h"
+#include "catalog/change.h"
+
+namespace millrace::catalog {
+
+// The copy is kept on disk and follows the catalog's group, so it stays usable while that group is down.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Never null. Its version only rises.
+  virtual std::shared_ptr<const State> state() const = 0;
+  // Notified after state() has changed.
+  virtual Signal& changes() = 0;
+
+  // Returns once state() shows the change, which is made at most once. After kUnavailable it may or may not
+  // have been made.
+  virtual Task<Result<>> change(Change change) = 0;
+  // Returns once state() shows every change that any node finished before this call. Costs one round trip,
+  // shared between concurrent callers. Fails with kUnavailable within two seconds if the catalog's group is
+  // down; readers should then carry on with state().
+  virtual Task<Result<>> sync() = 0;
+};
+
+// A catalog that lives in memory and belongs to one process, for testing the layers that use one. Several
+// simulated nodes may share it.
+std::unique_ptr<Service> make_local_service(Runtime& runtime, std::vector<Address> nodes);
+
+}  // namespace millrace::catalog

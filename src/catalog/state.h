@@ -1,0 +1,104 @@
+// What a cluster knows of itself: its nodes, tables, views, users and sources.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/network.h"
+#include "catalog/user.h"
+#include "column/column.h"
+#include "partition/table.h"
+
+namespace millrace::catalog {
+
+// These numbers are stored.
+enum class NodeState : uint8_t {
+  kActive,
+  kDraining,  // Its replicas are being moved away, and it gets no new ones.
+  kLost,      // Silent for too long. As kDraining, until it is heard again.
+};
+
+std::string_view name_of(NodeState state);
+
+struct NodeDef {
+  Address address;
+  std::string zone;
+  NodeState state = NodeState::kActive;
+
+  bool operator==(const NodeDef&) const = default;
+};
+
+struct ViewDef {
+  uint32_t id = 0;
+  std::string name;
+  uint32_t table = 0;
+  std::string sql;
+  Schema columns;
+  Bytes plan;  // An encoded window::ViewPlan.
+};
+
+// A small table without event time, held whole by every node.
+struct ReferenceTable {
+  uint32_t id = 0;
+  std::string name;
+  Schema columns;
+  std::vector<uint32_t> key;
+  Batch rows;
+  uint64_t version = 0;  // Raised by every change.
+};
+
+// A Kafka subscription.
+struct SourceDef {
+  uint32_t id = 0;
+  std::string name;
+  uint32_t table = 0;
+  std::map<std::string, std::string> options;
+};
+
+// A definition that has not changed keeps its address from one State to the next, except after a node has
+// been far behind.
+template <class Def>
+using ByName = std::map<std::string, std::shared_ptr<const Def>, std::less<>>;
+
+// Null if there is none.
+template <class Def>
+std::shared_ptr<const Def> find(const ByName<Def>& defs, std::string_view name) {
+  const auto found = defs.find(name);
+  return found == defs.end() ? nullptr : found->second;
+}
+
+template <class Def>
+std::shared_ptr<const Def> find(const ByName<Def>& defs, uint32_t id) {
+  for (const auto& [name, def] : defs) {
+    if (def->id == id) return def;
+  }
+  return nullptr;
+}
+
+// Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
+// names. Ids start at 1 and are never reused.
+struct State {
+  uint64_t cluster = 0;  // Drawn at random by `init`. Zero until the node belongs to a cluster.
+  uint64_t version = 0;  // Raised by every change.
+  uint32_t next_id = 1;
+  std::vector<NodeDef> nodes;    // In the order of joining.
+  std::vector<Address> keepers;  // The replicas of the catalog's own group.
+  ByName<partition::TableDef> tables;
+  ByName<ReferenceTable> reference_tables;
+  ByName<ViewDef> views;
+  ByName<SourceDef> sources;
+  ByName<User> users;
+
+  const NodeDef* find_node(const Address& address) const;
+  bool has_relation(std::string_view name) const;
+
+  // Until the first user is created, everybody may do everything.
+  bool requires_login() const { return !users.empty(); }
+  // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
+  // cluster. A right on a table covers its views.
+  bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
+};
+
+}  // namespace millrace::catalog
