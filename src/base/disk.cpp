@@ -1,0 +1,51 @@
+#include "base/disk.h"
+
+#include <filesystem>
+
+#include "base/codec.h"
+
+namespace millrace {
+namespace {
+
+// The checksum covers the version too, so that a flipped bit there is not taken for a newer format.
+uint32_t document_checksum(uint32_t version, std::string_view contents) {
+  return checksum(contents, checksum(to_bytes(version).view()));
+}
+
+}  // namespace
+
+void write_document(Disk& disk, const std::string& path, uint32_t version, std::string_view contents) {
+  Buffer bytes;
+  bytes.put(version);
+  bytes.put(document_checksum(version, contents));
+  bytes.append(contents);
+
+  const std::string draft = path + ".new";
+  disk.remove(draft);
+  const auto file = disk.open(draft, OpenMode::kWrite);
+  file->write(0, bytes.view());
+  file->sync();
+  disk.rename(draft, path);
+  disk.sync_directory(std::filesystem::path(path).parent_path());
+}
+
+std::optional<Bytes> read_document(Disk& disk, const std::string& path, uint32_t version) {
+  if (!disk.exists(path)) return std::nullopt;
+  const auto file = disk.open(path, OpenMode::kRead);
+  Reader in(file->read(0, file->size()));
+  if (in.remaining() < 2 * sizeof(uint32_t)) throw Error(sqlstate::kDamaged, "file {} is cut short", path);
+
+  const auto stored_version = in.get<uint32_t>();
+  const auto stored_checksum = in.get<uint32_t>();
+  Bytes contents = in.bytes(in.remaining());
+  if (stored_checksum != document_checksum(stored_version, contents.view())) {
+    throw Error(sqlstate::kDamaged, "file {} fails its checksum", path);
+  }
+  if (stored_version > version) {
+    throw Error(sqlstate::kUnsupported, "file {} has format {}, but this release reads only up to {}", path,
+                stored_version, version);
+  }
+  return contents;
+}
+
+}  // namespace millrace

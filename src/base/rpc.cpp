@@ -1,0 +1,309 @@
+#include "base/rpc.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/handle.h"
+
+namespace millrace {
+namespace {
+
+enum class Kind : uint32_t { kRequest, kReply, kFailure, kCancel, kMessage, kPing, kPong };
+
+struct Header {
+  Kind kind;
+  uint32_t method = 0;
+  uint64_t call = 0;
+};
+
+// Silence is counted in ticks and not in time, so that a node that was itself paused blames nobody.
+constexpr int kSilentTicksMax = 5;
+constexpr Duration kTick = Rpc::kSilenceMax / kSilentTicksMax;
+// How long a peer is probed after suspects() has asked about it, and remembered after its link broke.
+constexpr Duration kInterest = 10s;
+
+}  // namespace
+
+class Rpc::Impl : public std::enable_shared_from_this<Impl> {
+ public:
+  using Server = std::function<Task<Buffer>(Address, Bytes)>;
+  using Listener = std::function<void(const Address&, Bytes)>;
+
+  // A random first number keeps a reply to an earlier run of this process from matching a new call.
+  explicit Impl(Runtime& runtime)
+      : runtime_(runtime), network_(runtime.network()), next_call_(runtime.random()) {
+    network_.set_receiver({
+        .on_message = [this](const Address& from, Bytes message) { receive(from, message); },
+        .on_link_broken = [this](const Address& peer) { link_broke(peer); },
+    });
+  }
+
+  ~Impl() {
+    network_.set_receiver({[](const Address&, Bytes) {}, [](const Address&) {}});
+  }
+
+  Task<Result<Bytes>> call(Address to, Frame frame, Duration timeout) {
+    const uint64_t id = next_call_++;
+    const Future<Result<Bytes>> outcome(runtime_);
+    watch(to).calls.emplace(id, outcome);
+    const auto forget = while_alive([to, id](Impl& self) { self.abandon(to, id); });
+    const Timer timer = runtime_.after(timeout, [outcome, &to] {
+      outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
+    });
+    transmit(to, {Kind::kRequest, frame.method, id}, std::move(frame.bytes));
+    co_return co_await outcome;
+  }
+
+  void transmit(const Address& to, Header header, Buffer bytes = with_header_room(std::monostate{})) {
+    static_assert(sizeof header == kHeaderBytes);
+    std::memcpy(bytes.data(), &header, sizeof header);
+    if (to != network_.self()) return network_.send(to, bytes.share());
+    later([message = bytes.share()](Impl& self) { self.receive(self.network_.self(), message); });
+  }
+
+  std::shared_ptr<void> serve(uint32_t method, Server server) {
+    invariant(servers_.emplace(method, std::move(server)).second, "a request has one handler");
+    return while_alive([method](Impl& self) { self.withdraw(method); });
+  }
+
+  std::shared_ptr<void> listen(uint32_t method, Listener listener) {
+    invariant(listeners_.emplace(method, std::move(listener)).second, "a message has one handler");
+    return while_alive([method](Impl& self) { self.listeners_.erase(method); });
+  }
+
+  std::shared_ptr<void> on_link_broken(std::function<void(const Address&)> handler) {
+    const uint64_t id = next_observer_++;
+    observers_.emplace(id, std::move(handler));
+    return while_alive([id](Impl& self) { self.observers_.erase(id); });
+  }
+
+  bool suspects(const Address& address) {
+    if (address == network_.self()) return false;
+    Peer& peer = watch(address);
+    peer.probed_until = runtime_.now() + kInterest;
+    return peer.suspected;
+  }
+
+  void set_gate(Gate gate) { gate_ = std::move(gate); }
+
+  Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission) {
+    const Credentials* credentials = gate_ ? network_.credentials(from) : nullptr;
+    return credentials ? gate_(*credentials, permission) : "";
+  }
+
+ private:
+  struct Peer {
+    std::map<uint64_t, Future<Result<Bytes>>> calls;
+    Instant probed_until;
+    Instant remembered_until;
+    int silent_ticks = 0;
+    bool suspected = false;
+  };
+
+  // A call that this process is answering.
+  struct Answer {
+    uint32_t method = 0;
+    bool sent = false;
+    TaskScope scope;
+  };
+  using AnswerKey = std::pair<Address, uint64_t>;
+
+  template <class Action>
+  std::shared_ptr<void> while_alive(Action action) {
+    return on_release(bind_weakly(std::move(action)));
+  }
+
+  template <class Action>
+  void later(Action action) {
+    runtime_.post(bind_weakly(std::move(action)));
+  }
+
+  template <class Action>
+  Callback bind_weakly(Action action) {
+    return [weak = weak_from_this(), action = std::move(action)] {
+      if (const auto self = weak.lock()) action(*self);
+    };
+  }
+
+  void receive(const Address& from, const Bytes& message) {
+    if (const auto peer = peers_.find(from); peer != peers_.end()) {
+      peer->second.silent_ticks = 0;
+      peer->second.suspected = false;
+    }
+    try {
+      Reader in(message);
+      const auto header = in.get<Header>();
+      dispatch(from, header, in.bytes(in.remaining()));
+    } catch (const Error& error) {
+      ++runtime_.metrics()["rpc_messages_refused_total"];
+      spdlog::warn("dropped a message from {}: {}", from, error.message());
+    }
+  }
+
+  void dispatch(const Address& from, Header header, Bytes body) {
+    switch (header.kind) {
+      case Kind::kRequest:
+        return start_answer(from, header, std::move(body));
+      case Kind::kReply:
+        return finish_call(from, header.call, std::move(body));
+      case Kind::kFailure:
+        return finish_call(from, header.call, std::unexpected(from_bytes<Error>(std::move(body))));
+      case Kind::kCancel:
+        answers_.erase({from, header.call});
+        return;
+      case Kind::kMessage:
+        or_throw(pass_gate(from, std::nullopt));
+        if (const auto found = listeners_.find(header.method); found != listeners_.end()) {
+          found->second(from, std::move(body));
+        }
+        return;
+      case Kind::kPing:
+        return transmit(from, {Kind::kPong});
+      case Kind::kPong:
+        return;
+    }
+  }
+
+  void start_answer(const Address& from, Header header, Bytes body) {
+    const auto server = servers_.find(header.method);
+    if (server == servers_.end()) return refuse(from, header.call, not_ready());
+    const auto [place, is_new] = answers_.try_emplace({from, header.call});
+    if (!is_new) return;
+    Answer& answer = place->second;
+    answer.method = header.method;
+    answer.scope.spawn(run_answer(place->first, answer, server->second(from, std::move(body))));
+  }
+
+  Task<> run_answer(const AnswerKey& key, Answer& answer, Task<Buffer> handler) {
+    const auto& [caller, call] = key;
+    try {
+      Buffer reply = co_await handler;
+      if (reply.size() > Network::kMessageBytesMax) {
+        throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", reply.size());
+      }
+      transmit(caller, {Kind::kReply, 0, call}, std::move(reply));
+    } catch (const Error& error) {
+      refuse(caller, call, error);
+    } catch (const std::exception& error) {
+      refuse(caller, call, Error(sqlstate::kInternal, "{}", error.what()));
+    }
+    answer.sent = true;
+    later([key](Impl& self) { self.answers_.erase(key); });
+  }
+
+  void refuse(const Address& caller, uint64_t call, const Error& error) {
+    transmit(caller, {Kind::kFailure, 0, call}, with_header_room(error));
+  }
+
+  Error not_ready() const { return {sqlstate::kUnavailable, "node {} is not ready", network_.self()}; }
+
+  void withdraw(uint32_t method) {
+    std::erase_if(answers_, [&](const auto& entry) {
+      const auto& [key, answer] = entry;
+      if (answer.method == method && !answer.sent) refuse(key.first, key.second, not_ready());
+      return answer.method == method;
+    });
+    servers_.erase(method);
+  }
+
+  void finish_call(const Address& from, uint64_t id, Result<Bytes> outcome) {
+    const auto peer = peers_.find(from);
+    if (peer == peers_.end()) return;
+    if (const auto call = peer->second.calls.extract(id)) call.mapped().set(std::move(outcome));
+  }
+
+  // The call is over here. If it had no answer, the peer can stop working on it.
+  void abandon(const Address& to, uint64_t id) {
+    const auto peer = peers_.find(to);
+    if (peer != peers_.end() && peer->second.calls.erase(id) > 0) transmit(to, {Kind::kCancel, 0, id});
+  }
+
+  void link_broke(const Address& address) {
+    Peer& peer = watch(address);
+    peer.suspected = true;
+    peer.remembered_until = runtime_.now() + kInterest;
+    for (const auto& [id, call] : std::exchange(peer.calls, {})) {
+      call.set(fail(sqlstate::kUnavailable, "no connection to node {}", address));
+    }
+    answers_.erase(answers_.lower_bound({address, 0}), answers_.upper_bound({address, UINT64_MAX}));
+
+    // An observer may withdraw itself or another.
+    for (auto next = observers_.begin(); next != observers_.end();) {
+      const auto [id, observer] = *next;
+      observer(address);
+      next = observers_.upper_bound(id);
+    }
+  }
+
+  Peer& watch(const Address& address) {
+    if (!ticker_) ticker_ = runtime_.after(kTick, [this] { tick(); });
+    return peers_[address];
+  }
+
+  void tick() {
+    const Instant now = runtime_.now();
+    for (auto next = peers_.begin(); next != peers_.end();) {
+      auto& [address, peer] = *next;
+      const bool watched = !peer.calls.empty() || now < peer.probed_until;
+      if (watched && address != network_.self()) probe(address, peer);
+      next = watched || now < peer.remembered_until ? std::next(next) : peers_.erase(next);
+    }
+    ticker_ = peers_.empty() ? nullptr : runtime_.after(kTick, [this] { tick(); });
+  }
+
+  void probe(const Address& address, Peer& peer) {
+    if (++peer.silent_ticks > 1) transmit(address, {Kind::kPing});
+    if (peer.silent_ticks <= kSilentTicksMax) return;
+    peer.suspected = true;
+    peer.silent_ticks = 1;
+    for (const auto& [id, call] : peer.calls) {
+      call.set(fail(sqlstate::kUnavailable, "node {} is silent", address));
+    }
+  }
+
+  Runtime& runtime_;
+  Network& network_;
+  uint64_t next_call_;
+  uint64_t next_observer_ = 0;
+  Gate gate_;
+  Timer ticker_;
+  std::map<Address, Peer> peers_;
+  std::map<uint32_t, Server> servers_;
+  std::map<uint32_t, Listener> listeners_;
+  std::map<uint64_t, std::function<void(const Address&)>> observers_;
+  std::map<AnswerKey, Answer> answers_;
+};
+
+Rpc::Rpc(Runtime& runtime) : runtime_(runtime), impl_(std::make_shared<Impl>(runtime)) {}
+Rpc::~Rpc() = default;
+
+bool Rpc::suspects(const Address& peer) { return impl_->suspects(peer); }
+
+std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> handler) {
+  return impl_->on_link_broken(std::move(handler));
+}
+
+void Rpc::set_gate(Gate gate) { impl_->set_gate(std::move(gate)); }
+
+Result<std::string> Rpc::pass_gate(const Address& from, std::optional<Permission> permission) {
+  return impl_->pass_gate(from, permission);
+}
+
+Task<Result<Bytes>> Rpc::call_encoded(Address to, Frame frame, Duration timeout) {
+  return impl_->call(std::move(to), std::move(frame), timeout);
+}
+
+void Rpc::send_encoded(const Address& to, Frame frame) {
+  impl_->transmit(to, {Kind::kMessage, frame.method}, std::move(frame.bytes));
+}
+
+std::shared_ptr<void> Rpc::serve_encoded(uint32_t method, Impl::Server handler) {
+  return impl_->serve(method, std::move(handler));
+}
+
+std::shared_ptr<void> Rpc::listen_encoded(uint32_t method, Impl::Listener handler) {
+  return impl_->listen(method, std::move(handler));
+}
+
+}  // namespace millrace

@@ -1,0 +1,1 @@
+millrace_layer(sim USES millrace_base)

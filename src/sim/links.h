@@ -1,0 +1,61 @@
+// The simulated network. Like TCP, a link delivers in order or breaks.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/network.h"
+#include "base/time.h"
+
+namespace millrace::sim {
+
+class World;
+
+class Links {
+ public:
+  // A link breaks when a message has been held up this long.
+  static constexpr Duration kTimeout = 3s;
+
+  explicit Links(World& world) : world_(world) {}
+
+  void send(const Address& from, const Address& to, Bytes message);
+  size_t queued_bytes(const Address& from, const Address& to) const;
+  uint64_t messages_sent() const { return messages_sent_; }
+
+  void cut(const Address& from, const Address& to) { cuts_.emplace(from, to); }
+  void heal() { cuts_.clear(); }
+  void sever(const Address& a, const Address& b);
+  // The process at `address` has ended. If `silently`, its peers find out only when they next send.
+  void close_all(const Address& address, bool silently);
+
+ private:
+  using Ends = std::pair<Address, Address>;
+
+  struct Message {
+    Duration sent;
+    Duration due;
+    Bytes bytes;
+  };
+
+  // One direction of a link. It exists while its sender believes in the link.
+  struct Lane {
+    Ends ends;
+    std::deque<Message> messages;
+    size_t queued_bytes = 0;
+    bool stale = false;  // The other end has forgotten the link.
+  };
+
+  std::shared_ptr<Lane>& open_lane(const Address& from, const Address& to);
+  void deliver_after(const std::shared_ptr<Lane>& lane, Duration delay);
+  void deliver(const std::shared_ptr<Lane>& lane);
+  void report_break(const Address& to, const Address& peer);
+  Duration latency();
+
+  World& world_;
+  std::map<Ends, std::shared_ptr<Lane>> lanes_;
+  std::set<Ends> cuts_;
+  uint64_t messages_sent_ = 0;
+};
+
+}  // namespace millrace::sim
