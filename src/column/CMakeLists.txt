@@ -1,1 +1,1 @@
-millrace_layer(column USES millrace_base zstd lz4)
+millrace_layer(column USES millrace_base zstd)

@@ -25,7 +25,8 @@ class ColumnBuilder {
     *extend<T>(1) = value;
   }
   void add_string(std::string_view value);
-  void add_null();
+  void add_null() { add_nulls(1); }
+  void add_nulls(size_t rows);
 
   // Adds `rows` values that are not NULL, for the caller to fill in. Not for strings.
   template <class T>
@@ -46,6 +47,12 @@ class ColumnBuilder {
 
  private:
   class Dictionary;
+
+  template <class Selection>
+  void append_selected(const Column& from, Selection rows);
+  template <class Selection>
+  void append_codes(const Column& from, Selection rows, uint32_t* codes);
+  void start_nulls();
 
   Type type_;
   size_t size_ = 0;
@@ -69,6 +76,8 @@ class BatchBuilder {
   void append(const Batch& from, RowSpan rows);
   void append(const Batch& from) { append(from, 0, from.rows); }
   void truncate(size_t rows);
+  // Adds a column that is NULL in the rows so far.
+  void add_column(Type type);
 
   Batch view() const;
   size_t memory_bytes() const;

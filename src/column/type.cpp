@@ -18,7 +18,8 @@ std::string Type::name() const {
                                          "jsonb",
                                          "date",
                                          "interval",
-                                         "bytea"};
+                                         "bytea",
+                                         "timestamp without time zone"};
   if (id == TypeId::kNumeric && precision != 0) return fmt::format("numeric({},{})", precision, scale);
   return std::string(kNames[static_cast<size_t>(id)]);
 }

@@ -13,20 +13,21 @@ using Int128 = __int128;
 
 // These numbers are stored: add new ones at the end.
 enum class TypeId : uint8_t {
-  kBoolean,    // uint8_t, 0 or 1
-  kSmallint,   // int32_t
-  kInteger,    // int32_t
-  kBigint,     // int64_t
-  kNumeric,    // the value times 10^scale: int64_t up to 18 digits, Int128 up to 38; see Type::precision
-  kReal,       // double, holding a float's value
-  kDouble,     // double
-  kText,       // string, valid UTF-8
-  kUuid,       // Int128: the 16 bytes big-endian with the top bit flipped, so that signed order is right
-  kTimestamp,  // int64_t, microseconds since the Unix epoch
-  kJsonb,      // string, as PostgreSQL prints jsonb
-  kDate,       // int32_t, days since the Unix epoch
-  kInterval,   // Int128, holding an Interval
-  kBytes,      // string; for internal states
+  kBoolean,         // uint8_t, 0 or 1
+  kSmallint,        // int32_t
+  kInteger,         // int32_t
+  kBigint,          // int64_t
+  kNumeric,         // the value times 10^scale: int64_t up to 18 digits, Int128 up to 38; see Type::precision
+  kReal,            // double, holding a float's value
+  kDouble,          // double
+  kText,            // string, valid UTF-8
+  kUuid,            // Int128: the 16 bytes big-endian with the top bit flipped, so that signed order is right
+  kTimestamp,       // int64_t, microseconds since the Unix epoch
+  kJsonb,           // string, as PostgreSQL prints jsonb
+  kDate,            // int32_t, days since the Unix epoch
+  kInterval,        // Int128, holding an Interval
+  kBytes,           // string; for internal states
+  kLocalTimestamp,  // int64_t, microseconds since 1970 in no particular zone
 };
 
 // A string is a uint32_t code, which selects one of the column's Strings.
@@ -55,6 +56,7 @@ struct Type {
         return Layout::kInt32;
       case TypeId::kBigint:
       case TypeId::kTimestamp:
+      case TypeId::kLocalTimestamp:
         return Layout::kInt64;
       case TypeId::kNumeric:
         if (precision == 0) return Layout::kString;
@@ -78,6 +80,9 @@ struct Type {
 
   // As PostgreSQL names it, such as "numeric(9,3)".
   std::string name() const;
+
+  // False for what only damaged or foreign bytes can hold.
+  bool valid() const { return id <= TypeId::kLocalTimestamp && precision <= 38; }
 
   auto operator<=>(const Type&) const = default;
 };

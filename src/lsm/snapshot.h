@@ -37,6 +37,9 @@ class Cursor {
 
   virtual ~Cursor() = default;
 
+  // Covers the event time of every row that it returns.
+  virtual TimeRange extent() const = 0;
+
   // One short step, which may read the disk. Nothing at the end; before that, a batch may have no rows. Rows
   // come in no promised order. Throws kDamaged or kIo, and the tree's owner is told.
   virtual std::optional<Batch> next() = 0;
@@ -55,8 +58,8 @@ class Snapshot {
   Position position() const;
   // Counts the tree's flushes. See AdmitRules::searched.
   uint64_t generation() const;
-  // Covers the event time of every row, if there are rows.
-  std::optional<TimeRange> extent() const;
+  // Covers the event time of every row in `within`. Nothing if there is surely none.
+  std::optional<TimeRange> extent(TimeRange within = {}) const;
 
   // False once some rows in `time` that were logged after `position` may have left memory.
   bool can_scan_after(Position position, TimeRange time) const;

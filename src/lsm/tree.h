@@ -34,6 +34,7 @@ struct Export {
   Position position = 0;  // The log is needed after this.
   Bytes meta;
   std::vector<std::shared_ptr<File>> files;  // Immutable, and readable on any thread for as long as held.
+  std::vector<std::string> names;  // One for each file, without slashes, and never used for other contents.
 };
 
 // Use it only on the event loop.

@@ -1,0 +1,88 @@
+// Bit-packing in lanes: value i goes to lane i mod L of a series of 64-byte words, where L is how many values
+// of its type fit in one. Every lane is shifted alike, so one portable loop handles any width with whole
+// vectors.
+#pragma once
+
+#include <cstring>
+#include <span>
+
+#include "base/simd.h"
+
+namespace millrace {
+
+// U is uint32_t or uint64_t.
+template <class U>
+class BitPacking {
+ public:
+  static constexpr size_t kWordBytes = 64;
+  static constexpr size_t kLanes = kWordBytes / sizeof(U);
+  static constexpr unsigned kBits = 8 * sizeof(U);
+
+  static size_t bytes(size_t count, unsigned width) {
+    return (steps(count) * width + kBits - 1) / kBits * kWordBytes;
+  }
+
+  // Writes the low `width` bits of each value less `base`. The width is not zero.
+  static void pack(std::span<const U> values, U base, unsigned width, char* out) {
+    vectorized([=]() mutable {
+      const U mask = mask_of(width);
+      Word word = 0;
+      unsigned shift = 0;
+      const auto add = [&](const Word& next) {
+        const Word bits = (next - base) & mask;
+        word |= bits << shift;
+        std::memcpy(out, &word, kWordBytes);
+        const bool full = shift + width >= kBits;
+        word = (word & (full ? U{0} : ~U{0})) | bits >> 1 >> (kBits - 1 - shift);
+        out += full ? kWordBytes : 0;
+        shift = (shift + width) % kBits;
+      };
+      size_t done = 0;
+      Word next;
+      for (; done + kLanes <= values.size(); done += kLanes) {
+        std::memcpy(&next, &values[done], kWordBytes);
+        add(next);
+      }
+      if (done < values.size()) {
+        next = base;
+        std::memcpy(&next, &values[done], (values.size() - done) * sizeof(U));
+        add(next);
+      }
+      if (shift != 0) std::memcpy(out, &word, kWordBytes);
+    });
+  }
+
+  // May write up to a word past the end of `out`.
+  static void unpack(const char* in, U base, unsigned width, std::span<U> out) {
+    vectorized([=] {
+      const U mask = mask_of(width);
+      for (size_t step = 0, bit = 0; step < steps(out.size()); ++step, bit += width) {
+        Word low;
+        Word high;
+        std::memcpy(&low, in + bit / kBits * kWordBytes, kWordBytes);
+        std::memcpy(&high, in + (bit + width - 1) / kBits * kWordBytes, kWordBytes);
+        const unsigned shift = bit % kBits;
+        const Word values = ((low >> shift | high << 1 << (kBits - 1 - shift)) & mask) + base;
+        std::memcpy(out.data() + step * kLanes, &values, kWordBytes);
+      }
+    });
+  }
+
+  // Sets at least `count` values, and up to a word more.
+  static void fill(U* out, size_t count, U value) {
+    const Word word = value;
+    size_t done = 0;
+    do {
+      std::memcpy(out + done, &word, kWordBytes);
+      done += kLanes;
+    } while (done < count);
+  }
+
+ private:
+  using Word = U __attribute__((ext_vector_type(kLanes)));
+
+  static size_t steps(size_t count) { return (count + kLanes - 1) / kLanes; }
+  static U mask_of(unsigned width) { return ~U{0} >> (kBits - width); }
+};
+
+}  // namespace millrace

@@ -1,0 +1,383 @@
+#include "column/integers.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+
+#include "column/bit_pack.h"
+#include "column/flags.h"
+
+namespace millrace {
+namespace {
+
+// These numbers are stored. An encoding holds arrays only in those of lower number, which bounds the nesting.
+enum class Encoding : uint8_t { kPlain, kPacked, kPatched, kSteps, kScaled, kRuns };
+
+constexpr size_t kThoroughCountMin = 48;
+constexpr size_t kSamples = 64;
+constexpr double kRowNumberBits = 10;  // About what it takes to say where a run or an outlier is.
+
+template <class T>
+using Unsigned = std::make_unsigned_t<T>;
+
+template <class T>
+T minus(T a, T b) {
+  return static_cast<T>(static_cast<Unsigned<T>>(a) - static_cast<Unsigned<T>>(b));
+}
+
+template <class T>
+std::span<Unsigned<T>> as_unsigned(const Buffer& buffer) {
+  return elements<Unsigned<T>>(buffer);
+}
+
+template <class T>
+struct Frame {
+  T low;
+  T high;
+
+  unsigned width() const { return std::bit_width(static_cast<Unsigned<T>>(minus(high, low))); }
+};
+
+template <class T, class ValueAt>
+Frame<T> frame_of(size_t count, ValueAt value_at) {
+  return vectorized([=] {
+    T low = value_at(0);
+    T high = low;
+    for (size_t i = 0; i < count; ++i) {
+      const T value = value_at(i);
+      low = value < low ? value : low;
+      high = value > high ? value : high;
+    }
+    return Frame<T>{low, high};
+  });
+}
+
+template <class T>
+Frame<T> frame_of(std::span<const T> values) {
+  return frame_of<T>(values.size(), [values](size_t i) { return values[i]; });
+}
+
+// Values outside the frame come back wrong.
+template <class T>
+void put_packed(std::span<const T> values, Frame<T> frame, Buffer& out) {
+  using Packing = BitPacking<Unsigned<T>>;
+  const unsigned width = frame.width();
+  const size_t bytes = Packing::bytes(values.size(), width);
+  if (bytes + sizeof(T) >= values.size_bytes()) {
+    out.put(Encoding::kPlain);
+    return out.append({reinterpret_cast<const char*>(values.data()), values.size_bytes()});
+  }
+  out.put(Encoding::kPacked);
+  out.put(static_cast<uint8_t>(width));
+  out.put(frame.low);
+  if (width == 0) return;
+  Packing::pack({reinterpret_cast<const Unsigned<T>*>(values.data()), values.size()}, frame.low, width,
+                out.extend(bytes));
+}
+
+template <class T>
+void put_quickly(std::span<const T> values, Buffer& out) {
+  if (!values.empty()) put_packed(values, frame_of(values), out);
+}
+
+// Where a sample suggests that most values lie: within `width` bits around `centre`.
+template <class T>
+struct Cluster {
+  T centre;
+  unsigned width;
+  double bits_per_value;  // Outliers included.
+
+  static Unsigned<T> zigzag(T offset) {
+    return static_cast<Unsigned<T>>(offset) << 1 ^ static_cast<Unsigned<T>>(offset >> (8 * sizeof(T) - 1));
+  }
+
+  static Cluster of(const std::array<T, kSamples>& sample) {
+    const auto median = [](T a, T b, T c) { return std::max(std::min(a, b), std::min(std::max(a, b), c)); };
+    const auto third = [&](size_t at) { return median(sample[at], sample[at + 7], sample[at + 14]); };
+    const T centre = median(third(0), third(21), third(42));
+    std::array<uint8_t, 8 * sizeof(T) + 1> counts{};
+    for (const T value : sample) ++counts[std::bit_width(zigzag(minus(value, centre)))];
+
+    unsigned widest = counts.size() - 1;
+    while (counts[widest] == 0) --widest;
+    Cluster best{centre, widest, static_cast<double>(widest)};
+    size_t outliers = 0;
+    for (unsigned width = widest; width-- > 0 && outliers < kSamples / 4;) {
+      outliers += counts[width + 1];
+      // An outlier also costs time, so patching must save a whole bit.
+      const double bits = width + 1 + outliers * (widest + kRowNumberBits) / kSamples;
+      if (bits < best.bits_per_value) best = {centre, width, bits};
+    }
+    return best;
+  }
+};
+
+template <class T, class ValueAt>
+std::array<T, kSamples> sample_of(size_t count, ValueAt value_at) {
+  // Multiples of the golden ratio fall evenly, and into step with no period in the data.
+  std::array<T, kSamples> sample;
+  for (uint32_t i = 0; i < kSamples; ++i) sample[i] = value_at(uint64_t{i * 0x9e3779b9U} * count >> 32);
+  return sample;
+}
+
+template <class T>
+void put_clustered(std::span<const T> values, Frame<T> whole, Cluster<T> cluster, Buffer& out) {
+  if (cluster.width + 1 >= whole.width()) return put_packed(values, whole, out);
+  // One more bit than the sample asks for takes in its unseen tails, and the frame is then drawn tight.
+  const T centre = cluster.centre;
+  const Unsigned<T> reach = cluster.width == 0 ? 0 : (Unsigned<T>{2} << cluster.width) - 1;
+  const auto is_outlier = [=](size_t i) { return Cluster<T>::zigzag(minus(values[i], centre)) > reach; };
+  const auto offsets =
+      frame_of<T>(values.size(), [=](size_t i) { return is_outlier(i) ? 0 : minus(values[i], centre); });
+  const Frame<T> inner{minus(centre, minus(T{0}, offsets.low)), minus(centre, minus(T{0}, offsets.high))};
+  const Rows outliers = rows_where(values.size(), is_outlier);
+  const double outlier_bits = outliers.size() * (whole.width() + kRowNumberBits) + 512;
+  if (values.size() * inner.width() + outlier_bits >= values.size() * whole.width()) {
+    return put_packed(values, whole, out);
+  }
+
+  std::vector<T> patches(outliers.size());
+  for (size_t i = 0; i < outliers.size(); ++i) patches[i] = values[outliers[i]];
+  out.put(Encoding::kPatched);
+  put_packed(values, inner, out);
+  encode_row_numbers(outliers, out);
+  put_quickly<T>(patches, out);
+}
+
+// A common factor, such as that of timestamps in whole milliseconds, is taken out of the offsets from `low`.
+template <class T>
+class Divider {
+ public:
+  using U = Unsigned<T>;
+
+  // Dividing exactly is multiplying by the odd part's inverse and shifting, which vectorises.
+  constexpr explicit Divider(U factor)
+      : twos_(std::countr_zero(factor)), inverse_(factor >> twos_), limit_(~U{0} / factor) {
+    for (int i = 0; i < 5; ++i) inverse_ *= 2 - (factor >> twos_) * inverse_;
+  }
+
+  U quotient(U value) const { return std::rotr<U>(value * inverse_, twos_); }
+  bool divides(U value) const { return quotient(value) <= limit_; }
+
+ private:
+  int twos_;
+  U inverse_;
+  U limit_;
+};
+
+template <class T>
+void put_thoroughly(std::span<const T> values, Encoding most, Buffer& out);
+
+template <class T>
+bool try_scaled(std::span<const T> values, T low, const std::array<T, kSamples>& sample, Buffer& out) {
+  using U = Unsigned<T>;
+  const auto divides_sample = [&](U factor) {
+    return std::ranges::all_of(sample,
+                               [&](T value) { return static_cast<U>(minus(value, low)) % factor == 0; });
+  };
+  if (!divides_sample(10) || std::ranges::count(sample, low) == kSamples) return false;
+  U factor = 0;
+  for (const T value : sample) factor = std::gcd(factor, static_cast<U>(minus(value, low)));
+
+  Buffer quotients;
+  const bool exact = vectorized([=, divider = Divider<T>(factor), to = quotients.extend<T>(values.size())] {
+    U misses = 0;
+    for (size_t i = 0; i < values.size(); ++i) {
+      const U offset = minus(values[i], low);
+      to[i] = divider.quotient(offset);
+      misses |= !divider.divides(offset);
+    }
+    return misses == 0;
+  });
+  if (!exact) return false;
+  out.put(Encoding::kScaled);
+  out.put(low);
+  out.put(factor);
+  put_thoroughly<T>(elements<T>(quotients), Encoding::kSteps, out);
+  return true;
+}
+
+template <class T>
+bool try_runs(std::span<const T> values, unsigned width, Buffer& out) {
+  const auto ends_run = [values](size_t i) { return values[i] != values[i + 1]; };
+  // Short runs are slow to expand, so they must halve the size.
+  const double share_max = std::min(0.34, width / (width + kRowNumberBits) / 2);
+  if (std::ranges::count(sample_of<bool>(values.size() - 1, ends_run), true) > (share_max + 0.1) * kSamples)
+    return false;
+  const Rows ends = rows_where(values.size() - 1, ends_run);
+  if (ends.size() > share_max * values.size()) return false;
+
+  std::vector<T> heads(ends.size() + 1, values.back());
+  for (size_t i = 0; i < ends.size(); ++i) heads[i] = values[ends[i]];
+  out.put(Encoding::kRuns);
+  encode_row_numbers(ends, out);
+  put_thoroughly<T>(heads, Encoding::kScaled, out);
+  return true;
+}
+
+template <class T>
+void put_steps(std::span<const T> values, Cluster<T> cluster, Buffer& out) {
+  Buffer buffer;
+  vectorized([values, to = buffer.extend<T>(values.size())] {
+    for (size_t i = 1; i < values.size(); ++i) to[i] = minus(values[i], values[i - 1]);
+  });
+  const std::span<T> steps = elements<T>(buffer);
+  steps[0] = cluster.centre;
+  out.put(Encoding::kSteps);
+  out.put(minus(values[0], steps[0]));
+  put_clustered<T>(steps, frame_of<T>(steps), cluster, out);
+}
+
+template <class T>
+void put_thoroughly(std::span<const T> values, Encoding most, Buffer& out) {
+  if (values.size() < kThoroughCountMin) return put_quickly(values, out);
+  const Frame<T> frame = frame_of(values);
+  if (frame.width() == 0) return put_packed(values, frame, out);
+  if (most >= Encoding::kRuns && try_runs(values, frame.width(), out)) return;
+  const auto sample = sample_of<T>(values.size(), [values](size_t i) { return values[i]; });
+  if (most >= Encoding::kScaled && try_scaled(values, frame.low, sample, out)) return;
+
+  const auto cluster = Cluster<T>::of(sample);
+  const auto steps = Cluster<T>::of(
+      sample_of<T>(values.size() - 1, [values](size_t i) { return minus(values[i + 1], values[i]); }));
+  if (steps.bits_per_value + 1 < std::min<double>(cluster.bits_per_value, frame.width())) {
+    return put_steps(values, steps, out);
+  }
+  put_clustered(values, frame, cluster, out);
+}
+
+template <class T>
+Buffer get(size_t count, Encoding most, Reader& in);
+
+// Buffer's padding takes what BitPacking writes past the end.
+template <class T>
+Buffer uninitialised(size_t count) {
+  Buffer values;
+  values.extend<T>(count);
+  return values;
+}
+
+template <class T>
+Buffer get_packed(size_t count, Reader& in) {
+  using Packing = BitPacking<Unsigned<T>>;
+  const unsigned width = in.get<uint8_t>();
+  const auto base = in.get<Unsigned<T>>();
+  check_encoding(width <= Packing::kBits);
+  const char* packed = in.view(Packing::bytes(count, width)).data();
+  Buffer values = uninitialised<T>(count);
+  if (width == 0) {
+    vectorized([=, to = as_unsigned<T>(values).data()] { Packing::fill(to, count, base); });
+  } else {
+    Packing::unpack(packed, base, width, as_unsigned<T>(values));
+  }
+  return values;
+}
+
+template <class T>
+Buffer get_patched(size_t count, Reader& in) {
+  Buffer values = get<T>(count, Encoding::kPacked, in);
+  const Buffer numbers = decode_row_numbers(count, in);
+  const auto rows = elements<uint32_t>(numbers);
+  const Buffer patches = get<T>(rows.size(), Encoding::kPacked, in);
+  for (size_t i = 0; i < rows.size(); ++i) elements<T>(values)[rows[i]] = elements<T>(patches)[i];
+  return values;
+}
+
+template <class T>
+Buffer get_steps(size_t count, Reader& in) {
+  auto sum = in.get<Unsigned<T>>();
+  Buffer values = get<T>(count, Encoding::kPatched, in);
+  for (auto& value : as_unsigned<T>(values)) value = sum += value;
+  return values;
+}
+
+template <class T>
+Buffer get_scaled(size_t count, Reader& in) {
+  const auto low = in.get<Unsigned<T>>();
+  const auto factor = in.get<Unsigned<T>>();
+  Buffer values = get<T>(count, Encoding::kSteps, in);
+  vectorized([=, all = as_unsigned<T>(values)] {
+    for (auto& value : all) value = value * factor + low;
+  });
+  return values;
+}
+
+template <class T>
+Buffer get_runs(size_t count, Reader& in) {
+  const Buffer numbers = decode_row_numbers(count - 1, in);
+  const auto ends = elements<uint32_t>(numbers);
+  const Buffer heads = get<T>(ends.size() + 1, Encoding::kScaled, in);
+  Buffer values = uninitialised<T>(count);
+  vectorized([=, heads = as_unsigned<T>(heads), to = as_unsigned<T>(values).data()] {
+    size_t done = 0;
+    for (size_t run = 0; run < ends.size(); done = ends[run++] + 1) {
+      BitPacking<Unsigned<T>>::fill(to + done, ends[run] + 1 - done, heads[run]);
+    }
+    BitPacking<Unsigned<T>>::fill(to + done, count - done, heads.back());
+  });
+  return values;
+}
+
+template <class T>
+Buffer get(size_t count, Encoding most, Reader& in) {
+  Buffer values;
+  if (count == 0) return values;
+  const auto encoding = in.get<Encoding>();
+  check_encoding(encoding <= most);
+  switch (encoding) {
+    case Encoding::kPacked:
+      return get_packed<T>(count, in);
+    case Encoding::kPatched:
+      return get_patched<T>(count, in);
+    case Encoding::kSteps:
+      return get_steps<T>(count, in);
+    case Encoding::kScaled:
+      return get_scaled<T>(count, in);
+    case Encoding::kRuns:
+      return get_runs<T>(count, in);
+    case Encoding::kPlain:
+      values.append(in.view(count * sizeof(T)));
+  }
+  return values;
+}
+
+}  // namespace
+
+template <class T>
+void encode_integers(std::span<const T> values, Effort effort, Buffer& out) {
+  effort == Effort::kQuick ? put_quickly(values, out) : put_thoroughly(values, Encoding::kRuns, out);
+}
+
+template <class T>
+Buffer decode_integers(size_t count, Reader& in) {
+  return get<T>(count, Encoding::kRuns, in);
+}
+
+template void encode_integers(std::span<const int32_t>, Effort, Buffer&);
+template void encode_integers(std::span<const int64_t>, Effort, Buffer&);
+template Buffer decode_integers<int32_t>(size_t, Reader&);
+template Buffer decode_integers<int64_t>(size_t, Reader&);
+
+// Stored as the gap before each.
+void encode_row_numbers(std::span<const uint32_t> numbers, Buffer& out) {
+  out.put(static_cast<uint32_t>(numbers.size()));
+  std::vector<int32_t> gaps(numbers.begin(), numbers.end());
+  for (size_t i = 1; i < numbers.size(); ++i) gaps[i] = numbers[i] - numbers[i - 1] - 1;
+  put_quickly<int32_t>(gaps, out);
+}
+
+Buffer decode_row_numbers(size_t rows, Reader& in) {
+  const size_t count = in.get<uint32_t>();
+  check_encoding(count <= rows);
+  Buffer numbers = get<int32_t>(count, Encoding::kPacked, in);
+  uint64_t next = 0;
+  for (uint32_t& number : elements<uint32_t>(numbers)) {
+    next += uint64_t{number} + 1;
+    number = next - 1;
+  }
+  check_encoding(next <= rows);
+  return numbers;
+}
+
+}  // namespace millrace

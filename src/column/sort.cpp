@@ -1,0 +1,206 @@
+// Sorting reads each key as a series of 64-bit words whose unsigned order is the key's order. Rows are radix
+// sorted by one word, and only those that tie go on to the next.
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "base/simd.h"
+#include "column/flags.h"
+#include "column/kernels.h"
+
+namespace millrace {
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+constexpr size_t kInsertionRowsMax = 24;
+constexpr size_t kCharsPerWord = 7;  // The last byte says how many there are, or that more follow.
+constexpr int kStringWordsMax = 8;   // Longer common prefixes are left to comparison.
+constexpr int kNullWord = -1;
+constexpr int kDigitBitsMax = 11;
+
+uint64_t ordered_word(double value) {
+  if (value != value) return ~uint64_t{0};
+  const auto bits = std::bit_cast<uint64_t>(value + 0.0);
+  return (bits & kSignBit) != 0 ? ~bits : bits | kSignBit;
+}
+
+uint64_t ordered_word(std::string_view text, size_t index) {
+  text.remove_prefix(std::min(text.size(), index * kCharsPerWord));
+  uint64_t word = 0;
+  if (text.size() > kCharsPerWord) {
+    std::memcpy(&word, text.data(), sizeof(word));
+    return (std::byteswap(word) & ~uint64_t{0xff}) | (kCharsPerWord + 1);
+  }
+  for (size_t i = 0; i < text.size(); ++i) word |= uint64_t{static_cast<uint8_t>(text[i])} << (56 - 8 * i);
+  return word | text.size();
+}
+
+// Stably sorts by the `bits` bits above the low 32. Returns whichever array holds the result.
+uint64_t* radix_sort(uint64_t* items, uint64_t* spare, size_t count, int bits) {
+  const int passes = bits > kDigitBitsMax ? 2 : 1;
+  const int digit_bits = (bits + passes - 1) / passes;
+  const size_t mask = (size_t{1} << digit_bits) - 1;
+  uint32_t starts[2][1 << kDigitBitsMax];
+  for (auto& counts : starts) std::fill_n(counts, mask + 1, 0);
+  for (size_t i = 0; i < count; ++i) {
+    ++starts[0][items[i] >> 32 & mask];
+    if (passes == 2) ++starts[1][items[i] >> (32 + digit_bits)];
+  }
+  for (int pass = 0; pass < passes; ++pass) {
+    uint32_t* next = starts[pass];
+    std::exclusive_scan(next, next + mask + 1, next, 0U);
+    const int shift = 32 + pass * digit_bits;
+    for (size_t i = 0; i < count; ++i) spare[next[items[i] >> shift & mask]++] = items[i];
+    std::swap(items, spare);
+  }
+  return items;
+}
+
+class Sorter {
+ public:
+  Sorter(const Batch& batch, std::span<const SortKey> keys)
+      : batch_(batch),
+        keys_(keys),
+        rows_(batch.rows),
+        scratch_(std::make_unique_for_overwrite<uint64_t[]>(2 * batch.rows)) {}
+
+  Rows run() && {
+    std::iota(rows_.begin(), rows_.end(), 0);
+    sort(0, rows_.size(), start_of(0));
+    return std::move(rows_);
+  }
+
+ private:
+  struct Level {
+    size_t key;
+    int word;
+  };
+
+  const Column& column_of(size_t key) const { return batch_.columns[keys_[key].column]; }
+
+  Level start_of(size_t key) const {
+    return {key, key < keys_.size() && !column_of(key).nulls.empty() ? kNullWord : 0};
+  }
+
+  // Where to go on among rows that tie with `row` at `level`.
+  Level after(Level level, uint32_t row) const {
+    const Column& column = column_of(level.key);
+    bool more = false;
+    if (level.word == kNullWord) {
+      more = !column.is_null(row);
+    } else if (column.type.layout() == Layout::kString) {
+      more = column.string(row).size() > (level.word + 1) * kCharsPerWord;
+    } else {
+      more = column.type.layout() == Layout::kInt128 && level.word == 0;
+    }
+    return more ? Level{level.key, level.word + 1} : start_of(level.key + 1);
+  }
+
+  bool has_words(Level level) const {
+    const Type type = column_of(level.key).type;
+    const bool by_value =
+        type.id == TypeId::kInterval || (type.id == TypeId::kNumeric && type.precision == 0);
+    return level.word == kNullWord || (!by_value && level.word < kStringWordsMax);
+  }
+
+  void load_words(std::span<const uint32_t> rows, Level level, uint64_t* __restrict words) const {
+    const Column& column = column_of(level.key);
+    if (level.word == kNullWord) {
+      for (size_t i = 0; i < rows.size(); ++i)
+        words[i] = column.is_null(rows[i]) != keys_[level.key].nulls_first;
+      return;
+    }
+    const uint64_t flip = keys_[level.key].descending ? ~uint64_t{0} : 0;
+    with_slot_type(column.type.layout(), [&]<class T>(T) {
+      const T* slots = column.as<T>().data();
+      const auto word_of = [&](T slot) -> uint64_t {
+        if constexpr (std::is_same_v<T, uint32_t>) {
+          return ordered_word(column.strings[slot], level.word);
+        } else if constexpr (std::is_same_v<T, double>) {
+          return ordered_word(slot);
+        } else if constexpr (std::is_same_v<T, Int128>) {
+          return level.word == 0 ? static_cast<uint64_t>(slot >> 64) ^ kSignBit : static_cast<uint64_t>(slot);
+        } else {
+          return static_cast<uint64_t>(int64_t{slot}) ^ kSignBit;
+        }
+      };
+      for (size_t i = 0; i < rows.size(); ++i) words[i] = word_of(slots[rows[i]]) ^ flip;
+    });
+  }
+
+  void sort(size_t begin, size_t count, Level level) {
+    if (count < 2 || level.key == keys_.size()) return;
+    const std::span<uint32_t> rows(rows_.data() + begin, count);
+    if (!has_words(level)) return sort_by_comparing(rows, level.key);
+    uint64_t* words = scratch_.get() + begin;
+    load_words(rows, level, words);
+    if (count > kInsertionRowsMax && !std::is_sorted(words, words + count))
+      return sort_by_radix(begin, count, level);
+
+    for (size_t i = 1; i < count; ++i) {
+      for (size_t at = i; at > 0 && words[at] < words[at - 1]; --at) {
+        std::swap(words[at], words[at - 1]);
+        std::swap(rows[at], rows[at - 1]);
+      }
+    }
+    for (size_t first = 0, end = 1; first < count; first = end++) {
+      while (end < count && words[end] == words[first]) ++end;
+      if (end - first > 1) sort(begin + first, end - first, after(level, rows[first]));
+    }
+  }
+
+  // Sorts by just enough of the words' leading bits to leave few ties, then takes up the ties again.
+  void sort_by_radix(size_t begin, size_t count, Level level) {
+    uint32_t* rows = rows_.data() + begin;
+    uint64_t* items = scratch_.get() + begin;
+    const auto [low, high] = vectorized([=] {
+      std::pair range(items[0], items[0]);
+      for (size_t i = 1; i < count; ++i)
+        range = {std::min(range.first, items[i]), std::max(range.second, items[i])};
+      return range;
+    });
+    const int width = std::bit_width(high - low);
+    const int bits = std::min({width, static_cast<int>(std::bit_width(count)) + 4, 2 * kDigitBitsMax});
+    vectorized([=, low = low] {
+      for (size_t i = 0; i < count; ++i) items[i] = (items[i] - low) >> (width - bits) << 32 | rows[i];
+    });
+    const uint64_t* sorted = radix_sort(items, items + rows_.size(), count, bits);
+    vectorized([=] {
+      for (size_t i = 0; i < count; ++i) rows[i] = static_cast<uint32_t>(sorted[i]);
+    });
+
+    // Even entries are the first row of a tie, and odd ones its last.
+    const auto ties_next = [sorted](size_t i) { return (sorted[i] ^ sorted[i + 1]) >> 32 == 0; };
+    Rows edges = rows_where(count - 2, [=](size_t i) { return ties_next(i) != ties_next(i + 1); });
+    for (uint32_t& edge : edges) ++edge;
+    if (ties_next(0)) edges.insert(edges.begin(), 0);
+    if (ties_next(count - 2)) edges.push_back(count - 1);
+    for (size_t i = 0; i < edges.size(); i += 2) {
+      sort(begin + edges[i], edges[i + 1] + 1 - edges[i],
+           bits == width ? after(level, rows[edges[i]]) : level);
+    }
+  }
+
+  void sort_by_comparing(std::span<uint32_t> rows, size_t first_key) const {
+    std::ranges::sort(rows, [&](uint32_t a, uint32_t b) {
+      for (const SortKey& key : keys_.subspan(first_key)) {
+        const Column& column = batch_.columns[key.column];
+        if (column.is_null(a) != column.is_null(b)) return column.is_null(a) == key.nulls_first;
+        if (const int order = compare_values(column, a, column, b); order != 0)
+          return (order > 0) == key.descending;
+      }
+      return a < b;
+    });
+  }
+
+  const Batch& batch_;
+  std::span<const SortKey> keys_;
+  Rows rows_;
+  std::unique_ptr<uint64_t[]> scratch_;
+};
+
+}  // namespace
+
+Rows sorted_rows(const Batch& batch, std::span<const SortKey> keys) { return Sorter(batch, keys).run(); }
+
+}  // namespace millrace
