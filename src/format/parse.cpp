@@ -74,9 +74,13 @@ auto choose_parser(Type type) -> void (*)(std::string_view, const Options&, Colu
     case TypeId::kInterval:
       return append_plain<Int128,
                           [](std::string_view text) { return std::bit_cast<Int128>(parse_interval(text)); }>;
-    default:
+    case TypeId::kLocalTimestamp:
+      return append_plain<int64_t, parse_local_timestamp>;
+    case TypeId::kText:
+    case TypeId::kBytes:
       return append_text;
   }
+  panic("unknown type");
 }
 
 }  // namespace

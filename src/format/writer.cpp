@@ -30,6 +30,11 @@ void write_timestamp(Buffer& out, const Column& column, size_t row, const Settin
   print_timestamp(out, column.as<int64_t>()[row], settings.zone);
 }
 
+template <char kSeparator>
+void write_local_timestamp(Buffer& out, const Column& column, size_t row, const Settings&) {
+  print_local_timestamp(out, column.as<int64_t>()[row], kSeparator);
+}
+
 void print_copy_field(Buffer& out, std::string_view text, char delimiter) {
   constexpr std::string_view kControlLetters = "btnvfr";
   for (const char c : text) {
@@ -105,9 +110,12 @@ Write choose_text(Type type) {
     case TypeId::kText:
     case TypeId::kJsonb:
       return write_string<kStyle>;
-    default:
+    case TypeId::kLocalTimestamp:
+      return write_local_timestamp<' '>;
+    case TypeId::kBytes:
       return write_hex<kStyle>;
   }
+  panic("unknown type");
 }
 
 template <Style kStyle>
@@ -128,6 +136,8 @@ Write choose_json(Type type) {
       return write_quoted<write_slot<Int128, print_uuid>>;
     case TypeId::kTimestamp:
       return write_quoted<write_slot<int64_t, print_rfc3339>>;
+    case TypeId::kLocalTimestamp:
+      return write_quoted<write_local_timestamp<'T'>>;
     case TypeId::kDate:
       return write_quoted<write_slot<int32_t, print_date>>;
     case TypeId::kInterval:
