@@ -49,6 +49,7 @@ class Windows {
   Timestamp start_after(Timestamp time) const;
   bool is_local_edge(Timestamp time) const;
   Duration offset_at(Timestamp time) const;
+  Timestamp offset_change(Timestamp before, Timestamp after) const;
 
   WindowSpec spec_;
   absl::TimeZone zone_;

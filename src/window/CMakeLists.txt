@@ -1,0 +1,1 @@
+millrace_layer(window USES millrace_format TEST_USES millrace_sim)

@@ -1,0 +1,19 @@
+#include "window/plan.h"
+
+namespace millrace::window {
+
+void check(const ViewPlan& plan) {
+  if (plan.format != ViewPlan().format) {
+    throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
+  }
+  const Windows windows(plan.window);
+  if (std::min(plan.window.slide, plan.window.size) < ViewPlan::kSlideMin) {
+    throw Error(sqlstate::kInvalidParameter, "a view's size and slide must be at least {} ms",
+                ViewPlan::kSlideMin / 1ms);
+  }
+  if (plan.revise_every && (*plan.revise_every < 100ms || *plan.revise_every > 24h)) {
+    throw Error(sqlstate::kInvalidParameter, "revise_every must be between 100 ms and 24 hours");
+  }
+}
+
+}  // namespace millrace::window
