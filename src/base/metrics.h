@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -24,11 +25,16 @@ class Metrics {
   }
 
   std::map<std::string, int64_t> read() const {
+    if (refresh_) refresh_();
     const std::scoped_lock lock(mutex_);
     return {values_.begin(), values_.end()};
   }
 
+  // For values that are cheaper to ask for than to keep current. Set once, before other threads start.
+  void before_read(std::function<void()> refresh) { refresh_ = std::move(refresh); }
+
  private:
+  std::function<void()> refresh_;
   mutable std::mutex mutex_;
   std::map<std::string, Value, std::less<>> values_;
 };

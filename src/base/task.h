@@ -89,6 +89,24 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
+namespace task_detail {
+
+// For code outside any coroutine that runs a loop until `task` ends.
+template <class T>
+Task<> capture(Task<T> task, Outcome<T>& outcome) {
+  try {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+    } else {
+      outcome.return_value(co_await task);
+    }
+  } catch (...) {
+    outcome.unhandled_exception();
+  }
+}
+
+}  // namespace task_detail
+
 // Owns tasks that nobody awaits, and cancels those still running when it is destroyed. A task must not
 // destroy its own scope. An exception that leaves a task is a bug, and stops the process.
 class TaskScope {

@@ -55,7 +55,7 @@ class World {
   T run(Task<T> task, Duration limit = 60s) {
     task_detail::Outcome<T> outcome;
     TaskScope scope;
-    scope.spawn(capture(std::move(task), outcome));
+    scope.spawn(task_detail::capture(std::move(task), outcome));
     if (!run_until([&] { return scope.size() == 0; }, limit)) {
       throw Error(sqlstate::kCancelled, "a task was still waiting after {} simulated ms", limit / 1ms);
     }
@@ -87,19 +87,6 @@ class World {
       return std::tie(due, order) > std::tie(other.due, other.order);
     }
   };
-
-  template <class T>
-  static Task<> capture(Task<T> task, task_detail::Outcome<T>& outcome) {
-    try {
-      if constexpr (std::is_void_v<T>) {
-        co_await task;
-      } else {
-        outcome.return_value(co_await task);
-      }
-    } catch (...) {
-      outcome.unhandled_exception();
-    }
-  }
 
   void schedule(Process* owner, Duration delay, Callback callback);
   void run_next_event();

@@ -1,0 +1,61 @@
+#include <fmt/core.h>
+#include <spdlog/cfg/helpers.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+// Read by jemalloc. Batches, slices and panes are large and short-lived, and faulting their pages in again
+// costs more than filling them. So use huge pages, keep freed ones for a while, and let threads share them.
+extern "C" {
+const char* malloc_conf =
+    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true";
+}
+
+namespace {
+
+void set_up_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+
+  // A node keeps every component open.
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+  }
+
+  spdlog::set_default_logger(spdlog::stderr_color_mt("millrace"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  if (const char* level = std::getenv("MILLRACE_LOG")) spdlog::cfg::helpers::load_levels(level);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  using millrace::cli::Command;
+  set_up_process();
+
+  CLI::App app(
+      "Millrace stores streams of records on a replicated cluster, and keeps windowed queries over them.\n"
+      "Try `millrace demo`, or `millrace up` for an empty local cluster.",
+      "millrace");
+  app.set_version_flag("--version", "millrace " MILLRACE_VERSION);
+  app.require_subcommand(0, 1);
+  std::map<std::string, Command::Action> actions;
+  for (const auto& [name, command] : Command::all()) {
+    actions[name] = command->define(*app.add_subcommand(name, command->summary));
+  }
+
+  try {
+    app.parse(argc, argv);
+    if (!app.get_subcommands().empty()) return actions.at(app.get_subcommands().front()->get_name())();
+    fmt::print(stderr, "{}", app.help());
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "millrace: {}\n", error.what());
+  }
+  return EXIT_FAILURE;
+}

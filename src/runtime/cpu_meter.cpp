@@ -1,0 +1,53 @@
+#include "runtime/cpu_meter.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace millrace {
+namespace {
+
+constexpr std::array kWorkNames = {"log", "intake", "flush", "pane", "scan", "merge"};
+
+int64_t read_micros(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
+}
+
+int64_t resident_bytes() {
+  int64_t mapped_pages = 0;
+  int64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+CpuMeter::CpuMeter(Metrics& metrics) {
+  for (size_t work = 0; work < work_micros_.size(); ++work) {
+    work_micros_[work] = &metrics[fmt::format("cpu_micros_total{{work=\"{}\"}}", kWorkNames.at(work))];
+  }
+  clockid_t loop_clock{};
+  pthread_getcpuclockid(pthread_self(), &loop_clock);
+  metrics.before_read([&metrics, loop_clock] {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    metrics["cpu_micros_total{work=\"loop\"}"] = read_micros(loop_clock);
+    metrics["process_cpu_micros_total"] = read_micros(CLOCK_PROCESS_CPUTIME_ID);
+    metrics["process_page_faults_total"] = usage.ru_minflt + usage.ru_majflt;
+    metrics["process_resident_bytes"] = resident_bytes();
+    metrics["process_resident_peak_bytes"] = usage.ru_maxrss * 1024;
+  });
+}
+
+void CpuMeter::charge(Priority priority) {
+  thread_local int64_t charged_micros = 0;
+  const int64_t used_micros = read_micros(CLOCK_THREAD_CPUTIME_ID);
+  *work_micros_[static_cast<size_t>(priority)] += used_micros - std::exchange(charged_micros, used_micros);
+}
+
+}  // namespace millrace

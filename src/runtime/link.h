@@ -1,0 +1,92 @@
+// One TCP connection that carries checksummed messages, in the clear or under TLS.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <optional>
+
+#include "base/network.h"
+#include "base/time.h"
+#include "runtime/tls.h"
+
+namespace millrace {
+
+// A frame is a mark, a 32-bit size, a CRC-32C of the message seeded with that size, and the message. The
+// first message each way is a small greeting, which must come within a few seconds.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  // None is called from within a call to the link, nor after close().
+  struct Events {
+    std::function<void(Link&, Bytes)> on_greeting;
+    std::function<void(Link&, Bytes)> on_message;
+    // `notable` if it points to a mistake in the setup, rather than to a peer that is down.
+    std::function<void(Link&, std::string_view why, bool notable)> on_failure;
+  };
+
+  Link(Socket socket, const Events& events);
+
+  // `tls` may be null. An accepted link uses it only if the peer starts TLS.
+  void dial(const Address& address, TlsContext tls);
+  void accept(TlsContext tls);
+  void send(Bytes message);
+  void close();
+  // Fails the link once the peer has had time to read what was sent.
+  void close_soon() { fail_after(1s, "refused"); }
+
+  size_t queued_bytes() const { return queued_bytes_; }
+  bool encrypted() const { return tls_.has_value(); }
+  bool peer_has_certificate();
+  bool peer_is_local() const;
+
+ private:
+  using ErrorCode = boost::system::error_code;
+
+  struct FrameHeader {
+    std::array<char, 4> mark = {'M', 'R', 'C', '1'};  // With the protocol's version.
+    uint32_t size = 0;
+    uint32_t checksum = 0;
+  };
+
+  // Makes a completion handler that fails the link on an error, and otherwise calls `next`.
+  template <class Next>
+  auto then(Next next);
+  template <class Action>
+  void with_stream(Action action);
+
+  void connect(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  void secure(boost::asio::ssl::stream_base::handshake_type side);
+  void start();
+  void fail_after(Duration delay, std::string why, bool notable = false);
+  void on_error(ErrorCode error);
+  void fail(std::string_view why, bool notable = false);
+
+  void read();
+  void on_read(size_t count);
+  void deliver();
+  void write();
+  void on_written(size_t count);
+
+  Socket socket_;
+  const Events& events_;
+  boost::asio::steady_timer deadline_;
+  TlsContext context_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  bool started_ = false;
+  bool greeted_ = false;
+  bool closed_ = false;
+
+  Buffer staging_;                    // Bytes read, but not yet placed in a message.
+  std::optional<FrameHeader> frame_;  // Of the message that is arriving.
+  Buffer message_;
+
+  std::deque<Bytes> outgoing_;
+  Buffer tail_;  // Headers and small messages that follow `outgoing_`.
+  size_t queued_bytes_ = 0;
+  bool writing_ = false;
+};
+
+}  // namespace millrace

@@ -1,0 +1,155 @@
+#include "runtime/posix_disk.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "runtime/witness.h"
+
+namespace millrace {
+namespace {
+
+namespace fs = std::filesystem;
+
+void check(const std::error_code& error, std::string_view action, const fs::path& path) {
+  if (!error) return;
+  errno = error.value();
+  throw_io_error(action, path.native());
+}
+
+void sync_names(const fs::path& directory) {
+  const Descriptor file(directory, O_RDONLY | O_DIRECTORY);
+  if (fsync(file.number()) != 0) throw_io_error("sync", directory.native());
+}
+
+// The parent is synced even if the directory exists, since whoever made it may not have got that far.
+const fs::path& make_durably(const fs::path& directory) {
+  if (std::error_code error; !fs::exists(directory.parent_path(), error))
+    make_durably(directory.parent_path());
+  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) throw_io_error("create", directory.native());
+  sync_names(directory.parent_path());
+  return directory;
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(std::string path, OpenMode mode)
+      : path_(std::move(path)), cached_(path_, mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT) {
+    if (mode != OpenMode::kDirect) return;
+    // A file system without O_DIRECT refuses the flag, and then writes simply go through the cache.
+    fcntl(direct_.emplace(path_, O_WRONLY).number(), F_SETFL, O_DIRECT);
+  }
+
+  uint64_t size() const override {
+    struct stat status{};
+    if (fstat(cached_.number(), &status) != 0) throw_io_error("measure", path_);
+    return status.st_size;
+  }
+
+  Bytes read(uint64_t offset, size_t size) const override {
+    Buffer buffer;
+    char* bytes = buffer.extend(size);
+    size_t done = 0;
+    while (done < size) {
+      const ssize_t count = pread(cached_.number(), bytes + done, size - done, offset + done);
+      if (count == 0) break;
+      if (count < 0 && errno != EINTR) throw_io_error("read", path_);
+      done += std::max<ssize_t>(count, 0);
+    }
+    buffer.truncate(done);
+    return buffer.share();
+  }
+
+  void write(uint64_t offset, std::string_view bytes) override {
+    const int file = (direct_ ? *direct_ : cached_).number();
+    for (size_t done = 0; done < bytes.size();) {
+      const ssize_t count = pwrite(file, bytes.data() + done, bytes.size() - done, offset + done);
+      if (count < 0 && errno != EINTR) throw_io_error("write", path_);
+      done += std::max<ssize_t>(count, 0);
+    }
+  }
+
+  void sync() override {
+    if (fdatasync(cached_.number()) != 0) throw_io_error("sync", path_);
+  }
+
+ private:
+  std::string path_;
+  Descriptor cached_;
+  std::optional<Descriptor> direct_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(const std::string& directory, const Address& node)
+      : root_(fs::weakly_canonical(fs::absolute(directory))),
+        lock_(make_durably(root_), O_RDONLY | O_DIRECTORY),
+        witness_(node) {
+    if (flock(lock_.number(), LOCK_EX | LOCK_NB) != 0) {
+      throw Error(sqlstate::kIo, "another node is using {}", root_.native());
+    }
+  }
+
+  std::shared_ptr<File> open(const std::string& path, OpenMode mode) override {
+    return std::make_shared<PosixFile>(root_ / path, mode);
+  }
+
+  bool exists(const std::string& path) override {
+    std::error_code error;
+    const bool found = fs::exists(root_ / path, error);
+    check(error, "find", root_ / path);
+    return found;
+  }
+
+  std::vector<std::string> list(const std::string& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator next(root_ / directory, error), end; next != end; next.increment(error)) {
+      names.push_back(next->path().filename());
+    }
+    if (error != std::errc::no_such_file_or_directory) check(error, "list", root_ / directory);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void make_directory(const std::string& path) override { make_durably(root_ / path); }
+
+  void rename(const std::string& from, const std::string& to) override {
+    std::error_code error;
+    fs::rename(root_ / from, root_ / to, error);
+    check(error, "rename", root_ / from);
+  }
+
+  void remove(const std::string& path) override {
+    std::error_code error;
+    fs::remove_all(root_ / path, error);
+    if (error != std::errc::no_such_file_or_directory) check(error, "remove", root_ / path);
+  }
+
+  void sync_directory(const std::string& path) override { sync_names(root_ / path); }
+
+  uint64_t free_bytes() override {
+    struct statvfs status{};
+    if (fstatvfs(lock_.number(), &status) != 0) throw_io_error("measure", root_.native());
+    return status.f_bavail * status.f_frsize;
+  }
+
+  std::optional<Bytes> read_witness() override { return witness_.read(); }
+  void write_witness(std::string_view bytes) override { witness_.write(bytes); }
+
+ private:
+  fs::path root_;
+  Descriptor lock_;
+  Witness witness_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node) {
+  return std::make_unique<PosixDisk>(directory, node);
+}
+
+}  // namespace millrace

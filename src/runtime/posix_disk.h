@@ -1,0 +1,12 @@
+// A real data directory.
+#pragma once
+
+#include "base/disk.h"
+#include "base/network.h"
+
+namespace millrace {
+
+// Creates the directory if need be, and locks it against other processes. `node` names the witness.
+std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node);
+
+}  // namespace millrace

@@ -1,0 +1,148 @@
+#include "runtime/system_runtime.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <fstream>
+#include <random>
+
+#include "runtime/cpu_meter.h"
+#include "runtime/posix_disk.h"
+#include "runtime/timer_queue.h"
+#include "runtime/worker_pool.h"
+
+namespace millrace {
+namespace {
+
+namespace asio = boost::asio;
+
+// Scans and merges get about a quarter of a core that they share with anything more urgent.
+constexpr int kBackgroundNiceness = 5;
+
+std::mt19937_64 seeded_engine() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+void await_signal(asio::signal_set& signals, std::function<void()> handler) {
+  signals.async_wait([&signals, handler = std::move(handler)](boost::system::error_code error, int) {
+    if (error) return;
+    await_signal(signals, handler);
+    handler();
+  });
+}
+
+}  // namespace
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                         : std::thread::hardware_concurrency();
+}
+
+size_t usable_memory_bytes() {
+  size_t bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  for (const char* path : {"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}) {
+    if (size_t limit = 0; std::ifstream(path) >> limit) bytes = std::min(bytes, limit);
+  }
+  return bytes;
+}
+
+// In the order of construction. Callbacks that never ran may own timers, files and memory, so the loop and
+// the pools, which hold those callbacks, are destroyed before the rest.
+struct SystemRuntime::Parts {
+  explicit Parts(const RuntimeOptions& options)
+      : threads(options.threads > 0 ? options.threads : usable_cores()),
+        memory(options.memory_bytes > 0 ? options.memory_bytes : usable_memory_bytes() / 2),
+        network(make_tcp_network(io, metrics, options.network)) {
+    if (!options.data_directory.empty()) disk = open_posix_disk(options.data_directory, network->self());
+  }
+
+  size_t threads;
+  MemoryBudget memory;
+  Metrics metrics;
+  CpuMeter cpu{metrics};
+  std::mt19937_64 engine = seeded_engine();
+  std::unique_ptr<Disk> disk;
+  asio::io_context io{1};
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
+  TimerQueue timers{io};
+  std::optional<asio::signal_set> signals;
+  std::unique_ptr<Network> network;
+  WorkerPool log{"log", 1};
+  // Two at least, so that a flush which waits for the disk does not hold up a final.
+  WorkerPool foreground{"worker", std::max<size_t>(threads, 2)};
+  // Threads of their own, because an unprivileged thread cannot take back the priority that it gave up.
+  WorkerPool background{"background", threads, kBackgroundNiceness};
+};
+
+SystemRuntime::SystemRuntime(RuntimeOptions options) : parts_(std::make_unique<Parts>(options)) {}
+
+SystemRuntime::~SystemRuntime() {
+  for (WorkerPool* pool : {&parts_->background, &parts_->foreground, &parts_->log}) pool->stop();
+}
+
+asio::io_context& SystemRuntime::io() { return parts_->io; }
+
+void SystemRuntime::run() { parts_->io.run(); }
+
+bool SystemRuntime::run_one() { return parts_->io.run_one() > 0; }
+
+void SystemRuntime::stop() { parts_->io.stop(); }
+
+void SystemRuntime::on_interrupt(std::function<void()> handler) {
+  await_signal(parts_->signals.emplace(parts_->io, SIGINT, SIGTERM), std::move(handler));
+}
+
+Instant SystemRuntime::now() const { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
+
+Timestamp SystemRuntime::wall_time() const {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now());
+}
+
+uint64_t SystemRuntime::random() { return parts_->engine(); }
+
+void SystemRuntime::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
+
+Timer SystemRuntime::after(Duration delay, Callback callback) {
+  return parts_->timers.add(now() + std::clamp<Duration>(delay, 0s, 1'000'000h), std::move(callback));
+}
+
+void SystemRuntime::submit(Priority priority, Callback work, Callback done) {
+  WorkerPool& pool = priority == Priority::kLog   ? parts_->log
+                     : priority < Priority::kScan ? parts_->foreground
+                                                  : parts_->background;
+  pool.submit(priority,
+              [&parts = *parts_, priority, work = std::move(work), done = std::move(done)]() mutable {
+                std::exchange(work, {})();
+                if (done) asio::post(parts.io, std::move(done));
+                parts.cpu.charge(priority);
+              });
+}
+
+size_t SystemRuntime::worker_count() const { return parts_->threads; }
+
+void SystemRuntime::halt(std::string_view why) {
+  spdlog::critical("stopping: {}", why);
+  spdlog::default_logger()->flush();
+  _exit(EXIT_FAILURE);
+}
+
+Network& SystemRuntime::network() { return *parts_->network; }
+
+Disk& SystemRuntime::disk() {
+  invariant(parts_->disk != nullptr, "only a node uses a disk");
+  return *parts_->disk;
+}
+
+MemoryBudget& SystemRuntime::memory() { return parts_->memory; }
+
+Metrics& SystemRuntime::metrics() { return parts_->metrics; }
+
+}  // namespace millrace

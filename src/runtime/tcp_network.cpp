@@ -1,0 +1,212 @@
+#include "runtime/tcp_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <unordered_map>
+
+#include "base/codec.h"
+#include "runtime/endpoint.h"
+#include "runtime/link.h"
+
+namespace millrace {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+// The dialler's greeting. Its messages follow without waiting for the answer, which is a Refusal.
+struct Hello {
+  Address from;
+  Address to;
+  Credentials credentials;
+};
+
+using Refusal = std::optional<std::string>;
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(asio::io_context& io, Metrics& metrics, NetworkOptions options)
+      : io_(io),
+        options_(std::move(options)),
+        accept_pause_(io),
+        links_open_(metrics["network_links"]),
+        links_broken_(metrics["network_links_broken_total"]),
+        messages_sent_(metrics["network_sent_messages_total"]),
+        bytes_sent_(metrics["network_sent_bytes_total"]) {
+    if (options_.listen.empty()) return;
+    acceptor_ = listen_on(io, options_.listen);
+    if (options_.advertise.empty()) {
+      options_.advertise = fmt::format("{}:{}", options_.listen.substr(0, options_.listen.rfind(':')),
+                                       acceptor_->local_endpoint().port());
+    }
+    accept();
+  }
+
+  ~TcpNetwork() override {
+    for (const auto& [link, known] : links_) link->close();
+  }
+
+  const Address& self() const override { return options_.advertise; }
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+
+  void send(const Address& to, Bytes message) override {
+    invariant(message.size() <= kMessageBytesMax, "a message fits the network's limit");
+    ++messages_sent_;
+    bytes_sent_ += static_cast<int64_t>(message.size());
+    Peer& peer = peers_[to];
+    if (!peer.sending) peer.sending = peer.dialled = dial(to);
+    peer.sending->send(std::move(message));
+  }
+
+  size_t queued_bytes(const Address& to) const override {
+    const auto peer = peers_.find(to);
+    return peer == peers_.end() ? 0 : peer->second.sending->queued_bytes();
+  }
+
+  const Credentials* credentials(const Address& address) const override {
+    const auto peer = peers_.find(address);
+    return peer != peers_.end() && peer->second.credentials ? &*peer->second.credentials : nullptr;
+  }
+
+ private:
+  // Two nodes that dial at once have two links. Each keeps sending on its first, and they break together.
+  struct Peer {
+    Link* sending = nullptr;
+    Link* dialled = nullptr;
+    Link* accepted = nullptr;
+    std::optional<Credentials> credentials;
+  };
+
+  struct KnownLink {
+    std::shared_ptr<Link> link;
+    Address peer;  // Empty until an accepted link has been admitted.
+  };
+
+  Link* add_link(tcp::socket socket, Address peer) {
+    const auto link = std::make_shared<Link>(std::move(socket), events_);
+    links_[link.get()] = {link, std::move(peer)};
+    ++links_open_;
+    return link.get();
+  }
+
+  void remove_link(Link* link) {
+    if (!link) return;
+    link->close();
+    links_.erase(link);
+    --links_open_;
+  }
+
+  Link* dial(const Address& to) {
+    Link* link = add_link(tcp::socket(io_), to);
+    link->send(to_bytes(Hello{self(), to, options_.credentials}));
+    link->dial(to, options_.tls);
+    return link;
+  }
+
+  void accept() {
+    acceptor_->async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      if (error == asio::error::operation_aborted) return;
+      if (!error) {
+        add_link(std::move(socket), "")->accept(options_.tls);
+        return accept();
+      }
+      warn(fmt::format("cannot accept a connection: {}", error.message()));
+      accept_pause_.expires_after(100ms);
+      accept_pause_.async_wait([this](boost::system::error_code cancelled) {
+        if (!cancelled) accept();
+      });
+    });
+  }
+
+  void on_greeting(Link& link, Bytes greeting) {
+    try {
+      if (links_.at(&link).peer.empty()) return admit(link, from_bytes<Hello>(std::move(greeting)));
+      if (const auto refusal = from_bytes<Refusal>(std::move(greeting))) on_failure(link, *refusal, true);
+    } catch (const Error& error) {
+      on_failure(link, error.message(), true);
+    }
+  }
+
+  Refusal refusal_for(Link& link, const Hello& hello) const {
+    if (!options_.tls || link.peer_has_certificate()) return std::nullopt;
+    if (!hello.from.empty()) return "it needs nodes to have the cluster's --secret-file";
+    if (!link.encrypted() && !link.peer_is_local()) return "it needs TLS: pass --ca-file";
+    return std::nullopt;
+  }
+
+  void admit(Link& link, Hello hello) {
+    const Refusal refusal = refusal_for(link, hello);
+    link.send(to_bytes(refusal));
+    if (refusal) return link.close_soon();
+
+    // A node that dialled another name for this one would take whatever came over this link to be from that
+    // name. So it is a visitor, like a client, and gets only answers.
+    const bool is_node = options_.tls ? link.peer_has_certificate() : !hello.from.empty();
+    const bool is_visitor = hello.from.empty() || hello.to != self();
+    const Address name = is_visitor ? fmt::format("visitor#{}", ++visitors_) : hello.from;
+    if (const auto old = peers_.find(name); old != peers_.end() && old->second.accepted) drop_peer(name);
+
+    links_.at(&link).peer = name;
+    Peer& peer = peers_[name];
+    peer.accepted = &link;
+    if (!peer.sending) peer.sending = &link;
+    if (!is_node) peer.credentials = std::move(hello.credentials);
+  }
+
+  void on_message(Link& link, Bytes message) {
+    const Address& peer = links_.at(&link).peer;
+    if (!peer.empty()) receiver_.on_message(peer, std::move(message));
+  }
+
+  void on_failure(Link& link, std::string_view why, bool notable) {
+    const Address peer = links_.at(&link).peer;
+    if (peer.empty()) return remove_link(&link);
+    if (notable) {
+      warn(fmt::format("cannot link to {}: {}", peer, why));
+    } else {
+      spdlog::debug("lost the link to {}: {}", peer, why);
+    }
+    drop_peer(peer);
+  }
+
+  void drop_peer(const Address& address) {
+    const Peer peer = std::move(peers_.extract(address).mapped());
+    remove_link(peer.dialled);
+    remove_link(peer.accepted);
+    ++links_broken_;
+    receiver_.on_link_broken(address);
+  }
+
+  void warn(const std::string& text) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < quiet_until_) return;
+    quiet_until_ = now + 10s;
+    spdlog::warn("{}", text);
+  }
+
+  asio::io_context& io_;
+  NetworkOptions options_;
+  std::optional<tcp::acceptor> acceptor_;
+  asio::steady_timer accept_pause_;
+  Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
+  const Link::Events events_{std::bind_front(&TcpNetwork::on_greeting, this),
+                             std::bind_front(&TcpNetwork::on_message, this),
+                             std::bind_front(&TcpNetwork::on_failure, this)};
+  std::unordered_map<Link*, KnownLink> links_;
+  std::unordered_map<Address, Peer> peers_;
+  uint64_t visitors_ = 0;
+  std::chrono::steady_clock::time_point quiet_until_;
+  Metrics::Value& links_open_;
+  Metrics::Value& links_broken_;
+  Metrics::Value& messages_sent_;
+  Metrics::Value& bytes_sent_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_tcp_network(asio::io_context& io, Metrics& metrics, NetworkOptions options) {
+  return std::make_unique<TcpNetwork>(io, metrics, std::move(options));
+}
+
+}  // namespace millrace

@@ -1,0 +1,27 @@
+// The Network over TCP.
+#pragma once
+
+#include "base/metrics.h"
+#include "base/network.h"
+#include "runtime/tls.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace millrace {
+
+struct NetworkOptions {
+  Address listen;     // Empty in a client.
+  Address advertise;  // The node's name. Defaults to `listen`, with the port chosen if that was 0.
+  // With it, links are dialled over TLS, only holders of a certificate are taken for nodes, and only clients
+  // on loopback may link in the clear.
+  TlsContext tls;
+  Credentials credentials;  // A client's.
+};
+
+// Throws Error if it cannot listen.
+std::unique_ptr<Network> make_tcp_network(boost::asio::io_context& io, Metrics& metrics,
+                                          NetworkOptions options);
+
+}  // namespace millrace

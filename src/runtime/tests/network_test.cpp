@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/rpc.h"
+#include "runtime/system_runtime.h"
+
+namespace millrace {
+namespace {
+
+struct Echo {
+  static constexpr std::string_view kName = "test.echo";
+  using Reply = std::pair<std::string, Bytes>;  // The user, and the payload.
+  Bytes payload;
+  Permission permission() const { return {}; }
+};
+
+class Server {
+ public:
+  explicit Server(TlsContext tls = nullptr, Address listen = "127.0.0.1:0")
+      : runtime_({.network = {.listen = std::move(listen), .tls = std::move(tls)}}) {
+    rpc_.set_gate([](const Credentials& who, std::optional<Permission>) { return "user " + who.user; });
+    thread_ = std::jthread([this] { runtime_.run(); });
+  }
+  ~Server() { runtime_.stop(); }
+
+  Address address() const { return rpc_.self(); }
+
+ private:
+  SystemRuntime runtime_;
+  Rpc rpc_{runtime_};
+  std::shared_ptr<void> serving_ = rpc_.serve<Echo>(
+      [](Caller caller, Echo echo) -> Task<Echo::Reply> { co_return {caller.user, echo.payload}; });
+  std::jthread thread_;
+};
+
+// Who the server takes the caller for.
+std::string identity(const Address& server, NetworkOptions options) {
+  SystemRuntime runtime({.network = std::move(options)});
+  Rpc rpc(runtime);
+  const auto reply = runtime.run(rpc.call(server, Echo{}, 30s));
+  return !reply ? "refused" : reply->first.empty() ? "node" : reply->first;
+}
+
+Task<> expect_echo(Rpc& rpc, Address server, size_t size) {
+  std::string text(size, '\0');
+  for (size_t at = 0; at < size; ++at) text[at] = static_cast<char>(at * 31 + size);
+  const auto reply = co_await rpc.call(server, Echo{Bytes::copy_of(text)}, 30s);
+  EXPECT_TRUE(reply && reply->second.view() == text) << size;
+}
+
+TEST(NetworkTest, CarriesMessagesOfEverySizeWithAndWithoutTls) {
+  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
+    const Server server(tls);
+    SystemRuntime runtime({.network = {.tls = tls}});
+    Rpc rpc(runtime);
+    std::vector<Task<>> calls;
+    for (size_t size = 0; size < 2 << 20; size += 1 + size / 8) {
+      calls.push_back(expect_echo(rpc, server.address(), size));
+    }
+    runtime.run(when_all(runtime, std::move(calls)));
+  }
+}
+
+TEST(NetworkTest, ReconnectsToARestartedNode) {
+  std::optional<Server> server(std::in_place);
+  const Address address = server->address();
+  SystemRuntime runtime;
+  Rpc rpc(runtime);
+  runtime.run(expect_echo(rpc, address, 10));
+  server.reset();
+  EXPECT_FALSE(runtime.run(rpc.call(address, Echo{}, 30s)));
+  server.emplace(nullptr, address);
+  runtime.run(expect_echo(rpc, address, 10));
+}
+
+TEST(NetworkTest, ANodeAnswersToAnyNameForItsPort) {
+  const Server server;
+  const Address alias = "localhost" + server.address().substr(server.address().find(':'));
+  EXPECT_EQ(identity(alias, {.listen = "127.0.0.1:0"}), "node");
+  EXPECT_EQ(identity(alias, {.credentials = {"ann"}}), "user ann");
+  EXPECT_EQ(identity("not an address", {}), "refused");
+}
+
+TEST(NetworkTest, OnlyHoldersOfTheSecretAreNodes) {
+  const std::string secret = "a secret of enough bytes";
+  const Server server(Authority(secret).node_context());
+  const Address address = server.address();
+  const std::string trusted = fmt::format("{}authority-{}.pem", testing::TempDir(), getpid());
+  std::ofstream(trusted) << Authority(secret).certificate();
+
+  EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0", .tls = Authority(secret).node_context()}), "node");
+  EXPECT_EQ(identity(address, {.tls = Authority(secret + "!").node_context()}), "refused");
+  EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0"}), "refused");
+  EXPECT_EQ(identity(address, {.listen = "127.0.0.1:0", .tls = client_context(trusted)}), "refused");
+  EXPECT_EQ(identity(address, {.tls = client_context(trusted), .credentials = {"ann"}}), "user ann");
+  EXPECT_EQ(identity(address, {.credentials = {"ann"}}), "user ann");
+  EXPECT_EQ(identity(Server().address(), {.tls = client_context(trusted)}), "refused");
+  std::remove(trusted.c_str());
+}
+
+TEST(NetworkTest, AShortSecretIsRefused) { EXPECT_THROW(Authority("short"), Error); }
+
+}  // namespace
+}  // namespace millrace

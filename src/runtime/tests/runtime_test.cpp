@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <future>
+
+#include "base/async.h"
+#include "runtime/system_runtime.h"
+#include "runtime/witness.h"
+
+namespace millrace {
+namespace {
+
+TEST(RuntimeTest, TimersFireInOrderUnlessDestroyed) {
+  SystemRuntime runtime;
+  std::string fired;
+  const Timer late = runtime.after(20ms, [&] { fired += 'c'; });
+  Timer cancelled = runtime.after(15ms, [&] { fired += 'b'; });
+  const Timer early = runtime.after(0s, [&] {
+    fired += 'a';
+    cancelled.reset();
+  });
+  runtime.run(sleep(runtime, 20ms));
+  EXPECT_EQ(fired.substr(fired.find('a')), "ac");
+}
+
+TEST(RuntimeTest, ScansCannotKeepAFlushWaiting) {
+  SystemRuntime runtime({.threads = 1});
+  std::promise<void> flushed;
+  const std::shared_future<void> flush = flushed.get_future();
+  for (int scan = 0; scan < 4; ++scan) runtime.submit(Priority::kScan, [flush] { flush.wait(); }, {});
+  runtime.run(offload(runtime, Priority::kFlush, [&] { flushed.set_value(); }));
+  EXPECT_EQ(runtime.run(offload(runtime, Priority::kMerge, [] { return 7; })), 7);
+}
+
+class PosixDiskTest : public testing::Test {
+ protected:
+  ~PosixDiskTest() override {
+    std::filesystem::remove_all(options.data_directory);
+    std::filesystem::remove(Witness::path_for(options.network.advertise));
+  }
+
+  const std::string name = fmt::format("runtime-test-{}", getpid());
+  const RuntimeOptions options{.data_directory = testing::TempDir() + name, .network = {.advertise = name}};
+};
+
+TEST_F(PosixDiskTest, KeepsFilesAndTheWitnessAcrossRestarts) {
+  alignas(kDirectAlignment) static const char block[kDirectAlignment] = "direct";
+  {
+    SystemRuntime runtime(options);
+    Disk& disk = runtime.disk();
+    EXPECT_FALSE(disk.read_witness());
+    disk.write_witness("first");
+    disk.write_witness("second");
+    disk.make_directory("a/b");
+    write_document(disk, "a/manifest", 1, "text");
+    disk.open("a/log", OpenMode::kDirect)->write(kDirectAlignment, {block, sizeof block});
+  }
+  SystemRuntime runtime(options);
+  Disk& disk = runtime.disk();
+  EXPECT_EQ(disk.read_witness()->view(), "second");
+  EXPECT_EQ(disk.list("a"), (std::vector<std::string>{"b", "log", "manifest"}));
+  EXPECT_EQ(read_document(disk, "a/manifest", 1)->view(), "text");
+
+  const auto log = disk.open("a/log", OpenMode::kRead);
+  disk.remove("a");
+  EXPECT_TRUE(disk.list("a").empty());
+  EXPECT_EQ(log->read(kDirectAlignment, 1 << 20).view(), std::string_view(block, sizeof block));
+  EXPECT_THROW(disk.open("a/log", OpenMode::kRead), Error);
+}
+
+TEST_F(PosixDiskTest, OneDirectoryServesOneNode) {
+  const SystemRuntime first(options);
+  EXPECT_THROW(SystemRuntime{options}, Error);
+}
+
+}  // namespace
+}  // namespace millrace

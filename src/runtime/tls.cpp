@@ -1,0 +1,181 @@
+#include "runtime/tls.h"
+
+#include <openssl/core_names.h>
+#include <openssl/param_build.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ssl/context.hpp>
+
+#include "base/error.h"
+
+namespace millrace {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+void check(bool succeeded) {
+  if (succeeded) return;
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  throw Error(sqlstate::kInternal, "cannot set up TLS: {}", reason ? reason : "unknown error");
+}
+
+template <class T>
+std::shared_ptr<T> own(T* object, auto release) {
+  check(object != nullptr);
+  return {object, release};
+}
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+// P-256, because browsers and PostgreSQL's clients do not all take Ed25519. The derivation is slow on
+// purpose: anyone can see the public key, and test guesses at the secret against it.
+std::shared_ptr<EVP_PKEY> derive_key(std::string_view secret) {
+  constexpr std::string_view kSalt = "millrace certificate authority 1";
+  constexpr int kIterations = 100'000;
+  std::array<unsigned char, 31> seed;  // A byte short, and so less than the order of the curve.
+  check(PKCS5_PBKDF2_HMAC(secret.data(), secret.size(), bytes_of(kSalt), kSalt.size(), kIterations,
+                          EVP_sha256(), seed.size(), seed.data()));
+
+  const auto scalar = own(BN_bin2bn(seed.data(), seed.size(), nullptr), BN_clear_free);
+  const auto curve = own(EC_GROUP_new_by_curve_name(NID_X9_62_prime256v1), EC_GROUP_free);
+  const auto point = own(EC_POINT_new(curve.get()), EC_POINT_free);
+  std::array<unsigned char, 65> public_key;
+  check(EC_POINT_mul(curve.get(), point.get(), scalar.get(), nullptr, nullptr, nullptr) &&
+        EC_POINT_point2oct(curve.get(), point.get(), POINT_CONVERSION_UNCOMPRESSED, public_key.data(),
+                           public_key.size(), nullptr));
+
+  const auto builder = own(OSSL_PARAM_BLD_new(), OSSL_PARAM_BLD_free);
+  check(OSSL_PARAM_BLD_push_utf8_string(builder.get(), OSSL_PKEY_PARAM_GROUP_NAME, "P-256", 0) &&
+        OSSL_PARAM_BLD_push_BN(builder.get(), OSSL_PKEY_PARAM_PRIV_KEY, scalar.get()) &&
+        OSSL_PARAM_BLD_push_octet_string(builder.get(), OSSL_PKEY_PARAM_PUB_KEY, public_key.data(),
+                                         public_key.size()));
+  const auto parameters = own(OSSL_PARAM_BLD_to_param(builder.get()), OSSL_PARAM_free);
+  const auto maker = own(EVP_PKEY_CTX_new_from_name(nullptr, "EC", nullptr), EVP_PKEY_CTX_free);
+  EVP_PKEY* key = nullptr;
+  check(EVP_PKEY_fromdata_init(maker.get()) > 0 &&
+        EVP_PKEY_fromdata(maker.get(), &key, EVP_PKEY_KEYPAIR, parameters.get()) > 0);
+  return own(key, EVP_PKEY_free);
+}
+
+TlsContext make_context() {
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  return context;
+}
+
+TlsContext make_cluster_context() {
+  TlsContext context = make_context();
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context->native_handle(), 0);
+  context->set_verify_mode(ssl::verify_peer);
+  return context;
+}
+
+}  // namespace
+
+// A key and its certificate. Certificates never expire, so that no wrong clock can split the cluster. A
+// node's key is never stored, and so lasts only as long as its process.
+struct Authority::Identity {
+  using Extensions = std::vector<std::pair<int, std::string>>;
+
+  Identity(std::shared_ptr<EVP_PKEY> own_key, std::string_view name, Extensions extensions,
+           const Identity* issuer)
+      : key(std::move(own_key)) {
+    X509* subject = certificate.get();
+    const Identity& signer = issuer ? *issuer : *this;
+    uint64_t serial = 1;
+    if (issuer) check(RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) > 0);
+    check(X509_set_version(subject, X509_VERSION_3) && X509_set_pubkey(subject, key.get()) &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(subject), serial) &&
+          ASN1_TIME_set_string_X509(X509_getm_notBefore(subject), "19700101000000Z") &&
+          ASN1_TIME_set_string_X509(X509_getm_notAfter(subject), "99991231235959Z") &&
+          X509_NAME_add_entry_by_NID(X509_get_subject_name(subject), NID_commonName, MBSTRING_ASC,
+                                     bytes_of(name), name.size(), -1, 0) &&
+          X509_set_issuer_name(subject, X509_get_subject_name(signer.certificate.get())));
+
+    X509V3_CTX scope{};
+    X509V3_set_ctx(&scope, signer.certificate.get(), subject, nullptr, nullptr, 0);
+    extensions.emplace_back(NID_subject_key_identifier, "hash");
+    if (issuer) extensions.emplace_back(NID_authority_key_identifier, "keyid");
+    for (const auto& [id, value] : extensions) {
+      const auto extension =
+          own(X509V3_EXT_conf_nid(nullptr, &scope, id, value.c_str()), X509_EXTENSION_free);
+      check(X509_add_ext(subject, extension.get(), -1));
+    }
+    check(X509_sign(subject, signer.key.get(), EVP_sha256()) > 0);
+  }
+
+  void issue_to(ssl::context& context, Extensions extensions) const {
+    const Identity node(own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free),
+                        "Millrace node", std::move(extensions), this);
+    check(SSL_CTX_use_certificate(context.native_handle(), node.certificate.get()) > 0 &&
+          SSL_CTX_use_PrivateKey(context.native_handle(), node.key.get()) > 0);
+  }
+
+  std::shared_ptr<EVP_PKEY> key;
+  std::shared_ptr<X509> certificate = own(X509_new(), X509_free);
+};
+
+Authority::Authority(std::string_view secret) {
+  if (secret.size() < kSecretBytesMin) {
+    throw Error(sqlstate::kInvalidParameter, "the secret needs at least {} bytes; try `openssl rand -hex 32`",
+                kSecretBytesMin);
+  }
+  const Identity::Extensions powers = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                       {NID_key_usage, "critical,keyCertSign"}};
+  root_ = std::make_shared<Identity>(derive_key(secret), "Millrace cluster authority", powers, nullptr);
+}
+
+std::string Authority::certificate() const {
+  const auto text = own(BIO_new(BIO_s_mem()), BIO_free);
+  check(PEM_write_bio_X509(text.get(), root_->certificate.get()));
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(text.get(), &data);
+  return {data, size};
+}
+
+TlsContext Authority::node_context() const {
+  TlsContext context = make_cluster_context();
+  root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth,clientAuth"}});
+  check(X509_STORE_add_cert(SSL_CTX_get_cert_store(context->native_handle()), root_->certificate.get()));
+  return context;
+}
+
+TlsContext Authority::server_context(const std::vector<std::string>& hosts) const {
+  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+  for (const std::string& host : hosts) {
+    boost::system::error_code not_numeric;
+    boost::asio::ip::make_address(host, not_numeric);
+    names += (not_numeric ? ",DNS:" : ",IP:") + host;
+  }
+  TlsContext context = make_context();
+  root_->issue_to(*context, {{NID_ext_key_usage, "serverAuth"}, {NID_subject_alt_name, names}});
+  return context;
+}
+
+TlsContext client_context(const std::string& authority_file) {
+  TlsContext context = make_cluster_context();
+  if (SSL_CTX_load_verify_file(context->native_handle(), authority_file.c_str()) <= 0) {
+    throw Error(sqlstate::kInvalidParameter, "cannot read a PEM certificate from {}", authority_file);
+  }
+  return context;
+}
+
+TlsContext server_context(const std::string& certificate_file, const std::string& key_file) {
+  TlsContext context = make_context();
+  SSL_CTX* handle = context->native_handle();
+  if (SSL_CTX_use_certificate_chain_file(handle, certificate_file.c_str()) <= 0 ||
+      SSL_CTX_use_PrivateKey_file(handle, key_file.c_str(), SSL_FILETYPE_PEM) <= 0 ||
+      SSL_CTX_check_private_key(handle) <= 0) {
+    throw Error(sqlstate::kInvalidParameter, "{} and {} are not a PEM certificate and its key",
+                certificate_file, key_file);
+  }
+  return context;
+}
+
+}  // namespace millrace

@@ -1,0 +1,61 @@
+#include "runtime/witness.h"
+
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+
+namespace millrace {
+
+// A write fills the spare slot and then counts itself, so a kill at any moment leaves a whole value.
+struct Witness::Page {
+  struct Slot {
+    uint32_t size;
+    char bytes[2040];
+  };
+
+  std::atomic<uint64_t> writes;
+  Slot slots[2];
+};
+
+std::string Witness::path_for(const Address& node) {
+  std::string name = node;
+  std::ranges::replace(name, '/', '_');
+  return fmt::format("/dev/shm/millrace-{}-{}", geteuid(), name);
+}
+
+Witness::Witness(const Address& node) : file_(path_for(node), O_RDWR | O_CREAT | O_NOFOLLOW) {
+  const std::string path = path_for(node);
+  struct stat status{};
+  if (fstat(file_.number(), &status) != 0 || status.st_uid != geteuid()) {
+    throw Error(sqlstate::kIo, "{} belongs to another user", path);
+  }
+  if (flock(file_.number(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error(sqlstate::kIo, "another node on this machine is also named {}", node);
+  }
+  if (fallocate(file_.number(), 0, 0, sizeof(Page)) != 0) throw_io_error("allocate", path);
+  void* memory = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, file_.number(), 0);
+  if (memory == MAP_FAILED) throw_io_error("map", path);
+  page_ = static_cast<Page*>(memory);
+}
+
+Witness::~Witness() { munmap(page_, sizeof(Page)); }
+
+std::optional<Bytes> Witness::read() {
+  const std::scoped_lock lock(mutex_);
+  const Page::Slot& slot = page_->slots[page_->writes % 2];
+  if (page_->writes == 0 || slot.size > sizeof slot.bytes) return std::nullopt;
+  return Bytes::copy_of({slot.bytes, slot.size});
+}
+
+void Witness::write(std::string_view bytes) {
+  const std::scoped_lock lock(mutex_);
+  Page::Slot& slot = page_->slots[(page_->writes + 1) % 2];
+  invariant(bytes.size() <= sizeof slot.bytes, "the witness is small");
+  slot.size = bytes.copy(slot.bytes, bytes.size());
+  ++page_->writes;
+}
+
+}  // namespace millrace
