@@ -149,7 +149,7 @@ T decode(Reader& in) {
   } else if constexpr (PlainArray<T>) {
     const size_t count = in.get<uint32_t>();
     const std::string_view bytes = in.view(count * sizeof(typename T::value_type));
-    T values(count, {});
+    T values(count, typename T::value_type{});
     if (count > 0) std::memcpy(values.data(), bytes.data(), bytes.size());
     return values;
   } else if constexpr (std::ranges::sized_range<T>) {

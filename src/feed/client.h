@@ -70,10 +70,13 @@ class Request {
 
   Request(std::shared_ptr<Channel> channel, partition::TablePtr table);
 
-  std::shared_ptr<Channel> channel_;
+  Task<std::vector<Outcome>> send(Batch rows, bool unparsed, Duration patience);
+
+  std::shared_ptr<Channel> channel_;  // Null once finished.
   partition::TablePtr table_;
   uint64_t number_;
   Tally tally_;
+  size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };
 
 // One per process, on its event loop.
@@ -91,6 +94,7 @@ class Client {
  private:
   partition::Router& router_;
   std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<Channel>> channels_;
+  size_t sweep_at_ = 64;
 };
 
 }  // namespace millrace::feed

@@ -1,28 +1,16 @@
 // A node's partitions: their replicas, their table clocks, and the requests that reach them.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "consensus/host.h"
 #include "lsm/tree.h"
 #include "partition/clock/follower.h"
-#include "partition/view.h"
+#include "partition/pacer.h"
+#include "partition/protocol.h"
 
 namespace millrace::partition {
-
-struct ReadLevel {
-  // Confirms leadership first, so that the view holds every record acknowledged before the call.
-  bool confirmed = false;
-  // Waits until the partition has logged a seal at least this late.
-  Timestamp sealed_through = kBeginningOfTime;
-  // Waits until the partition has finished the restatement with this number.
-  uint32_t restated = 0;
-};
-
-struct Views {
-  std::vector<View> served;
-  Redirects redirected;
-};
 
 struct ReplicaStatus {
   TableId table;
@@ -35,6 +23,8 @@ struct ReplicaStatus {
   uint64_t merge_backlog_bytes = 0;
 };
 
+class HostedTable;
+
 class Host {
  public:
   Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler);
@@ -45,6 +35,10 @@ class Host {
   void update(TablePtr table);
   // Deletes all that this node holds of a table.
   void drop(TableId table);
+
+  // Deletes the log and files of every replica that is not open. Call it once update() has named every table
+  // of a current catalog, to clear away what was dropped or moved while the node was down.
+  void drop_strays();
 
   // Views of those of `partitions` that this node leads and that reach `level` within about a second. An
   // unconfirmed view is a true prefix of the log, but a deposed leader's may be older than one seen before.
@@ -58,9 +52,18 @@ class Host {
   std::vector<ReplicaStatus> status() const;
 
  private:
-  class Impl;
+  std::shared_ptr<HostedTable> find(TableId table) const;
+  Task<WriteRows::Reply> write(WriteRows request);
+  template <class Request>
+  void serve_clock();
 
-  std::unique_ptr<Impl> impl_;
+  Router& router_;
+  consensus::Host& groups_;
+  lsm::Scheduler& scheduler_;
+  Pacer pacer_;
+  std::array<Metrics::Value*, 8> outcome_counts_{};
+  std::map<TableId, std::shared_ptr<HostedTable>> tables_;
+  std::vector<std::shared_ptr<void>> handlers_;
 };
 
 }  // namespace millrace::partition

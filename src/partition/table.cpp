@@ -1,5 +1,6 @@
 #include "partition/table.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace millrace::partition {
@@ -8,6 +9,12 @@ std::vector<PartitionId> TableDef::partition_ids() const {
   std::vector<PartitionId> ids(partitions.size());
   std::iota(ids.begin(), ids.end(), 0);
   return ids;
+}
+
+bool TableDef::is_held_by(const Address& node, PartitionId partition) const {
+  if (std::ranges::count(replicas(partition), node) > 0) return true;
+  const auto relocation = relocations.find(partition);
+  return relocation != relocations.end() && std::ranges::count(relocation->second.leaving, node) > 0;
 }
 
 std::string_view name_of(Outcome outcome) {

@@ -1,6 +1,7 @@
 // A stream table's definition and placement.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/network.h"
@@ -29,6 +30,16 @@ struct TableOptions {
   bool operator==(const TableOptions&) const = default;
 };
 
+// What is remembered of a group whose replicas are no longer those that it began with.
+struct Relocation {
+  Replicas founders;
+  // For each replica that came later, the catalog version that placed it.
+  std::map<Address, uint64_t> placed_at;
+  // Former replicas that keep their copy, because the group has not yet confirmed that it can do without
+  // them.
+  Replicas leaving;
+};
+
 struct TableDef {
   TableId id = 0;
   std::string name;
@@ -42,11 +53,15 @@ struct TableDef {
 
   std::vector<Replicas> partitions;
   Replicas clock;
+  uint64_t created_at = 1;  // The catalog version that placed the first replicas.
+  std::map<PartitionId, Relocation> relocations;
 
   const Replicas& replicas(PartitionId partition) const {
     return partition == kClock ? clock : partitions[partition];
   }
   std::vector<PartitionId> partition_ids() const;
+  // Whether `node` is, or is still, a replica of a partition.
+  bool is_held_by(const Address& node, PartitionId partition) const;
 
   // `hash` is hash_rows() over hash_key.
   PartitionId partition_of(uint64_t hash) const {

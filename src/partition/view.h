@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lsm/snapshot.h"
-#include "partition/table.h"
+#include "partition/router.h"
 
 namespace millrace::partition {
 
@@ -22,6 +22,7 @@ struct Header {
   Timestamp cutoff = kBeginningOfTime;
   // The number of the last finished restatement.
   uint32_t restated = 0;
+  std::vector<TimeRange> changed;  // By that restatement.
   // The period of the next one, while it is under way and only some of its records are in.
   std::optional<TimeRange> restating;
   // The newest aside_at. Each row set aside gets a later one than the row before it.
@@ -31,6 +32,15 @@ struct Header {
   bool operator==(const Header&) const = default;
 };
 
+struct ReadLevel {
+  // Confirms leadership first, so that the view holds every record acknowledged before the call.
+  bool confirmed = false;
+  // Waits until the partition has logged a seal at least this late.
+  Timestamp sealed_through = kBeginningOfTime;
+  // Waits until the partition has finished the restatement with this number.
+  uint32_t restated = 0;
+};
+
 // Immutable, and usable on any thread.
 struct View {
   PartitionId partition;
@@ -38,6 +48,11 @@ struct View {
   Header header;
   lsm::Snapshot records;
   lsm::Snapshot aside;  // Read it with AsideReader (partition/aside.h).
+};
+
+struct Views {
+  std::vector<View> served;
+  Redirects redirected;
 };
 
 }  // namespace millrace::partition

@@ -21,6 +21,9 @@ void Census::hear(const Address& node, const NodeReport& report, Instant now) {
     if (id >= partitions_.size()) continue;
     partitions_[id] = {now, std::max(partitions_[id].restated, report.restated)};
   }
+  std::vector<TimeRange>& changed = changed_[report.restated];
+  changed.insert(changed.end(), report.changed.begin(), report.changed.end());
+  coalesce(changed);
 }
 
 std::optional<Timestamp> Census::cluster_time(Instant now) const {
@@ -43,6 +46,9 @@ std::vector<PartitionId> Census::unavailable(Instant now) const {
   return ids;
 }
 
-uint32_t Census::restated() const { return std::ranges::min(partitions_, {}, &Partition::restated).restated; }
+std::optional<std::vector<TimeRange>> Census::finished(uint32_t restatement) const {
+  if (std::ranges::min(partitions_, {}, &Partition::restated).restated != restatement) return std::nullopt;
+  return changed_.at(restatement);
+}
 
 }  // namespace millrace::partition

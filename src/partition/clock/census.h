@@ -18,8 +18,8 @@ class Census {
   // it ahead.
   std::optional<Timestamp> cluster_time(Instant now) const;
   std::vector<PartitionId> unavailable(Instant now) const;
-  // The last restatement that every partition has finished.
-  uint32_t restated() const;
+  // If every partition has finished the restatement with this number, the times that it changed.
+  std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
 
  private:
   struct Node {
@@ -34,6 +34,7 @@ class Census {
   Instant start_;
   std::map<Address, Node> nodes_;
   std::vector<Partition> partitions_;
+  std::map<uint32_t, std::vector<TimeRange>> changed_;
 };
 
 }  // namespace millrace::partition

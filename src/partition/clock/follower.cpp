@@ -3,7 +3,11 @@
 namespace millrace::partition {
 
 ClockFollower::ClockFollower(Router& router, TableId table, Describe describe)
-    : router_(router), table_(table), describe_(std::move(describe)), changed_(router.runtime()) {
+    : router_(router),
+      table_(table),
+      describe_(std::move(describe)),
+      started_at_(router.runtime().now()),
+      changed_(router.runtime()) {
   tasks_.spawn(follow());
 }
 
@@ -13,6 +17,8 @@ Timestamp ClockFollower::now() const {
   const Runtime& runtime = router_.runtime();
   return heard_at_ ? reading_.now + (runtime.now() - *heard_at_) : runtime.wall_time();
 }
+
+bool ClockFollower::knows_time() const { return heard_at_ || router_.runtime().now() - started_at_ > 3s; }
 
 void ClockFollower::stop() {
   tasks_.cancel();

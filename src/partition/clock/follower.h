@@ -21,6 +21,9 @@ class ClockFollower {
   bool in_touch() const;
   // The cluster's clock, carried forward from the last answer.
   Timestamp now() const;
+  // False for the first moments, while now() is only this node's clock. If the table clock has no majority
+  // then, this node's has to do.
+  bool knows_time() const;
 
   // For when the table is dropped while others still hold this.
   void stop();
@@ -32,6 +35,7 @@ class ClockFollower {
   TableId table_;
   Describe describe_;
   ClockReading reading_;
+  Instant started_at_;
   std::optional<Instant> heard_at_;
   Signal changed_;
   TaskScope tasks_;

@@ -7,7 +7,7 @@
 
 namespace millrace::partition {
 
-// What one sender has to say of one feed since its last report. Hearing it twice does no harm.
+// What one sender has to say of one feed since its last report.
 struct FeedReport {
   std::string feed;  // Empty for unnamed writes.
   uint64_t sender = 0;
@@ -20,6 +20,9 @@ struct FeedReport {
 
   // From requests whose every row has an outcome.
   TimeSample times;
+  // `times` was in an earlier report, so only a leader that has heard no times of the feed should use it.
+  bool repeats = false;
+  std::optional<Timestamp> event_time;  // The median, of requests whose progress does not follow from it.
   std::optional<Timestamp> stated;
   std::optional<Duration> caught_up_ago;
 };
@@ -28,7 +31,8 @@ struct FeedReport {
 struct NodeReport {
   Timestamp wall_time;
   std::vector<PartitionId> leads;
-  uint32_t restated = 0;  // The last restatement that all of `leads` have finished.
+  uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
+  std::vector<TimeRange> changed;  // By that restatement.
 };
 
 template <class Answer>

@@ -22,9 +22,14 @@ struct Restatement {
   Timestamp watermark;
   // Whether every partition has logged it.
   bool done = false;
+  // Once done: a few ranges, in order, that cover the times of all the records moved.
+  std::vector<TimeRange> changed;
 
   bool operator==(const Restatement&) const = default;
 };
+
+// Sorts `ranges` and joins the closest until at most 64 are left.
+void coalesce(std::vector<TimeRange>& ranges);
 
 // The committed state of a table's time. Nothing in it ever moves back.
 struct Marks {
@@ -38,6 +43,8 @@ struct Marks {
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }
+  // The number of the first restatement that is not done, or 0.
+  uint32_t running_restatement() const;
   // The feeds that a final window ending at `end` was closed without.
   std::vector<std::string> missing_feeds(Timestamp end) const;
 

@@ -27,20 +27,32 @@ Timestamp not_ahead(Timestamp time, const Moment& moment, std::string_view what)
 
 }  // namespace
 
+bool ClockRecord::is_open(const std::string& feed) const {
+  if (feed.empty()) return unnamed.has_value();
+  const auto known = feeds.find(feed);
+  return known != feeds.end() && known->second.state == FeedState::kOpen;
+}
+
 std::vector<FeedStatus> ClockRecord::feed_status() const {
   constexpr std::string_view kStates[] = {"open", "silent", "closed"};
   std::vector<FeedStatus> status;
   status.reserve(feeds.size());
   for (const auto& [name, feed] : feeds) {
-    status.push_back({name, std::string(kStates[static_cast<size_t>(feed.state)]), feed.progress,
-                      feed.state == FeedState::kOpen && feed.progress <= marks.watermark});
+    status.push_back(
+        {name, std::string(kStates[static_cast<size_t>(feed.state)]), feed.progress, holds_watermark(feed)});
   }
   return status;
 }
 
+Timekeeper::Timekeeper(ClockRecord record, Instant now)
+    : record_(std::move(record)),
+      holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
+      delivered_at_(now),
+      cutoff_moved_at_(now) {}
+
 void Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   if (report.feed.empty()) {
-    if (!record_.unnamed) record_.unnamed.emplace();
+    if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
     note_holds(report, moment);
   } else if (const auto known = record_.feeds.find(report.feed);
              !report.opens && known != record_.feeds.end()) {
@@ -54,12 +66,13 @@ void Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     note_delivery(moment);
     activity.delivery_at_last_word = delivery_;
   }
-  if (!report.times.empty()) {
+  if (!report.times.empty() && (!report.repeats || activity.last_second.empty())) {
     activity.last_second.emplace_back(moment.now, report.times);
     while (moment.now - activity.last_second.front().first > 1s) activity.last_second.pop_front();
     activity.last_records.add({.latest = report.times.latest});
     activity.has_new_times = true;
   }
+  raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
   if (report.caught_up_ago) {
     const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
     raise(feed.progress, arrival - moment.options.lateness);
@@ -166,10 +179,15 @@ void Timekeeper::advance(const Moment& moment) {
   raise(watermark, least_progress());
   raise(record_.marks.watermark, limited_by_holds(watermark, moment));
   move_cutoff(moment);
+}
 
-  std::vector<Restatement>& restatements = record_.marks.restatements;
-  for (size_t i = 0; i < std::min<size_t>(moment.restated, restatements.size()); ++i)
-    restatements[i].done = true;
+void Timekeeper::note_restated(const Census& census) {
+  const uint32_t number = record_.marks.running_restatement();
+  if (number == 0) return;
+  if (auto changed = census.finished(number)) {
+    record_.marks.restatements[number - 1].done = true;
+    record_.marks.restatements[number - 1].changed = std::move(*changed);
+  }
 }
 
 void Timekeeper::take_medians(const Moment& moment) {
@@ -214,7 +232,7 @@ std::optional<Timestamp> Timekeeper::least_progress() const {
 
 std::optional<Timestamp> Timekeeper::limited_by_holds(std::optional<Timestamp> watermark,
                                                       const Moment& moment) {
-  if (record_.unnamed && record_.version > 1 && moment.now - start_ < kHoldRenewal) return std::nullopt;
+  if (moment.now < holds_renewed_at_) return std::nullopt;
   std::erase_if(senders_,
                 [&](const auto& sender) { return moment.now - sender.second.heard_at > kSenderLifetime; });
   const Duration hold_max = moment.options.feed_timeout.value_or(Duration::max());

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "partition/clock/protocol.h"
+#include "partition/clock/census.h"
 
 namespace millrace::partition {
 
@@ -27,6 +27,10 @@ struct ClockRecord {
   Duration window_size_max{};
   uint64_t restate_token = 0;
 
+  bool is_open(const std::string& feed) const;
+  bool holds_watermark(const Feed& feed) const {
+    return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
+  }
   std::vector<FeedStatus> feed_status() const;
   bool operator==(const ClockRecord&) const = default;
 };
@@ -37,7 +41,6 @@ struct Moment {
   Timestamp cluster_time;
   TableOptions options;
   bool partitions_available = true;
-  uint32_t restated = 0;  // By every partition.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
@@ -47,8 +50,7 @@ class Timekeeper {
   static constexpr size_t kFeedsMax = 20'000;
   static constexpr size_t kAbsencesMax = 4'000;
 
-  Timekeeper(ClockRecord record, Instant now)
-      : record_(std::move(record)), start_(now), delivered_at_(now), cutoff_moved_at_(now) {}
+  Timekeeper(ClockRecord record, Instant now);
 
   const ClockRecord& record() const { return record_; }
 
@@ -58,6 +60,8 @@ class Timekeeper {
 
   // Derives the watermark and the cutoff from all that has been heard.
   void advance(const Moment& moment);
+  // Marks the running restatement done, if every partition has finished it.
+  void note_restated(const Census& census);
 
  private:
   // What has been heard of one feed in this term.
@@ -96,7 +100,7 @@ class Timekeeper {
   void apply(const ClockCommand::Restate& command, const Moment& moment);
 
   ClockRecord record_;
-  Instant start_;
+  Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::map<uint64_t, Sender> senders_;
 

@@ -1,0 +1,68 @@
+// One process's account of one feed, and its reports to the table clock.
+#pragma once
+
+#include "feed/client.h"
+#include "partition/clock/protocol.h"
+
+namespace millrace::feed {
+
+class Channel {
+ public:
+  Channel(partition::Router& router, partition::TableId table, std::string feed);
+
+  partition::Router& router() const { return router_; }
+  const std::string& feed() const { return next_.feed; }
+  // Whether destroying it would lose nothing.
+  bool idle() const { return tasks_.size() == 0; }
+
+  // Returns the new request's number.
+  uint64_t begin();
+  // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
+  // watermark cannot move without the clock, so there is no need to hold up records for it.
+  Task<> announce(uint64_t request);
+  // Keeps the feed from being taken for silent while the result lives.
+  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request, std::span<const int64_t> event_times);
+  Task<> finish(uint64_t request, Progress progress);
+  // Ends a request that has rows without an outcome.
+  void abandon(uint64_t request);
+
+ private:
+  struct Account {
+    Instant began_at;
+    partition::TimeSample times;
+    bool announced = false;
+    // Rows of an earlier request were left unacknowledged while this one ran.
+    bool overtakes = false;
+    std::optional<Progress> progress;  // Once finished.
+  };
+
+  bool named() const { return !feed().empty(); }
+  void release_finished();
+  void release(Account& account);
+  // Sends the next report now, and returns what became of it.
+  Task<Result<>> report_soon(bool durable, Duration patience);
+  Task<> keep_reporting();
+  Task<Result<bool>> deliver(partition::FeedReport report, std::optional<Instant> caught_up_at, bool durable);
+  void wake();
+
+  partition::Router& router_;
+  Runtime& runtime_;
+  partition::TableId table_;
+  uint64_t last_number_ = 0;
+  std::map<uint64_t, Account> accounts_;
+  size_t writes_ = 0;
+
+  // What the next report will say, and who waits for it.
+  partition::FeedReport next_;
+  std::optional<Instant> caught_up_at_;
+  bool urgent_ = false;
+  bool durable_ = false;
+  std::vector<Future<Result<>>> waiters_;
+
+  std::optional<Instant> opened_at_;
+  bool clock_reachable_ = true;
+  Signal wanted_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::feed

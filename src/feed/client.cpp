@@ -1,0 +1,115 @@
+#include "feed/client.h"
+
+#include <fmt/ranges.h>
+#include <simdjson.h>
+
+#include "column/builder.h"
+#include "feed/channel.h"
+#include "feed/delivery.h"
+#include "partition/clock/client.h"
+#include "partition/protocol.h"
+
+namespace millrace::feed {
+namespace {
+
+constexpr std::array kAsideReasons = {Outcome::kLate, Outcome::kFuture, Outcome::kExpired, Outcome::kConflict,
+                                      Outcome::kInvalid};
+
+// A text column holds valid UTF-8 without NUL. In a row that is anything else, such bytes become \xNN.
+std::string as_text(std::string raw) {
+  if (simdjson::validate_utf8(raw) && !raw.contains('\0')) return raw;
+  std::string text;
+  for (const char c : raw) {
+    const auto byte = static_cast<unsigned char>(c);
+    text += byte == 0 || byte >= 0x80 ? fmt::format("\\x{:02x}", byte) : std::string(1, c);
+  }
+  return text;
+}
+
+}  // namespace
+
+void Tally::add(std::span<const Outcome> outcomes) {
+  size_t left = outcomes.size();
+  for (size_t i = 0; left > 0; ++i) {
+    const auto count = static_cast<size_t>(std::ranges::count(outcomes, static_cast<Outcome>(i)));
+    rows.at(i) += count;
+    left -= count;
+  }
+}
+
+uint64_t Tally::set_aside() const {
+  uint64_t count = 0;
+  for (const Outcome reason : kAsideReasons) count += (*this)[reason];
+  return count;
+}
+
+std::string Tally::describe_aside() const {
+  std::vector<std::string> reasons;
+  for (const Outcome reason : kAsideReasons) {
+    if ((*this)[reason] > 0) reasons.push_back(fmt::format("{} {}", (*this)[reason], name_of(reason)));
+  }
+  return fmt::format("{} {} set aside ({})", set_aside(), set_aside() == 1 ? "row was" : "rows were",
+                     fmt::join(reasons, ", "));
+}
+
+Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table)
+    : channel_(std::move(channel)), table_(std::move(table)), number_(channel_->begin()) {}
+
+Request::Request(Request&&) noexcept = default;
+
+Request::~Request() {
+  if (channel_) channel_->abandon(number_);
+}
+
+Task<std::vector<Outcome>> Request::write(Batch records, Duration patience) {
+  check_records(*table_, records);
+  co_return co_await send(std::move(records), false, patience);
+}
+
+Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience) {
+  ColumnBuilder texts({TypeId::kText});
+  for (std::string& raw : raw_rows) texts.add_string(as_text(std::move(raw)));
+  co_return co_await send({{texts.view()}, texts.size()}, true, patience);
+}
+
+Task<std::vector<Outcome>> Request::send(Batch rows, bool unparsed, Duration patience) {
+  const std::shared_ptr<Channel> channel = channel_;
+  const Instant deadline = channel->router().runtime().now() + patience;
+  const std::shared_ptr<void> writing = channel->note_write(
+      number_, unparsed ? std::span<const int64_t>() : rows.columns[table_->event_time].as<int64_t>());
+  ++writes_unfinished_;
+  co_await channel->announce(number_);
+  std::vector<Outcome> outcomes = co_await deliver(
+      channel->router(), table_, {table_->id, channel->feed(), std::move(rows), unparsed}, deadline);
+  --writes_unfinished_;
+  tally_.add(outcomes);
+  co_return outcomes;
+}
+
+Task<> Request::finish(Progress progress) {
+  const std::shared_ptr<Channel> channel = std::move(channel_);
+  if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
+    channel->abandon(number_);
+  } else {
+    co_await channel->finish(number_, progress);
+  }
+}
+
+Client::Client(partition::Router& router) : router_(router) {}
+
+Client::~Client() = default;
+
+Request Client::begin(partition::TablePtr table, const std::string& feed) {
+  const auto key = std::pair(table->id, feed);
+  if (!channels_.contains(key)) {
+    partition::check_feed_name(feed);
+    if (channels_.size() >= sweep_at_) {
+      std::erase_if(channels_, [](const auto& channel) { return channel.second->idle(); });
+      sweep_at_ = 2 * channels_.size() + 64;
+    }
+    channels_[key] = std::make_shared<Channel>(router_, table->id, feed);
+  }
+  return {channels_[key], std::move(table)};
+}
+
+}  // namespace millrace::feed

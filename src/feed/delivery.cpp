@@ -1,0 +1,97 @@
+#include "feed/delivery.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "column/builder.h"
+
+namespace millrace::feed {
+namespace {
+
+using partition::Outcome;
+using partition::PartitionId;
+using partition::Redirects;
+using partition::WriteRows;
+
+// Small enough that a leader's loop is never busy with one message for long.
+constexpr size_t kPieceRowsMax = 128 << 10;
+constexpr size_t kPieceBytesMax = WriteRows::kBytesMax / 4;
+
+// A batch's row numbers, gathered by partition and otherwise in order.
+class RowsByPartition {
+ public:
+  RowsByPartition(std::span<const PartitionId> partitions, size_t partition_count)
+      : starts_(partition_count + 2), rows_(partitions.size()) {
+    for (const PartitionId partition : partitions) ++starts_[partition + 2];
+    std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
+    for (uint32_t row = 0; row < partitions.size(); ++row) rows_[starts_[partitions[row] + 1]++] = row;
+  }
+
+  RowSpan operator[](PartitionId partition) const {
+    return RowSpan(rows_).subspan(starts_[partition], starts_[partition + 1] - starts_[partition]);
+  }
+
+ private:
+  std::vector<uint32_t> starts_;
+  Rows rows_;
+};
+
+// A copy, which unlike a slice does not hold the other rows' strings.
+Batch copy_of(const Batch& batch, size_t begin, size_t end) {
+  std::vector<Type> types;
+  types.reserve(batch.columns.size());
+  for (const Column& column : batch.columns) types.push_back(column.type);
+  BatchBuilder copy(types);
+  copy.append(batch, begin, end);
+  return copy.view();
+}
+
+Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const WriteRows& write,
+                     Instant deadline, std::span<Outcome> outcomes) {
+  const RowsByPartition rows_of(partitions_of(table, write.rows, write.unparsed), table.partitions.size());
+  std::vector<PartitionId> used = table.partition_ids();
+  std::erase_if(used, [&](PartitionId partition) { return rows_of[partition].empty(); });
+
+  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
+    Rows rows;
+    for (const PartitionId partition : partitions) {
+      rows.insert(rows.end(), rows_of[partition].begin(), rows_of[partition].end());
+    }
+    std::erase_if(rows, [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; });
+    const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
+    auto call = router.rpc().call(
+        std::move(node), WriteRows{write.table, write.feed, write.rows.take(rows), write.unparsed}, timeout);
+    Result<WriteRows::Reply> reply = co_await call;
+    if (!reply) co_return std::unexpected(reply.error());
+    if (reply->outcomes.size() != rows.size())
+      co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
+    for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
+    co_return std::move(reply->redirected);
+  };
+  co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
+}
+
+Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, WriteRows write,
+                         Instant deadline, std::span<Outcome> outcomes) {
+  const Batch rows = write.rows;
+  if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && rows.memory_bytes() <= kPieceBytesMax)) {
+    co_return co_await deliver_piece(router, table, write, deadline, outcomes);
+  }
+  const size_t half = rows.rows / 2;
+  write.rows = copy_of(rows, 0, half);
+  co_await deliver_in_pieces(router, table, write, deadline, outcomes.first(half));
+  if (router.runtime().now() >= deadline) co_return;
+  write.rows = copy_of(rows, half, rows.rows);
+  co_await deliver_in_pieces(router, table, write, deadline, outcomes.subspan(half));
+}
+
+}  // namespace
+
+Task<std::vector<Outcome>> deliver(partition::Router& router, partition::TablePtr table, WriteRows write,
+                                   Instant deadline) {
+  std::vector<Outcome> outcomes(write.rows.rows, Outcome::kUnacknowledged);
+  co_await deliver_in_pieces(router, *table, std::move(write), deadline, outcomes);
+  co_return outcomes;
+}
+
+}  // namespace millrace::feed

@@ -1,0 +1,200 @@
+// The feed client against real partitions and a real table clock, on three simulated nodes.
+#include "feed/client.h"
+
+#include <gmock/gmock.h>
+
+#include "column/builder.h"
+#include "partition/aside.h"
+#include "partition/clock/client.h"
+#include "partition/host.h"
+#include "sim/world.h"
+
+namespace millrace::feed {
+namespace {
+
+using enum Outcome;
+using partition::TablePtr;
+using testing::Each;
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+constexpr Timestamp at(int64_t seconds) { return sim::World::kStart - 1h + (seconds * 1s); }
+
+struct Reading {
+  int64_t meter;
+  int64_t second;
+  int64_t load = 0;
+};
+
+Batch batch_of(const partition::TableDef& table, const std::vector<Reading>& readings) {
+  BatchBuilder batch(types_of(table.schema));
+  for (const Reading& reading : readings) {
+    batch[0].add(reading.meter);
+    batch[1].add(micros(at(reading.second)));
+    batch[2].add(reading.load);
+  }
+  return batch.view();
+}
+
+std::vector<Reading> all_meters(int64_t second) {
+  std::vector<Reading> readings(100);
+  for (int64_t meter = 0; meter < 100; ++meter) readings[meter] = {meter, second};
+  return readings;
+}
+
+class FeedTest : public testing::Test {
+ protected:
+  FeedTest() {
+    partition::TableDef table{.id = 1, .name = "readings", .key = {0, 1}, .hash_key = {0}, .event_time = 1};
+    table.schema = {{"meter", {TypeId::kBigint}}, {"ts", {TypeId::kTimestamp}}, {"load", {TypeId::kBigint}}};
+    table.options.retention = 24h;
+    table.partitions = {{"a:1", "b:1", "c:1"}, {"b:1", "c:1", "a:1"}, {"c:1", "a:1", "b:1"}};
+    table.clock = table.partitions[0];
+    table_ = std::make_shared<partition::TableDef>(table);
+    for (const Address& node : table.clock) start(world_.add_node(node), true);
+    sim::Machine& machine = world_.add_client();
+    router_ = &route(machine);
+    client_ = &machine.emplace<Client>(*router_);
+  }
+
+  partition::Router& route(sim::Machine& machine) {
+    Rpc& rpc = machine.emplace<Rpc>(machine.runtime());
+    return machine.emplace<partition::Router>(rpc, [this](partition::TableId /*id*/) { return table_; });
+  }
+
+  void start(sim::Machine& machine, bool founding = false) {
+    if (!founding) machine.start();
+    auto& router = route(machine);
+    auto& groups = machine.emplace<consensus::Host>(router.rpc());
+    if (founding) groups.found();
+    auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning::tiny());
+    hosts_[machine.address()] = &machine.emplace<partition::Host>(router, groups, scheduler);
+    hosts_[machine.address()]->update(table_);
+  }
+
+  std::vector<Outcome> write(const std::vector<Reading>& readings,
+                             Progress progress = {Progress::Kind::kUnchanged}) {
+    Request request = client_->begin(table_, "north");
+    const std::vector<Outcome> outcomes = world_.run(request.write(batch_of(*table_, readings), 4s));
+    world_.run(request.finish(progress));
+    return outcomes;
+  }
+
+  std::vector<partition::View> views() {
+    std::map<partition::PartitionId, partition::View> views;
+    for (int tries = 0; views.size() < table_->partitions.size() && tries < 50;
+         ++tries, world_.run_for(100ms)) {
+      for (const auto& [node, host] : hosts_) {
+        if (!world_.machine(node).running()) continue;
+        for (auto& view : world_.run(host->read(1, table_->partition_ids(), {.confirmed = true})).served) {
+          views.insert_or_assign(view.partition, view);
+        }
+      }
+    }
+    const auto values = std::views::values(views);
+    return {values.begin(), values.end()};
+  }
+
+  size_t stored() {
+    size_t rows = 0;
+    for (const partition::View& view : views()) {
+      for (const auto& cursor : view.records.scan({})) {
+        while (const auto batch = cursor->next()) rows += batch->rows;
+      }
+    }
+    return rows;
+  }
+
+  std::vector<std::string> aside_reasons() {
+    std::vector<std::string> reasons;
+    for (const partition::View& view : views()) {
+      partition::AsideReader reader(*table_, view);
+      while (const auto batch = reader.next()) {
+        for (size_t row = 0; row < batch->rows; ++row) reasons.emplace_back(batch->columns[3].string(row));
+      }
+    }
+    return reasons;
+  }
+
+  partition::ClockReading clock() { return world_.run(partition::read_clock(*router_, 1)); }
+
+  TablePtr table_;
+  sim::World world_;
+  std::map<Address, partition::Host*> hosts_;
+  partition::Router* router_;
+  Client* client_;
+};
+
+TEST_F(FeedTest, EveryRecordGetsItsOutcomeAndIsSetAsideOnce) {
+  EXPECT_THAT(write({{1, 10, 5}, {1, 10, 5}, {1, 10, 6}}), ElementsAre(kSaved, kDuplicate, kConflict));
+  world_.run(partition::seal(*router_, 1, at(100)));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(write({{1, 10, 5}, {2, 99}, {3, 9'000}, {4, -90'000}}),
+                ElementsAre(kDuplicate, kLate, kFuture, kExpired));
+    Request request = client_->begin(table_, "");
+    EXPECT_THAT(world_.run(request.write_invalid({"1,\xff"}, 4s)), ElementsAre(kInvalid));
+  }
+  EXPECT_THAT(write({{2, 100}}), ElementsAre(kSaved));
+  EXPECT_EQ(stored(), 2);
+  EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "future", "expired", "invalid"));
+}
+
+TEST_F(FeedTest, ATableWithoutViewsHasNoLateRecords) {
+  write({{1, 500}}, {Progress::Kind::kStated, at(500)});
+  EXPECT_EQ(clock().marks.watermark, at(500));
+  EXPECT_THAT(write({{1, 10}}), ElementsAre(kSaved));
+}
+
+TEST_F(FeedTest, ARecordIsADuplicateAfterItsFlushAndAFailover) {
+  for (int64_t second = 0; second < 100; second += 10) {
+    EXPECT_THAT(write(all_meters(second), {Progress::Kind::kStated, at(second)}), Each(kSaved));
+  }
+  world_.run_for(10s);
+  world_.machine("a:1").kill();
+  for (int64_t second = 0; second < 100; second += 10)
+    EXPECT_THAT(write(all_meters(second)), Each(kDuplicate));
+  EXPECT_THAT(write({{1, 0, 9}, {1, 1}}), ElementsAre(kConflict, kSaved));
+  EXPECT_EQ(stored(), 1'001);
+}
+
+TEST_F(FeedTest, SavedRecordsSurviveAPowerLossOnEveryNode) {
+  EXPECT_THAT(write(all_meters(5)), Each(kSaved));
+  for (const auto& [node, host] : hosts_) world_.machine(node).lose_power();
+  for (const Address& node : table_->clock) start(world_.machine(node));
+  EXPECT_EQ(stored(), 100);
+}
+
+TEST_F(FeedTest, WithoutAMajorityWritesAreRefusedAndProgressStays) {
+  write(all_meters(5), {Progress::Kind::kStated, at(5)});
+  world_.machine("b:1").kill();
+  world_.machine("c:1").kill();
+  EXPECT_THAT(write(all_meters(50), {Progress::Kind::kStated, at(50)}), Each(kUnacknowledged));
+  start(world_.machine("b:1"));
+  EXPECT_EQ(clock().marks.watermark, at(5));
+  EXPECT_THAT(write(all_meters(50)), Each(testing::AnyOf(kSaved, kDuplicate)));
+  EXPECT_EQ(stored(), 200);
+}
+
+TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
+  Request earlier = client_->begin(table_, "north");
+  write({{1, 200}}, {Progress::Kind::kStated, at(200)});
+  EXPECT_EQ(clock().marks.watermark, std::nullopt);
+  world_.run(earlier.finish({Progress::Kind::kUnchanged}));
+  EXPECT_EQ(clock().marks.watermark, at(200));
+}
+
+TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
+  world_.run(partition::seal(*router_, 1, at(100)));
+  EXPECT_THAT(write({{1, 10, 1}, {1, 10, 2}, {2, 20}, {3, 60}}), Each(kLate));
+  world_.run(partition::restate(*router_, 1, {at(0), at(50)}));
+  EXPECT_EQ(stored(), 2);
+  EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late"));
+  EXPECT_THAT(clock().marks.restatements.at(0).changed,
+              ElementsAre(TimeRange{at(10), at(10) + 1us}, TimeRange{at(20), at(20) + 1us}));
+
+  EXPECT_THAT(write({{1, 10, 1}, {4, 30}}), ElementsAre(kDuplicate, kLate));
+  EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "late"));
+}
+
+}  // namespace
+}  // namespace millrace::feed

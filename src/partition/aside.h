@@ -1,0 +1,63 @@
+// The records of a partition that were set aside.
+//
+// They are appended to a tree of their own, in order of arrival and without identity, so that setting a row
+// aside never waits for a search. A row that is sent twice is stored twice, and AsideReader shows it once.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "column/builder.h"
+#include "lsm/shape.h"
+#include "partition/view.h"
+
+namespace millrace::partition {
+
+lsm::Shape aside_shape(const TableDef& table);
+
+// Gathers the rows that one log entry sets aside, as they are stored.
+class AsideWriter {
+ public:
+  // Rows get times from `now` on, all after `last_aside_at`, which is kept up to date.
+  AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at);
+
+  void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed);
+  void add_unparsed(std::string_view raw, std::string_view feed);
+  Batch finish() const { return rows_.view(); }
+
+ private:
+  void add_heading(Outcome reason, std::string_view feed, const Buffer& content);
+
+  size_t table_columns_;
+  Timestamp now_;
+  Timestamp& last_aside_at_;
+  BatchBuilder rows_;
+};
+
+// Reads <table>_aside for one partition, on a worker. It holds 24 bytes for each distinct row.
+class AsideReader : public lsm::Cursor {
+ public:
+  // Batches have the columns of aside_schema(table).
+  AsideReader(const TableDef& table, const View& view);
+
+  TimeRange extent() const override { return {}; }
+  std::optional<Batch> next() override;
+
+ private:
+  struct DigestHash {
+    size_t operator()(Int128 digest) const { return static_cast<size_t>(digest); }
+  };
+
+  std::optional<Batch> next_stored();
+  bool was_moved(const Batch& stored, uint32_t row) const;
+
+  size_t table_columns_;
+  uint32_t event_time_;
+  View view_;
+  lsm::ScanSpec spec_;
+  std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
+  // The first pass finds when each content first arrived, and the second returns those rows.
+  bool first_pass_ = true;
+  boost::unordered_flat_map<Int128, int64_t, DigestHash> first_arrival_;
+};
+
+}  // namespace millrace::partition

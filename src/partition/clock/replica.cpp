@@ -1,0 +1,162 @@
+#include "partition/clock/replica.h"
+
+#include <algorithm>
+
+#include "partition/placement.h"
+
+namespace millrace::partition {
+namespace {
+
+constexpr Duration kFollowPeriod = 500ms;
+constexpr size_t kHoldingFeedsNamed = 8;
+
+// Each move of the watermark costs a log entry here, a message to each node and a seal in each partition, so
+// a larger table moves it less often.
+Duration round_period(const TableDef& table) {
+  return std::clamp<Duration>(100us * table.partitions.size(), 100ms, 400ms);
+}
+
+}  // namespace
+
+ClockReplica::ClockReplica(consensus::Host& groups, TablePtr table, const Address& self)
+    : groups_(groups),
+      runtime_(groups.runtime()),
+      table_(table),
+      news_(runtime_),
+      progress_(runtime_),
+      changed_(runtime_) {
+  runtime_.disk().make_directory(directory_of(table->id));
+  group_.emplace(groups, group_id(table->id, kClock), group_options(*table, kClock, self),
+                 paths_of(table->id, kClock).front(), static_cast<SmallMachine&>(*this));
+  follow_table(std::move(table));
+}
+
+void ClockReplica::follow_table(TablePtr table) {
+  table_ = std::move(table);
+  group_->group().set_voters(table_->clock);
+}
+
+void ClockReplica::destroy() {
+  on_leading(false);
+  group_.reset();
+  groups_.drop(group_id(table_->id, kClock));
+  runtime_.disk().remove(paths_of(table_->id, kClock).front());
+}
+
+Bytes ClockReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
+  load(std::move(command));
+  changed_.notify();
+  return {};
+}
+
+void ClockReplica::on_leading(bool leading) {
+  tasks_.cancel();
+  term_.reset();
+  progress_.notify();
+  changed_.notify();
+  if (!leading) return;
+  const Instant now = runtime_.now();
+  term_ = std::make_shared<Term>(Census(table_->partitions.size(), now), Timekeeper(committed_, now));
+  tasks_.spawn(keep_time());
+}
+
+Task<> ClockReplica::keep_time() {
+  Term& term = *term_;
+  for (Instant began_at = runtime_.now();;) {
+    // Callers that wait get a round at once. Mere news waits its period, and time alone for longer.
+    while (term.rounds_wanted <= term.rounds_begun) {
+      const Instant due = began_at + (term.has_news ? round_period(*table_) : kFollowPeriod);
+      if (runtime_.now() >= due || !co_await news_.wait_until(due)) break;
+    }
+    began_at = runtime_.now();
+    term.has_news = false;
+    const uint64_t round = ++term.rounds_begun;
+    const std::optional<Moment> now = moment();
+    if (!now) continue;
+
+    term.timekeeper.advance(*now);
+    term.timekeeper.note_restated(term.census);
+    ClockRecord record = term.timekeeper.record();
+    record.version = committed_.version;
+    if (record != committed_) {
+      if (record.marks != committed_.marks || record.event_time != committed_.event_time) ++record.version;
+      if (!co_await group_->propose(to_bytes(record))) continue;
+    }
+    term.rounds_ended = round;
+    progress_.notify();
+  }
+}
+
+Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
+  const uint64_t round = term->rounds_wanted = term->rounds_begun + 1;
+  news_.notify();
+  while (term == term_ && term->rounds_ended < round) co_await progress_.wait();
+  co_return term == term_;
+}
+
+std::optional<Moment> ClockReplica::moment() const {
+  const Instant now = runtime_.now();
+  const std::optional<Timestamp> time = term_->census.cluster_time(now);
+  if (!time) return std::nullopt;
+  return Moment{now, *time, table_->options, term_->census.unavailable(now).empty()};
+}
+
+Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
+  for (const Instant deadline = runtime_.now() + kFollowPeriod; term && term == term_;) {
+    if (std::optional<Moment> now = moment()) co_return now;
+    if (!co_await progress_.wait_until(deadline)) break;
+  }
+  co_return std::nullopt;
+}
+
+ClockReading ClockReplica::reading(const Moment& moment) const {
+  ClockReading reading{committed_.version, committed_.marks, committed_.event_time, moment.cluster_time};
+  for (const auto& [name, feed] : committed_.feeds) {
+    if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);
+    if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
+  }
+  if (!moment.partitions_available) reading.unavailable = term_->census.unavailable(moment.now);
+  return reading;
+}
+
+Task<ReportFeed::Reply> ClockReplica::serve(Address /*from*/, ReportFeed request) {
+  const std::shared_ptr<Term> term = term_;
+  const std::optional<Moment> now = co_await await_moment(term);
+  if (!now) co_return redirect<ReportFeed::Reply>();
+  const FeedReport& report = request.report;
+  term->timekeeper.hear(report, *now);
+  if (!std::exchange(term->has_news, true)) news_.notify();
+
+  // A sender starts writing on this answer, so the next leader must know to wait for it.
+  const bool durable = request.durable || (report.opens && !committed_.is_open(report.feed));
+  if (durable && !co_await commit_soon(term)) co_return redirect<ReportFeed::Reply>();
+  co_return ReportFeed::Reply{durable};
+}
+
+Task<FollowClock::Reply> ClockReplica::serve(Address from, FollowClock request) {
+  const std::shared_ptr<Term> term = term_;
+  if (!term) co_return redirect<FollowClock::Reply>();
+  const bool knew_time = term->census.cluster_time(runtime_.now()).has_value();
+  term->census.hear(from, request.report, runtime_.now());
+  if (!knew_time) progress_.notify();
+
+  const bool restating = committed_.marks.running_restatement() != 0;
+  const Instant deadline = runtime_.now() + (restating ? 50ms : kFollowPeriod);
+  while (term == term_ && committed_.version == request.known_version &&
+         co_await changed_.wait_until(deadline)) {
+  }
+  const std::optional<Moment> now = co_await await_moment(term);
+  co_return now ? FollowClock::Reply{reading(*now)} : redirect<FollowClock::Reply>();
+}
+
+Task<ClockCommand::Reply> ClockReplica::serve(Address /*from*/, ClockCommand request) {
+  const std::shared_ptr<Term> term = term_;
+  if (!term || !co_await group_->group().read_index()) co_return redirect<ClockCommand::Reply>();
+  const std::optional<Moment> now = co_await await_moment(term);
+  if (!now) co_return redirect<ClockCommand::Reply>();
+  term->timekeeper.perform(request.action, *now);
+  if (!co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
+  co_return ClockCommand::Reply{ClockCommand::Answer{reading(*now), committed_.feed_status()}};
+}
+
+}  // namespace millrace::partition

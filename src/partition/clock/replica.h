@@ -1,0 +1,63 @@
+// One node's replica of a table clock.
+#pragma once
+
+#include "consensus/small_group.h"
+#include "partition/clock/timekeeper.h"
+
+namespace millrace::partition {
+
+// Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
+class ClockReplica : private consensus::SmallMachine {
+ public:
+  ClockReplica(consensus::Host& groups, TablePtr table, const Address& self);
+
+  void follow_table(TablePtr table);
+  // Stops the replica, and deletes its log and file.
+  void destroy();
+
+  Task<ReportFeed::Reply> serve(Address from, ReportFeed request);
+  Task<FollowClock::Reply> serve(Address from, FollowClock request);
+  Task<ClockCommand::Reply> serve(Address from, ClockCommand request);
+
+ private:
+  // What exists while this replica leads.
+  struct Term {
+    Census census;
+    Timekeeper timekeeper;
+    // Rounds of advancing and committing that have begun, that have ended, and that somebody waits for.
+    uint64_t rounds_begun = 0;
+    uint64_t rounds_ended = 0;
+    uint64_t rounds_wanted = 0;
+    bool has_news = true;
+  };
+
+  Bytes apply(consensus::LogIndex index, Bytes command) override;
+  Bytes save() const override { return to_bytes(committed_); }
+  void load(Bytes saved) override { committed_ = from_bytes<ClockRecord>(std::move(saved)); }
+  void on_leading(bool leading) override;
+
+  Task<> keep_time();
+  // Each gives nothing, or false, if `term` ends first.
+  Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
+  Task<bool> commit_soon(std::shared_ptr<Term> term);
+
+  std::optional<Moment> moment() const;
+  ClockReading reading(const Moment& moment) const;
+  template <class Reply>
+  Reply redirect() const {
+    return {std::nullopt, group_ ? group_->group().leader().value_or("") : ""};
+  }
+
+  consensus::Host& groups_;
+  Runtime& runtime_;
+  TablePtr table_;
+  ClockRecord committed_;
+  std::shared_ptr<Term> term_;
+  Signal news_;      // Wakes keep_time().
+  Signal progress_;  // Wakes requests that wait for a round, for the cluster's time, or for the term's end.
+  Signal changed_;   // Wakes followers.
+  std::optional<consensus::SmallGroup> group_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

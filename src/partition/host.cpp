@@ -1,0 +1,99 @@
+#include "partition/host.h"
+
+#include <algorithm>
+
+#include "partition/hosted_table.h"
+
+namespace millrace::partition {
+
+Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
+    : router_(router), groups_(groups), scheduler_(scheduler), pacer_(router.runtime()) {
+  for (size_t i = 0; i < outcome_counts_.size(); ++i) {
+    outcome_counts_[i] =
+        &router.runtime()
+             .metrics()[fmt::format("records_total{{outcome=\"{}\"}}", name_of(static_cast<Outcome>(i)))];
+  }
+  Rpc& rpc = router.rpc();
+  handlers_.push_back(rpc.serve<WriteRows>(
+      [this](Caller /*caller*/, WriteRows request) { return write(std::move(request)); }));
+  handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
+    co_return (co_await read(request.table, std::move(request.partitions), request.level)).redirected;
+  }));
+  serve_clock<ReportFeed>();
+  serve_clock<FollowClock>();
+  serve_clock<ClockCommand>();
+}
+
+Host::~Host() = default;
+
+template <class Request>
+void Host::serve_clock() {
+  using Reply = Request::Reply;
+  handlers_.push_back(router_.rpc().serve<Request>([this](Caller caller, Request request) -> Task<Reply> {
+    const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
+    if (!clock) co_return Reply{};
+    co_return co_await clock->serve(caller.address, std::move(request));
+  }));
+}
+
+std::shared_ptr<HostedTable> Host::find(TableId table) const {
+  const auto found = tables_.find(table);
+  if (found == tables_.end()) throw Error(sqlstate::kUnavailable, "this node does not know table {}", table);
+  return found->second;
+}
+
+void Host::update(TablePtr table) {
+  std::shared_ptr<HostedTable>& hosted = tables_[table->id];
+  if (hosted && hosted->table() == table) return;
+  if (!hosted) hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, pacer_, table);
+  hosted->update(std::move(table));
+}
+
+void Host::drop(TableId table) {
+  if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
+}
+
+void Host::drop_strays() {
+  Disk& disk = router_.runtime().disk();
+  for (const consensus::GroupId id : groups_.groups()) {
+    if (id.table == 0 || groups_.find(id) != nullptr) continue;
+    // The files go first, so that a crash in between leaves the group to be found again.
+    for (const std::string& path : paths_of(id.table, id.index)) disk.remove(path);
+    groups_.drop(id);
+  }
+}
+
+Task<WriteRows::Reply> Host::write(WriteRows request) {
+  const std::shared_ptr<HostedTable> table = find(request.table);
+  WriteRows::Reply reply = co_await table->write(std::move(request));
+  auto left = static_cast<int64_t>(reply.outcomes.size());
+  for (size_t i = 0; left > 0; ++i) {
+    const int64_t count = std::ranges::count(reply.outcomes, static_cast<Outcome>(i));
+    *outcome_counts_[i] += count;
+    left -= count;
+  }
+  co_return reply;
+}
+
+Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
+  const std::shared_ptr<HostedTable> hosted = find(table);
+  co_return co_await hosted->read(std::move(partitions), level);
+}
+
+std::shared_ptr<ClockFollower> Host::clock(TableId table) { return find(table)->clock(); }
+
+std::vector<ReplicaStatus> Host::status() const {
+  constexpr std::string_view kRoles[] = {"leader", "follower", "recovering"};
+  std::vector<ReplicaStatus> status;
+  for (const auto& [table, hosted] : tables_) {
+    for (const auto& [partition, replica] : hosted->replicas()) {
+      const consensus::GroupStatus group = replica->group().status();
+      const lsm::Stats stats = replica->store().records().stats();
+      status.push_back({table, partition, std::string(kRoles[static_cast<size_t>(group.role)]), group.waiting,
+                        stats.records, stats.disk_bytes, stats.components, stats.merge_backlog_bytes});
+    }
+  }
+  return status;
+}
+
+}  // namespace millrace::partition

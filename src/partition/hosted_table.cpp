@@ -1,0 +1,172 @@
+#include "partition/hosted_table.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <set>
+
+namespace millrace::partition {
+namespace {
+
+constexpr Duration kReadWaitMax = 1s;
+// Slices stay in memory for this long after the watermark has passed them, since that is when mergers come
+// for their last rows.
+constexpr Duration kSettleDelay = 3s;
+
+void check_request(const TableDef& table, const WriteRows& request) {
+  const Batch& rows = request.rows;
+  if (rows.memory_bytes() > WriteRows::kBytesMax) {
+    throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
+  }
+  if (!request.unparsed) {
+    check_records(table, rows);
+  } else if (rows.columns.size() != 1 || rows.columns[0].type.id != TypeId::kText) {
+    throw Error(sqlstate::kProtocolViolation, "unparsed rows are one text column");
+  }
+}
+
+}  // namespace
+
+HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, Pacer& pacer,
+                         TablePtr table)
+    : router_(router), groups_(groups), context_{router.runtime(), scheduler, pacer, std::move(table)} {}
+
+const std::shared_ptr<ClockFollower>& HostedTable::clock() {
+  if (!context_.clock) {
+    context_.clock = std::make_shared<ClockFollower>(router_, table()->id, [this] { return describe(); });
+    tasks_.spawn(follow_clock());
+  }
+  return context_.clock;
+}
+
+void HostedTable::update(TablePtr table) {
+  context_.table = table;
+  const Address& self = router_.rpc().self();
+  for (const PartitionId id : table->partition_ids()) {
+    const auto replica = replicas_.find(id);
+    if (replica == replicas_.end()) {
+      if (!table->is_held_by(self, id)) continue;
+      clock();
+      replicas_[id] = std::make_shared<Replica>(context_, groups_, id, self);
+    } else if (table->is_held_by(self, id)) {
+      replica->second->follow_table();
+    } else {
+      replica->second->destroy();
+      replicas_.erase(replica);
+    }
+  }
+
+  if (!table->is_held_by(self, kClock)) {
+    if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  } else if (clock_replica_) {
+    clock_replica_->follow_table(table);
+  } else {
+    clock();
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, table, self);
+  }
+}
+
+void HostedTable::destroy() {
+  tasks_.cancel();
+  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy();
+  if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  if (context_.clock) context_.clock->stop();
+}
+
+HostedTable::~HostedTable() {
+  if (context_.clock) context_.clock->stop();
+}
+
+Redirect HostedTable::redirect(PartitionId partition) const {
+  const auto replica = replicas_.find(partition);
+  return replica == replicas_.end() ? Redirect{partition, {}} : replica->second->redirect();
+}
+
+NodeReport HostedTable::describe() const {
+  NodeReport report{.restated = UINT32_MAX};
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
+    report.leads.push_back(id);
+    const Header& header = replica->store().header();
+    report.restated = std::min(report.restated, header.restated);
+    report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
+  }
+  // The next restatement starts only when the clock has heard all of this one, so a mix is never used.
+  coalesce(report.changed);
+  return report;
+}
+
+Task<> HostedTable::follow_clock() {
+  std::deque<std::pair<Instant, Timestamp>> watermarks;
+  for (;;) {
+    co_await context_.clock->changed().wait();
+    for (const auto& [id, replica] : replicas_) replica->follow_clock();
+
+    const Instant now = context_.runtime.now();
+    const std::optional<Timestamp> watermark = context_.clock->reading().marks.watermark;
+    if (watermark && (watermarks.empty() || now - watermarks.back().first >= 400ms)) {
+      watermarks.emplace_back(now, *watermark);
+    }
+    const Timestamp settled_before = context_.settled_before;
+    for (; !watermarks.empty() && now - watermarks.front().first >= kSettleDelay; watermarks.pop_front()) {
+      context_.settled_before = watermarks.front().second;
+    }
+    if (context_.settled_before == settled_before) continue;
+    for (const auto& [id, replica] : replicas_) replica->follow_settling();
+  }
+}
+
+Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
+  const TablePtr table = context_.table;
+  check_request(*table, request);
+  const std::vector<PartitionId> partitions = partitions_of(*table, request.rows, request.unparsed);
+  const std::shared_ptr<void> admitted = context_.pacer.admit(request.rows.rows, request.rows.memory_bytes());
+
+  const Future<std::vector<Outcome>> answer(context_.runtime);
+  auto write = std::make_shared<Write>(request.unparsed ? Write::Kind::kUnparsed : Write::Kind::kRecords,
+                                       std::move(request.rows), std::move(request.feed), answer);
+  // The feed client sends each partition's rows together, but nothing depends on that.
+  for (uint32_t begin = 0, end = 0; admitted && begin < partitions.size(); begin = end) {
+    while (end < partitions.size() && partitions[end] == partitions[begin]) ++end;
+    const auto replica = replicas_.find(partitions[begin]);
+    if (replica == replicas_.end() || replica->second->leader() == nullptr) continue;
+    Rows rows(end - begin);
+    std::iota(rows.begin(), rows.end(), begin);
+    replica->second->leader()->submit(write, std::move(rows));
+  }
+  write.reset();
+
+  WriteRows::Reply reply{co_await answer};
+  if (std::ranges::count(reply.outcomes, Outcome::kUnacknowledged) == 0) co_return reply;
+  std::set<PartitionId> unfinished;
+  for (size_t row = 0; row < partitions.size(); ++row) {
+    if (reply.outcomes[row] == Outcome::kUnacknowledged) unfinished.insert(partitions[row]);
+  }
+  for (const PartitionId partition : unfinished) reply.redirected.push_back(redirect(partition));
+  co_return reply;
+}
+
+Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {
+  Views views;
+  const Instant deadline = context_.runtime.now() + kReadWaitMax;
+  const auto read_one = [&](PartitionId partition) -> Task<> {
+    std::optional<View> view;
+    if (const auto found = replicas_.find(partition); found != replicas_.end()) {
+      const std::shared_ptr<Replica> replica = found->second;
+      view = co_await replica->read(level, deadline);
+    }
+    if (view) {
+      views.served.push_back(std::move(*view));
+    } else {
+      views.redirected.push_back(redirect(partition));
+    }
+  };
+  std::vector<Task<>> reads;
+  reads.reserve(partitions.size());
+  for (const PartitionId partition : partitions) reads.push_back(read_one(partition));
+  co_await when_all(context_.runtime, std::move(reads));
+  std::ranges::sort(views.served, {}, &View::partition);
+  co_return views;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,44 @@
+// All that one node holds of one table.
+#pragma once
+
+#include "partition/clock/replica.h"
+#include "partition/protocol.h"
+#include "partition/replica.h"
+
+namespace millrace::partition {
+
+// Requests keep it alive while they run, even past the table's end.
+class HostedTable {
+ public:
+  HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, Pacer& pacer,
+              TablePtr table);
+  ~HostedTable();
+
+  const TablePtr& table() const { return context_.table; }
+  const std::map<PartitionId, std::shared_ptr<Replica>>& replicas() const { return replicas_; }
+  // Null unless this node has a replica of the clock.
+  const std::shared_ptr<ClockReplica>& clock_replica() const { return clock_replica_; }
+  // Starts following the clock if nothing has needed it so far.
+  const std::shared_ptr<ClockFollower>& clock();
+
+  // Opens and deletes replicas to match `table`.
+  void update(TablePtr table);
+  void destroy();
+
+  Task<WriteRows::Reply> write(WriteRows request);
+  Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
+
+ private:
+  Redirect redirect(PartitionId partition) const;
+  NodeReport describe() const;
+  Task<> follow_clock();
+
+  Router& router_;
+  consensus::Host& groups_;
+  TableContext context_;
+  std::map<PartitionId, std::shared_ptr<Replica>> replicas_;
+  std::shared_ptr<ClockReplica> clock_replica_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,210 @@
+#include "partition/leader.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+using lsm::Verdict;
+
+// A part that has waited this long for room is answered as unacknowledged, so that its sender backs off.
+constexpr Duration kWaitMax = 2s;
+constexpr size_t kEntryBytesMax = 16 << 20;
+
+bool is_set_aside(Outcome outcome) { return outcome > Outcome::kDuplicate; }
+
+// Moves the rows that `test` selects into a part of their own.
+template <class Test>
+Part split_off(Part& part, Test test) {
+  Rows selected;
+  std::erase_if(part.rows, [&](uint32_t row) { return test(row) && (selected.push_back(row), true); });
+  if (selected.empty()) return {};
+  return {part.write, std::move(selected), part.arrived_at};
+}
+
+}  // namespace
+
+Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
+    : context_(context),
+      group_(group),
+      store_(store),
+      header_(store.header()),
+      on_beat_(std::make_shared<Callback>([this] { propose(); })) {
+  follow_clock();
+}
+
+Leader::~Leader() { store_.records().discard_staged(); }
+
+void Leader::submit(std::shared_ptr<Write> write, Rows rows) {
+  Part part{std::move(write), std::move(rows), context_.runtime.now()};
+  if (part.write->kind != Write::Kind::kUnparsed) {
+    // Searching now, rather than when the beat finds the need, saves these rows a second wait.
+    const auto times = part.write->rows.columns[context_.table->event_time].as<int64_t>();
+    const int64_t settled_before = micros(context_.settled_before);
+    search_later(split_off(part, [=](uint32_t row) { return times[row] < settled_before; }));
+  }
+  if (part.rows.empty()) return;
+  waiting_.push_back(std::move(part));
+  request_beat();
+}
+
+void Leader::follow_clock() {
+  const Marks& marks = context_.clock->reading().marks;
+  if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff) return;
+  amend([&](Header& header) {
+    header.seal = std::max(header.seal, marks.seal());
+    header.cutoff = std::max(header.cutoff, marks.cutoff);
+    std::erase_if(header.moved, [&](const Moved& moved) { return moved.set_aside_through < header.cutoff; });
+  });
+}
+
+void Leader::amend(const std::function<void(Header&)>& change) {
+  change(header_);
+  header_changed_ = true;
+  request_beat();
+}
+
+void Leader::request_beat() {
+  if (!std::exchange(beat_requested_, true)) context_.pacer.at_next_beat(on_beat_);
+}
+
+void Leader::propose() {
+  beat_requested_ = false;
+  if (!group_.leading()) return;
+
+  const TableOptions& options = context_.table->options;
+  const Timestamp now = context_.clock->now();
+  const Limits limits{
+      now, std::max(header_.cutoff, options.retention ? now - *options.retention : kBeginningOfTime),
+      now + options.max_ahead + 1us};
+  // Without the cluster's clock, only this node's could call a record future or expired, and it may be wrong.
+  const bool can_take = context_.scheduler.has_room() && group_.has_room() && context_.clock->knows_time();
+
+  Proposal proposal{group_.next_index()};
+  for (size_t bytes = 0; can_take && !waiting_.empty() && bytes < kEntryBytesMax; waiting_.pop_front()) {
+    bytes += waiting_.front().write->bytes;  // All the request's, which is cheap and errs on the safe side.
+    decide(std::move(waiting_.front()), limits, proposal);
+  }
+  if (!waiting_.empty()) {
+    std::erase_if(waiting_,
+                  [&](const Part& part) { return context_.runtime.now() - part.arrived_at > kWaitMax; });
+    retry_ = context_.runtime.after(can_take ? 0ms : 5ms, [this] { request_beat(); });
+  }
+  if (proposal.parts.empty() && !header_changed_) return;
+
+  // Even if every row is a duplicate there is an entry, so that only a majority can answer.
+  header_changed_ = false;
+  proposal.entry.aside = set_aside(proposal.parts, now);
+  proposal.entry.header = to_bytes(header_);
+  Entry logged = proposal.entry;
+  if (!proposal.parts.empty()) logged.records = store_.records().staged(proposal.index);
+  group_.propose(to_bytes(logged));
+  proposals_.push_back(std::move(proposal));
+}
+
+void Leader::decide(Part part, const Limits& limits, Proposal& proposal) {
+  Write& write = *part.write;
+  if (write.kind == Write::Kind::kUnparsed) {
+    for (const uint32_t row : part.rows) write.decided[row] = Outcome::kInvalid;
+    proposal.parts.push_back(std::move(part));
+    return;
+  }
+
+  const auto times = write.rows.columns[context_.table->event_time].as<int64_t>();
+  const Timestamp seal = write.kind == Write::Kind::kRestated ? kBeginningOfTime : header_.seal;
+  const lsm::AdmitRules rules{{std::max(seal, limits.expired_before), limits.future_from}, part.searched};
+
+  Rows undecided;
+  undecided.reserve(part.rows.size());
+  for (const uint32_t row : part.rows) {
+    const bool found_on_disk = part.searched && write.verdicts[row] != Verdict::kAbsent;
+    if (times[row] < micros(limits.expired_before)) {
+      write.verdicts[row] = Verdict::kAbsent;
+    } else if (!found_on_disk) {
+      undecided.push_back(row);
+    }
+  }
+  store_.records().admit(proposal.index, write.rows, undecided, rules, write.verdicts);
+  search_later(split_off(part, [&](uint32_t row) { return write.verdicts[row] == Verdict::kUnknown; }));
+
+  const auto outcome = [&](Verdict verdict, Timestamp time) {
+    if (verdict == Verdict::kInserted) [[likely]]
+      return Outcome::kSaved;
+    if (verdict == Verdict::kSame) return Outcome::kDuplicate;
+    if (verdict == Verdict::kDifferent) return Outcome::kConflict;
+    if (time < limits.expired_before) return Outcome::kExpired;
+    return time >= limits.future_from ? Outcome::kFuture : Outcome::kLate;
+  };
+  for (const uint32_t row : part.rows)
+    write.decided[row] = outcome(write.verdicts[row], timestamp(times[row]));
+  if (!part.rows.empty()) proposal.parts.push_back(std::move(part));
+}
+
+Batch Leader::set_aside(const std::vector<Part>& parts, Timestamp now) {
+  std::optional<AsideWriter> aside;
+  for (const Part& part : parts) {
+    const Write& write = *part.write;
+    for (const uint32_t row : part.rows) {
+      if (!is_set_aside(write.decided[row])) [[likely]]
+        continue;
+      if (!aside) aside.emplace(*context_.table, std::max(now, header_.cutoff), header_.last_aside_at);
+      if (write.kind == Write::Kind::kUnparsed) {
+        aside->add_unparsed(write.rows.columns[0].string(row), write.feed);
+      } else {
+        aside->add_record(write.rows, row, write.decided[row], write.feed);
+      }
+    }
+  }
+  return aside ? aside->finish() : Batch{};
+}
+
+void Leader::commit(consensus::LogIndex index) {
+  invariant(!proposals_.empty() && proposals_.front().index == index, "a leader applies what it proposed");
+  const Proposal proposal = std::move(proposals_.front());
+  proposals_.pop_front();
+  store_.apply(index, proposal.entry);
+  for (const Part& part : proposal.parts) {
+    const Outcome* decided = part.write->decided.data();
+    Outcome* committed = part.write->committed.data();
+    for (const uint32_t row : part.rows) committed[row] = decided[row];
+  }
+}
+
+void Leader::search_later(Part part) {
+  if (part.rows.empty()) return;
+  unsearched_.push_back(std::move(part));
+  if (!std::exchange(searching_, true)) tasks_.spawn(search_components());
+}
+
+Task<> Leader::search_components() {
+  while (!unsearched_.empty()) {
+    std::vector<Part> parts = std::exchange(unsearched_, {});
+    const lsm::Snapshot snapshot = store_.records().snapshot();
+    std::vector<std::pair<Batch, Rows>> sought;
+    sought.reserve(parts.size());
+    for (const Part& part : parts) sought.emplace_back(part.write->rows, part.rows);
+    auto search = [snapshot, sought = std::move(sought)] {
+      std::vector<std::vector<Verdict>> found;
+      found.reserve(sought.size());
+      for (const auto& [batch, rows] : sought) found.push_back(snapshot.find(batch, rows));
+      return found;
+    };
+
+    std::vector<std::vector<Verdict>> found;
+    try {
+      found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
+    } catch (const Error&) {
+      continue;  // The tree has reported the damage, and the senders will try the next leader.
+    }
+    for (size_t i = 0; i < parts.size(); ++i) {
+      Part& part = parts[i];
+      for (size_t j = 0; j < part.rows.size(); ++j) part.write->verdicts[part.rows[j]] = found[i][j];
+      part.searched = snapshot.generation();
+      waiting_.push_back(std::move(part));
+    }
+    request_beat();
+  }
+  searching_ = false;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,78 @@
+// A partition's leader, for one term: it decides each record's outcome, and logs the result.
+#pragma once
+
+#include <deque>
+
+#include "consensus/group.h"
+#include "partition/aside.h"
+#include "partition/clock/follower.h"
+#include "partition/pacer.h"
+#include "partition/store.h"
+#include "partition/write.h"
+
+namespace millrace::partition {
+
+// What the replicas of one table on one node share.
+struct TableContext {
+  Runtime& runtime;
+  lsm::Scheduler& scheduler;
+  Pacer& pacer;
+  TablePtr table;
+  std::shared_ptr<ClockFollower> clock;
+  // Slices before this have been offered for flushing, so records there are likely to need a search.
+  Timestamp settled_before = kBeginningOfTime;
+};
+
+// Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.
+class Leader {
+ public:
+  Leader(TableContext& context, consensus::Group& group, Store& store);
+  ~Leader();
+
+  void submit(std::shared_ptr<Write> write, Rows rows);
+  // Logs the clock's seal and cutoff, if they have moved.
+  void follow_clock();
+  // Logs a change to the header with the next entry.
+  void amend(const std::function<void(Header&)>& change);
+  // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.
+  void commit(consensus::LogIndex index);
+
+ private:
+  struct Proposal {
+    consensus::LogIndex index;
+    Entry entry;
+    std::vector<Part> parts;
+  };
+
+  // What the rows of one entry are judged against.
+  struct Limits {
+    Timestamp now;
+    Timestamp expired_before;
+    Timestamp future_from;
+  };
+
+  void request_beat();
+  void propose();
+  void decide(Part part, const Limits& limits, Proposal& proposal);
+  Batch set_aside(const std::vector<Part>& parts, Timestamp now);
+  void search_later(Part part);
+  Task<> search_components();
+
+  TableContext& context_;
+  consensus::Group& group_;
+  Store& store_;
+  Header header_;  // As of the next entry.
+  bool header_changed_ = false;
+
+  std::deque<Part> waiting_;
+  std::vector<Part> unsearched_;
+  bool searching_ = false;
+  std::deque<Proposal> proposals_;
+
+  std::shared_ptr<Callback> on_beat_;
+  bool beat_requested_ = false;
+  Timer retry_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::partition

@@ -1,0 +1,54 @@
+#include "partition/pacer.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+constexpr Duration kLingerMax = 20ms;
+// The rate at which the linger reaches its maximum.
+constexpr double kBusyRowsPerSecond = 60'000;
+// With this many rows waiting, the fixed costs no longer matter.
+constexpr size_t kRowsPerBeat = 16'384;
+constexpr Duration kMemory = 200ms;
+
+}  // namespace
+
+std::shared_ptr<void> Pacer::admit(size_t rows, size_t bytes) {
+  if (requests_ > 0 && request_bytes_ + bytes > runtime_.memory().limit_bytes() / 20) return nullptr;
+  if (requests_++ > 0) overlapped_at_ = runtime_.now();
+  request_bytes_ += bytes;
+  const bool was_short = rows_since_beat_ < kRowsPerBeat;
+  rows_since_beat_ += rows;
+  if (was_short && rows_since_beat_ >= kRowsPerBeat) timer_ = runtime_.after(0ms, [this] { beat(); });
+  return {this, [bytes](Pacer* pacer) {
+            --pacer->requests_;
+            pacer->request_bytes_ -= bytes;
+          }};
+}
+
+void Pacer::at_next_beat(std::weak_ptr<Callback> propose) {
+  waiting_.push_back(std::move(propose));
+  if (!timer_) timer_ = runtime_.after(last_beat_ + linger() - runtime_.now(), [this] { beat(); });
+}
+
+Duration Pacer::linger() const {
+  if (runtime_.now() - overlapped_at_ > kMemory) return 0ms;
+  return std::chrono::duration_cast<Duration>(kLingerMax *
+                                              std::min(1.0, rows_per_second_ / kBusyRowsPerSecond));
+}
+
+void Pacer::beat() {
+  using Seconds = std::chrono::duration<double>;
+  const Duration elapsed = runtime_.now() - std::exchange(last_beat_, runtime_.now());
+  const auto rows = static_cast<double>(std::exchange(rows_since_beat_, 0));
+  rows_per_second_ =
+      (rows_per_second_ * Seconds(kMemory).count() + rows) / Seconds(kMemory + elapsed).count();
+
+  timer_.reset();
+  for (const std::weak_ptr<Callback>& waiting : std::exchange(waiting_, {})) {
+    if (const std::shared_ptr<Callback> propose = waiting.lock()) (*propose)();
+  }
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,36 @@
+// Decides when a node's leaders turn waiting writes into log entries.
+#pragma once
+
+#include "base/async.h"
+
+namespace millrace::partition {
+
+// An entry, a sync and a message each cost as much as hundreds of records. So when many requests bring many
+// rows, all of a node's leaders wait a few milliseconds and then propose in the same turn. A lone sender, or
+// a trickle of rows, does not wait.
+class Pacer {
+ public:
+  explicit Pacer(Runtime& runtime) : runtime_(runtime) {}
+
+  // Counts a request that is being taken in, until the result is destroyed. Null if there is no room for it.
+  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t bytes);
+
+  // Calls `propose` at the next beat, unless it has been destroyed by then.
+  void at_next_beat(std::weak_ptr<Callback> propose);
+
+ private:
+  Duration linger() const;
+  void beat();
+
+  Runtime& runtime_;
+  std::vector<std::weak_ptr<Callback>> waiting_;
+  Timer timer_;
+  Instant last_beat_;
+  size_t rows_since_beat_ = 0;
+  double rows_per_second_ = 0;
+  size_t requests_ = 0;
+  size_t request_bytes_ = 0;
+  Instant overlapped_at_;  // When a request last arrived before an earlier one was answered.
+};
+
+}  // namespace millrace::partition

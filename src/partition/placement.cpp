@@ -1,0 +1,23 @@
+#include "partition/placement.h"
+
+namespace millrace::partition {
+
+consensus::GroupOptions group_options(const TableDef& table, PartitionId partition, const Address& self) {
+  const auto relocation = table.relocations.find(partition);
+  if (relocation == table.relocations.end()) return {table.replicas(partition), table.created_at};
+  const Relocation& moved = relocation->second;
+  const auto placed = moved.placed_at.find(self);
+  if (placed == moved.placed_at.end()) return {moved.founders, table.created_at};
+  // A founder that left and has come back is a newcomer like any other.
+  return {{}, placed->second};
+}
+
+std::string directory_of(TableId table) { return fmt::format("tables/{}", table); }
+
+std::vector<std::string> paths_of(TableId table, PartitionId partition) {
+  if (partition == kClock) return {directory_of(table) + "/clock"};
+  const std::string records = fmt::format("{}/{}", directory_of(table), partition);
+  return {records, records + "-aside"};
+}
+
+}  // namespace millrace::partition

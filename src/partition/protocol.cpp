@@ -1,0 +1,38 @@
+#include "partition/protocol.h"
+
+#include <algorithm>
+#include <array>
+
+#include "column/kernels.h"
+
+namespace millrace::partition {
+
+void check_records(const TableDef& table, const Batch& rows) {
+  if (rows.columns.size() > table.schema.size()) {
+    throw Error(sqlstate::kUnavailable, "this node has not yet seen the newest columns of \"{}\"",
+                table.name);
+  }
+  for (uint32_t i = 0; i < table.schema.size(); ++i) {
+    const Field& field = table.schema[i];
+    const Column* column = i < rows.columns.size() ? &rows.columns[i] : nullptr;
+    if (column != nullptr && (column->type != field.type || column->size() != rows.rows)) {
+      throw Error("42804", "column \"{}\" of \"{}\" needs one {} for each row", field.name, table.name,
+                  field.type.name());
+    }
+    if (!field.not_null && std::ranges::count(table.key, i) == 0) continue;
+    if (column == nullptr || column->nulls.view().contains('\1')) {
+      throw Error("23502", "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                  field.name, table.name);
+    }
+  }
+}
+
+std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed) {
+  constexpr std::array<uint32_t, 1> kRawText = {0};
+  const std::vector<uint64_t> hashes = unparsed ? hash_rows(rows, kRawText) : hash_rows(rows, table.hash_key);
+  std::vector<PartitionId> partitions(rows.rows);
+  std::ranges::transform(hashes, partitions.begin(), [&](uint64_t hash) { return table.partition_of(hash); });
+  return partitions;
+}
+
+}  // namespace millrace::partition

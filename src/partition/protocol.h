@@ -1,0 +1,42 @@
+// Requests to partitions' leaders.
+#pragma once
+
+#include "partition/router.h"
+#include "partition/view.h"
+
+namespace millrace::partition {
+
+// Rows for any of the partitions that one node leads. Sending them again is always safe.
+struct WriteRows {
+  struct Reply {
+    std::vector<Outcome> outcomes;  // One for each row.
+    Redirects redirected;           // The partitions of the rows that are unacknowledged.
+  };
+
+  static constexpr std::string_view kName = "partition.write";
+  static constexpr size_t kBytesMax = 32 << 20;  // Of `rows` in memory.
+
+  TableId table;
+  std::string feed;
+  // The table's columns, perhaps without the newest. If `unparsed`, one text column instead.
+  Batch rows;
+  bool unparsed = false;
+};
+
+// Throws unless `rows` could be records of `table`.
+void check_records(const TableDef& table, const Batch& rows);
+
+// The partition of each row of a WriteRows.
+std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed);
+
+// Waits a little for partitions to reach a level, and names those that did not.
+struct AwaitLevel {
+  static constexpr std::string_view kName = "partition.await";
+  using Reply = Redirects;
+
+  TableId table;
+  std::vector<PartitionId> partitions;
+  ReadLevel level;
+};
+
+}  // namespace millrace::partition

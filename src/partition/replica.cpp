@@ -1,0 +1,100 @@
+#include "partition/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "partition/restate.h"
+
+namespace millrace::partition {
+
+Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId partition, const Address& self)
+    : context_(context),
+      groups_(groups),
+      partition_(partition),
+      id_(group_id(context.table->id, partition)),
+      store_(context.scheduler, paths_of(context.table->id, partition), *context.table,
+             [this](const Error& damage) {
+               if (group_ != nullptr) group_->rebuild(damage.message());
+             }),
+      changed_(context.runtime) {
+  group_ = &groups_.open(id_, group_options(*context.table, partition, self), *this);
+  if (store_.damaged()) group_->rebuild("its manifest is damaged");
+  follow_table();
+}
+
+Replica::~Replica() {
+  if (group_ != nullptr) groups_.close(id_);
+}
+
+void Replica::destroy() {
+  on_leading(false);
+  groups_.drop(id_);
+  group_ = nullptr;
+  store_.destroy();
+}
+
+void Replica::follow_table() {
+  if (!installing_) store_.widen(*context_.table);
+  group_->set_voters(context_.table->replicas(partition_));
+}
+
+void Replica::follow_clock() {
+  if (!leader_) return;
+  leader_->follow_clock();
+  const Marks& marks = context_.clock->reading().marks;
+  const uint32_t number = marks.running_restatement();
+  if (number > store_.header().restated && restatement_.size() == 0) {
+    restatement_.spawn(restate(number, marks.restatements[number - 1].period));
+  }
+}
+
+void Replica::follow_settling() {
+  if (!installing_) store_.records().flush_before(context_.settled_before);
+}
+
+Task<> Replica::restate(uint32_t number, TimeRange period) {
+  try {
+    co_await restate_partition(context_, *leader_, store_, changed_, number, period);
+  } catch (const Error& error) {
+    spdlog::warn("restating partition {} of {} failed, and will be tried again: {}", partition_,
+                 context_.table->name, error.message());
+  }
+}
+
+Task<std::optional<View>> Replica::read(ReadLevel level, Instant deadline) {
+  if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
+  while (leader_ && !store_.damaged()) {
+    const Header& header = store_.header();
+    if (header.seal >= level.sealed_through && header.restated >= level.restated)
+      co_return store_.view(partition_);
+    if (!co_await changed_.wait_until(deadline)) break;
+  }
+  co_return std::nullopt;
+}
+
+void Replica::apply(consensus::LogIndex index, Bytes command) {
+  if (leader_) {
+    leader_->commit(index);
+  } else {
+    auto entry = from_bytes<Entry>(std::move(command));
+    entry.header = Bytes::copy_of(entry.header.view());  // It is kept, and would pin the whole message.
+    store_.apply(index, entry);
+  }
+  changed_.notify();
+}
+
+void Replica::on_leading(bool leading) {
+  restatement_.cancel();
+  leader_.reset();
+  if (leading) leader_ = std::make_unique<Leader>(context_, *group_, store_);
+  follow_clock();
+  changed_.notify();
+}
+
+Task<> Replica::install(consensus::ReceivedSnapshot snapshot) {
+  installing_ = true;
+  const std::shared_ptr<void> until_done(nullptr, [this](void* /*unused*/) { installing_ = false; });
+  co_await store_.install(std::move(snapshot));
+  store_.widen(*context_.table);
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,53 @@
+// One node's replica of one partition.
+#pragma once
+
+#include "partition/leader.h"
+#include "partition/placement.h"
+
+namespace millrace::partition {
+
+class Replica : private consensus::StateMachine {
+ public:
+  Replica(TableContext& context, consensus::Host& groups, PartitionId partition, const Address& self);
+  ~Replica() override;
+
+  consensus::Group& group() const { return *group_; }
+  const Store& store() const { return store_; }
+  // Null unless this replica leads.
+  Leader* leader() const { return leader_.get(); }
+  Redirect redirect() const { return {partition_, group_->leader().value_or("")}; }
+
+  // Each is called when what it names has changed.
+  void follow_table();
+  void follow_clock();
+  void follow_settling();
+
+  // Empty if this replica does not lead, or does not reach `level` by `deadline`.
+  Task<std::optional<View>> read(ReadLevel level, Instant deadline);
+
+  // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
+  void destroy();
+
+ private:
+  void apply(consensus::LogIndex index, Bytes command) override;
+  void on_leading(bool leading) override;
+  consensus::LogIndex durable_index() const override { return store_.durable_position(); }
+  void persist_through(consensus::LogIndex index) override { store_.persist_through(index); }
+  consensus::Snapshot snapshot() override { return store_.snapshot(); }
+  Task<> install(consensus::ReceivedSnapshot snapshot) override;
+
+  Task<> restate(uint32_t number, TimeRange period);
+
+  TableContext& context_;
+  consensus::Host& groups_;
+  PartitionId partition_;
+  consensus::GroupId id_;
+  Store store_;
+  consensus::Group* group_ = nullptr;
+  bool installing_ = false;  // The store takes no other change meanwhile.
+  Signal changed_;           // On every entry applied, and every change of leadership.
+  std::unique_ptr<Leader> leader_;
+  TaskScope restatement_;
+};
+
+}  // namespace millrace::partition

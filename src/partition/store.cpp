@@ -1,0 +1,105 @@
+#include "partition/store.h"
+
+#include "partition/aside.h"
+
+namespace millrace::partition {
+namespace {
+
+struct SnapshotMeta {
+  Bytes records;
+  Bytes aside;
+  uint32_t record_files;  // They come first.
+};
+
+void append(lsm::Tree& tree, lsm::Position position, const Batch& rows) {
+  if (rows.rows == 0) return;
+  // The log may know of a new column before this node's catalog does.
+  if (rows.columns.size() > tree.shape().types.size()) {
+    std::vector<Type> types;
+    types.reserve(rows.columns.size());
+    for (const Column& column : rows.columns) types.push_back(column.type);
+    tree.widen(types);
+  }
+  tree.append(position, rows);
+}
+
+}  // namespace
+
+Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
+             const lsm::Tree::OnDamage& on_damage)
+    : records_(scheduler, directories[0], {types_of(table.schema), table.key, table.event_time}, on_damage),
+      aside_(scheduler, directories[1], aside_shape(table), on_damage) {
+  adopt(records_.note());
+}
+
+View Store::view(PartitionId partition) const {
+  return {partition, records_.position(), header_, records_.snapshot(), aside_.snapshot()};
+}
+
+void Store::widen(const TableDef& table) {
+  records_.widen(types_of(table.schema));
+  aside_.widen(aside_shape(table).types);
+}
+
+void Store::apply(lsm::Position position, const Entry& entry) {
+  append(records_, position, entry.records);
+  append(aside_, position, entry.aside);
+  records_.commit(position, entry.header);
+  aside_.commit(position);
+  adopt(records_.note());
+}
+
+void Store::adopt(const Bytes& header) {
+  const Timestamp cutoff = header_.cutoff;
+  header_ = header.empty() ? Header{} : from_bytes<Header>(header);
+  if (header_.cutoff == cutoff) return;
+  records_.drop_before(header_.cutoff);
+  aside_.drop_before(header_.cutoff);
+}
+
+lsm::Position Store::durable_position() const {
+  return std::min(records_.durable_position(), aside_.durable_position());
+}
+
+void Store::persist_through(lsm::Position position) {
+  records_.persist_through(position);
+  aside_.persist_through(position);
+}
+
+consensus::Snapshot Store::snapshot() const {
+  const lsm::Export records = records_.export_durable();
+  const lsm::Export aside = aside_.export_durable();
+  consensus::Snapshot snapshot{
+      .index = std::min(records.position, aside.position),
+      .meta = to_bytes(SnapshotMeta{records.meta, aside.meta, static_cast<uint32_t>(records.files.size())})};
+  // A tree's meta names its files, so its checksum keeps two exports from using one name for different bytes.
+  const uint32_t stamp = checksum(snapshot.meta.view());
+  for (const lsm::Export* tree : {&records, &aside}) {
+    for (const auto& file : tree->files) {
+      snapshot.files.push_back({fmt::format("{:08x}-{}", stamp, snapshot.files.size()), file});
+    }
+  }
+  return snapshot;
+}
+
+Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
+  const auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
+  std::vector<std::string> record_paths;
+  std::vector<std::string> aside_paths;
+  for (size_t i = 0; i < snapshot.names.size(); ++i) {
+    (i < meta.record_files ? record_paths : aside_paths)
+        .push_back(snapshot.directory + "/" + snapshot.names[i]);
+  }
+  // A crash between the two leaves each tree whole at its own position, and replay starts from the lower.
+  co_await records_.install(meta.records, std::move(record_paths));
+  co_await aside_.install(meta.aside, std::move(aside_paths));
+  header_ = {};
+  adopt(records_.note());
+}
+
+void Store::destroy() {
+  records_.destroy();
+  aside_.destroy();
+}
+
+}  // namespace millrace::partition

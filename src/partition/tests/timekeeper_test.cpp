@@ -1,0 +1,151 @@
+#include "partition/clock/timekeeper.h"
+
+#include <gmock/gmock.h>
+
+namespace millrace::partition {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Timestamp at(int64_t seconds) { return timestamp(seconds * 1'000'000); }
+
+class TimekeeperTest : public testing::Test {
+ protected:
+  void pass(Duration time) {
+    moment_.now += time;
+    moment_.cluster_time += time;
+  }
+  void hear(FeedReport report) {
+    report.opens = report.active = true;
+    keeper_.hear(report, moment_);
+    keeper_.advance(moment_);
+  }
+  void send(const std::string& feed, std::vector<int64_t> seconds) {
+    for (int64_t& time : seconds) time = micros(at(time));
+    FeedReport report{.feed = feed};
+    report.times.add(seconds);
+    report.times.shrink();
+    hear(report);
+  }
+  void state(const std::string& feed, int64_t seconds) { hear({.feed = feed, .stated = at(seconds)}); }
+  void perform(const ClockCommand::Action& action) { keeper_.perform(action, moment_); }
+  const Marks& marks() const { return keeper_.record().marks; }
+
+  Moment moment_{.cluster_time = at(10'000), .options = {.lateness = 30s, .feed_timeout = 10s}};
+  Timekeeper keeper_{{}, {}};
+};
+
+TEST_F(TimekeeperTest, TheWatermarkIsTheLeastProgressAndNeverMovesBack) {
+  perform(ClockCommand::OpenFeed{"south"});
+  state("north", 500);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  state("south", 200);
+  EXPECT_EQ(marks().watermark, at(200));
+  state("south", 100);
+  state("east", 50);
+  EXPECT_EQ(marks().watermark, at(200));
+  perform(ClockCommand::CloseFeed{"east"});
+  perform(ClockCommand::CloseFeed{"south"});
+  EXPECT_EQ(marks().watermark, at(500));
+}
+
+TEST_F(TimekeeperTest, AFewWrongClocksDoNotMoveProgress) {
+  send("north", {9'000});
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  for (const int64_t time : {100, 101, 9'500, 102}) {
+    pass(2s);
+    send("north", {time});
+  }
+  EXPECT_EQ(marks().watermark, at(102 - 30));
+}
+
+TEST_F(TimekeeperTest, ProgressIsTheExactMedianOfASmallRequest) {
+  std::vector<int64_t> times;
+  times.reserve(201);
+  for (int64_t i = 0; i <= 200; ++i) times.push_back(1'000 + (i * 7 % 201));
+  send("north", times);
+  EXPECT_EQ(marks().watermark, at(1'100 - 30));
+}
+
+TEST_F(TimekeeperTest, ProgressIsCappedAtTheClustersClock) {
+  send("north", {20'000, 20'000, 20'000, 20'000, 20'000});
+  EXPECT_EQ(marks().watermark, at(10'000 - 30));
+  EXPECT_THROW(state("north", 10'060), Error);
+  EXPECT_THROW(perform(ClockCommand::Seal{at(10'060)}), Error);
+}
+
+TEST_F(TimekeeperTest, DefaultProgressStandsStillWhileAPartitionHasNoMajority) {
+  moment_.partitions_available = false;
+  send("north", {100, 100, 100, 100, 100});
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  moment_.partitions_available = true;
+  keeper_.advance(moment_);
+  EXPECT_EQ(marks().watermark, at(70));
+}
+
+TEST_F(TimekeeperTest, ASilentFeedIsGivenUpOnlyWhileOthersDeliver) {
+  state("south", 100);
+  state("north", 100);
+  pass(1h);
+  for (int64_t second = 1; second <= 9; ++second, pass(1s)) state("north", 100 + second);
+  EXPECT_EQ(marks().watermark, at(100));
+  for (int64_t second = 10; second <= 13; ++second, pass(1s)) state("north", 100 + second);
+  EXPECT_EQ(marks().watermark, at(113));
+
+  state("south", 120);
+  state("north", 130);
+  EXPECT_THAT(marks().missing_feeds(at(100)), IsEmpty());
+  EXPECT_THAT(marks().missing_feeds(at(110)), ElementsAre("south"));
+  EXPECT_THAT(marks().missing_feeds(at(120)), IsEmpty());
+}
+
+TEST_F(TimekeeperTest, ADelayedReportDoesNotReopenAClosedFeed) {
+  state("north", 100);
+  perform(ClockCommand::CloseFeed{"north"});
+  keeper_.hear({.feed = "north", .active = true}, moment_);
+  EXPECT_FALSE(keeper_.record().is_open("north"));
+}
+
+TEST_F(TimekeeperTest, ARunningUnnamedWriteHoldsTheWatermarkUntilTheTimeout) {
+  state("north", 100);
+  for (int64_t second = 0; second <= 10; ++second, pass(1s)) {
+    hear({.sender = 7, .running = {1}});
+    state("north", 200 + second);
+  }
+  EXPECT_EQ(marks().watermark, at(100));
+  hear({.sender = 7, .running = {1}});
+  EXPECT_EQ(marks().watermark, at(210));
+}
+
+TEST_F(TimekeeperTest, OnlyIdleAdvanceMovesASilentTable) {
+  state("north", 100);
+  pass(2min);
+  keeper_.advance(moment_);
+  EXPECT_EQ(marks().watermark, at(100));
+  moment_.options.idle_advance = 1min;
+  keeper_.advance(moment_);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
+}
+
+TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
+  moment_.options.retention = 1min;
+  perform(ClockCommand::RegisterView{5min});
+  for (int i = 0; i < 3; ++i, pass(10s)) state("north", 1'000);
+  EXPECT_EQ(marks().cutoff, at(700));
+}
+
+TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
+  const Instant now;
+  Census census(1, now);
+  census.hear("a", {at(9'999)}, now);
+  EXPECT_EQ(census.cluster_time(now), std::nullopt);
+  census.hear("b", {at(100)}, now);
+  EXPECT_EQ(census.cluster_time(now), std::nullopt);
+  EXPECT_EQ(census.cluster_time(now + 1s), at(101));
+  census.hear("c", {at(102)}, now);
+  EXPECT_EQ(census.cluster_time(now), at(102));
+}
+
+}  // namespace
+}  // namespace millrace::partition
