@@ -1,0 +1,24 @@
+# The table clock commits conclusions, not reports
+
+**Problem.** Forty feeds report progress 400 times a second. If each report were a Raft entry, the clock would make more
+syncs than the partitions whose watermark it derives.
+
+**Choice.** The leader keeps reports in memory (`Timekeeper`), derives the watermark ten times a second, and logs its
+whole conclusion. Losing the leader loses only reports, and a lost report can only delay the watermark. Three things
+could move it too far, so each is handled:
+
+- *A feed's opening* is committed before the sender writes. Otherwise the next leader would not wait for it.
+- *Holds of unnamed writes* are not replicated. A new leader keeps the watermark still for 600 ms, and senders renew
+  every 250 ms.
+- *A feed's last report* has no successor to cover its loss, so a sender that falls quiet repeats it durably.
+
+**A hold is a limit, not a freeze.** "A running write holds the watermark", read literally, lets two clients whose
+inserts always overlap stop it for ever. A hold keeps it where the feeds had it when that write began.
+
+**Silence is measured in delivery time**, a clock that runs only while some feed is being heard and every partition has
+a majority. Stopping it entirely in long gaps would let a feed that died beside a sparse one be waited for without end,
+so such a gap counts as a twentieth of the timeout.
+
+**Nodes tell the clock what they lead** in the request with which they wait for the next watermark. That one request
+gives it the median wall clock, the partitions without a majority and the progress of restatements, with no other
+traffic.
