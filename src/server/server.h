@@ -1,0 +1,64 @@
+// A node's ports for users: PostgreSQL's protocol on one, and HTTP with the console on the other.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/runtime.h"
+
+namespace boost::asio {
+class io_context;
+}
+namespace millrace::catalog {
+class Service;
+}
+namespace millrace::feed {
+class Client;
+}
+namespace millrace::window {
+class Service;
+}
+namespace millrace::query {
+class Service;
+}
+
+namespace millrace::server {
+
+// What the ports serve. All of it outlives the Server.
+struct Services {
+  Runtime& runtime;
+  catalog::Service& catalog;
+  feed::Client& feeds;
+  window::Service& windows;
+  query::Service& queries;
+  // Until this is true, requests are told to try again.
+  std::function<bool()> ready;
+};
+
+// In PEM.
+struct TlsIdentity {
+  std::string certificate_chain;
+  std::string private_key;
+};
+
+struct Options {
+  Address sql;
+  Address http;
+  // With it, both ports take TLS as well. Clients that are not on loopback must use it.
+  std::optional<TlsIdentity> tls;
+};
+
+class Server {
+ public:
+  // `io` is the runtime's event loop. Listens at once, and throws if it cannot.
+  Server(boost::asio::io_context& io, Services services, const Options& options);
+  // Closes every connection.
+  ~Server();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace millrace::server
