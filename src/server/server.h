@@ -3,9 +3,9 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "base/runtime.h"
+#include "runtime/tls.h"
 
 namespace boost::asio {
 class io_context;
@@ -36,17 +36,11 @@ struct Services {
   std::function<bool()> ready;
 };
 
-// In PEM.
-struct TlsIdentity {
-  std::string certificate_chain;
-  std::string private_key;
-};
-
 struct Options {
   Address sql;
   Address http;
   // With it, both ports take TLS as well. Clients that are not on loopback must use it.
-  std::optional<TlsIdentity> tls;
+  TlsContext tls;
 };
 
 class Server {

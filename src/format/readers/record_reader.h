@@ -4,43 +4,40 @@
 #include <memory>
 #include <optional>
 
-#include "base/time.h"
 #include "column/column.h"
+#include "format/options.h"
 
 namespace millrace::format {
 
 inline constexpr size_t kRecordBytesMax = size_t{1} << 20;
-inline constexpr size_t kNestingMax = 64;
 
 enum class Syntax : uint8_t {
-  kCsv,         // As people save it: a header, any of , ; or tab between fields, blank rows skipped.
-  kCopyCsv,     // PostgreSQL's COPY formats, with the Dialect given.
-  kCopyText,    //
-  kCopyBinary,  //
-  kNdjson,      // One object a line.
-  kJson,        // An array of objects, or objects one after another.
-  kDetect,      // kJson if it starts with [, kNdjson if it starts with {, else kCsv.
+  kDetect,  // One of the next three, by how the input starts.
+  kCsv,     // As people save it: a header, any of , ; | or tab between fields, blank rows skipped.
+  kNdjson,  // One object a line.
+  kJson,    // An array of objects, or objects one after another.
+  // PostgreSQL's COPY formats, with the Dialect given.
+  kCopyCsv,
+  kCopyText,
+  kCopyBinary,
 };
 
-// The options of COPY. Those left empty have PostgreSQL's defaults for the syntax.
+// The options of COPY.
 struct Dialect {
   bool header = false;
-  std::optional<char> delimiter;
-  std::optional<char> quote;
-  std::optional<char> escape;
-  std::optional<std::string> null;
+  char delimiter = ',';
+  char quote = '"';
+  char escape = '"';
+  std::string null_text;
 };
 
 struct ReadOptions {
   Syntax syntax = Syntax::kDetect;
   Dialect dialect;
-  Schema schema;
+  Schema schema;  // For the COPY syntaxes, in the order of the fields.
   // Collects undeclared fields. Without it, they make a record invalid.
   std::optional<size_t> open_column;
-  // For the COPY syntaxes: the column that each field fills. Empty means all, in order.
-  std::vector<uint32_t> columns;
-  // The unit of timestamps that are written as numbers. Without it, they are invalid.
-  std::optional<Duration> epoch;
+  Options values;
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
 };
@@ -57,6 +54,7 @@ struct Records {
   Batch batch;  // The valid ones, with every column of the schema.
   std::vector<InvalidRecord> invalid;
 
+  size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.
   uint64_t row_number(size_t batch_row) const;
 };
@@ -68,21 +66,20 @@ class RecordReader {
   explicit RecordReader(ReadOptions options);
   ~RecordReader();
 
-  // Gives the next piece of input, cut anywhere. Call next() until it is empty before pushing more.
+  // Gives the next piece of input, cut anywhere. Call next() until it gives nothing before pushing more.
   void push(Bytes chunk);
-  // There is no more input. Call next() until it is empty.
+  // There is no more input. Call next() until it gives nothing.
   void finish();
 
-  // A few milliseconds' worth of records, or nothing if it needs more input. Throws Error at input that
-  // cannot be read on from, and at an invalid record unless `keep_invalid`.
+  // A few milliseconds' worth of records, which may be none; or nothing, if it needs more input. Throws Error
+  // at input that cannot be read on from, and at an invalid record unless `keep_invalid`.
   std::optional<Records> next();
+  // If not, next() takes microseconds, and is not worth handing to another thread.
+  bool has_much_to_do() const;
 
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
-
-// "s", "ms" or "us". Throws on anything else.
-Duration parse_epoch_unit(std::string_view unit);
 
 }  // namespace millrace::format

@@ -1,0 +1,132 @@
+#include "format/readers/cells.h"
+
+#include <simdjson.h>
+
+#include "format/parse.h"
+#include "format/pg_binary.h"
+#include "format/print.h"
+
+namespace millrace::format {
+
+std::string printable(std::string_view raw, size_t bytes_max) {
+  raw = raw.substr(0, bytes_max);
+  if (simdjson::validate_utf8(raw) && !raw.contains('\0')) return std::string(raw);
+  std::string text;
+  for (const char c : raw) {
+    if (text.size() + 4 > bytes_max) break;
+    if (c != '\0' && absl::ascii_isascii(c)) {
+      text += c;
+    } else {
+      fmt::format_to(std::back_inserter(text), "\\x{:02x}", static_cast<uint8_t>(c));
+    }
+  }
+  return text;
+}
+
+void Cells::add_undeclared(std::string_view name, std::string_view json) {
+  if (!options_.open_column) {
+    return reject(Error("42703", "field \"{}\" is not a column, and the table has no open_column", name));
+  }
+  undeclared_.put(undeclared_.empty() ? '{' : ',');
+  print_json_string(undeclared_, name);
+  undeclared_.put(':');
+  undeclared_.append(json);
+}
+
+void Cells::reject(Error cause) {
+  if (!fault_) fault_ = std::move(cause);
+}
+
+// The record may also give the open column by name. Its members then come last, and so win.
+void Cells::fill_open_column() {
+  std::string_view& cell = cells_[rows() * width_ + *options_.open_column];
+  const std::string_view given = cell.data() != nullptr ? trim(cell) : "{}";
+  if (!given.starts_with('{')) {
+    return reject(Error(kBadRecord, "the record has undeclared fields, so \"{}\" must be an object",
+                        options_.schema[*options_.open_column].name));
+  }
+  const std::string_view members = trim(given.substr(1));
+  if (!members.starts_with('}')) undeclared_.put(',');
+  undeclared_.append(members);
+  cell = keep(undeclared_.view());
+}
+
+void Cells::end_record(uint64_t line, std::string_view raw) {
+  if (raw.size() > kRecordBytesMax) [[unlikely]]
+    fault_ = Error(sqlstate::kLimitExceeded, "the record is longer than 1 MiB");
+  if (!undeclared_.empty()) fill_open_column();
+  if (fault_) [[unlikely]] {
+    std::ranges::fill(std::span(cells_).last(width_), std::string_view());
+    faults_.emplace(rows(), Fault{std::move(*fault_), std::nullopt});
+  }
+  origins_.push_back({line, raw});
+}
+
+template <class Append>
+void Cells::convert_column(size_t column, ColumnBuilder& out, Append append) {
+  const bool not_null = options_.schema[column].not_null;
+  const auto add_fault = [&](size_t row, Error cause) {
+    faults_.try_emplace(row, Fault{std::move(cause), column});
+  };
+  for (size_t row = 0; row < rows(); ++row) {
+    // Only the first fault is reported, so what follows one is not worth parsing.
+    if (!faults_.empty() && !options_.keep_invalid && row >= faults_.begin()->first) return;
+    const std::string_view cell = cells_[row * width_ + column];
+    if (cell.data() == nullptr) {
+      if (not_null) add_fault(row, Error("23502", "the value is missing, and the column is NOT NULL"));
+      out.add_null();
+      continue;
+    }
+    try {
+      append(cell, out);
+    } catch (const Error& cause) {
+      add_fault(row, cause);
+      out.add_null();
+    }
+  }
+}
+
+Error Cells::located(size_t row, const Fault& fault) const {
+  const std::string column =
+      fault.column ? fmt::format(", column \"{}\"", options_.schema[*fault.column].name) : "";
+  return Error(fault.cause.code(), "line {}{}: {}", origins_[row].line, column,
+               printable(fault.cause.message()));
+}
+
+Records Cells::convert() {
+  BatchBuilder builder(types_of(options_.schema));
+  builder.reserve(rows());
+  for (size_t column = 0; column < width_; ++column) {
+    if (options_.syntax == Syntax::kCopyBinary) {
+      convert_column(column, builder[column], parse_binary);
+    } else {
+      const ValueParser parser(options_.schema[column].type, options_.values);
+      convert_column(column, builder[column],
+                     [&](std::string_view text, ColumnBuilder& out) { parser.append(text, out); });
+    }
+  }
+
+  Records records{.first_row = rows_before_ + 1};
+  for (const auto& [row, fault] : faults_) {
+    if (!options_.keep_invalid) throw located(row, fault);
+    records.invalid.push_back(
+        {records.first_row + row, printable(origins_[row].raw, kRecordBytesMax), located(row, fault)});
+  }
+  records.batch = builder.view();
+  if (!faults_.empty()) {
+    Rows valid;
+    for (uint32_t row = 0; row < rows(); ++row) {
+      if (!faults_.contains(row)) valid.push_back(row);
+    }
+    records.batch = records.batch.take(valid);
+  }
+
+  rows_before_ += rows();
+  cells_.clear();
+  origins_.clear();
+  faults_.clear();
+  kept_.clear();
+  return records;
+}
+
+}  // namespace millrace::format

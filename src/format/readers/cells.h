@@ -1,0 +1,81 @@
+// Records that have been cut into fields, but not yet parsed. Each syntax fills these, and they are then
+// converted a column at a time, so that every inner loop sees one type.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "column/builder.h"
+#include "format/readers/record_reader.h"
+#include "format/scan.h"
+
+namespace millrace::format {
+
+inline constexpr std::string_view kBadRecord = "22P04";
+
+// The start of `raw`, as text that a column or a message can hold. If it is not that already, its odd bytes
+// become \xNN.
+std::string printable(std::string_view raw, size_t bytes_max = 400);
+
+class Cells {
+ public:
+  explicit Cells(const ReadOptions& options) : options_(options), width_(options.schema.size()) {}
+
+  size_t rows() const { return origins_.size(); }
+  // Bounds the memory of a step, however short the records and however wide the table.
+  bool full() const { return cells_.size() >= kCellsMax; }
+
+  // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null.
+  std::span<std::string_view> begin_record() {
+    cells_.resize(rows() * width_);
+    cells_.resize(cells_.size() + width_);
+    undeclared_.truncate(0);
+    fault_.reset();
+    return std::span(cells_).last(width_);
+  }
+
+  // Gives the record a field that is not a column. `json` is its value.
+  void add_undeclared(std::string_view name, std::string_view json);
+  // Makes the record invalid. The first cause is kept.
+  void reject(Error cause);
+  // A record that is begun but never ended, because it is blank or not whole yet, leaves no trace.
+  void end_record(uint64_t line, std::string_view raw);
+
+  // A lasting copy of text that is not in the input as it stands, such as an unescaped string.
+  std::string_view keep(std::string_view text) { return kept_.emplace_back(text); }
+
+  // Parses the records, and forgets them. Throws at the first invalid one, unless they are to be kept.
+  Records convert();
+
+ private:
+  static constexpr size_t kCellsMax = 200'000;
+
+  struct Origin {
+    uint64_t line;
+    std::string_view raw;
+  };
+
+  struct Fault {
+    Error cause;
+    std::optional<size_t> column;
+  };
+
+  void fill_open_column();
+  template <class Append>
+  void convert_column(size_t column, ColumnBuilder& out, Append append);
+  Error located(size_t row, const Fault& fault) const;
+
+  const ReadOptions& options_;
+  size_t width_;
+  uint64_t rows_before_ = 0;
+  std::vector<std::string_view> cells_;
+  std::vector<Origin> origins_;
+  std::map<size_t, Fault> faults_;  // By row.
+  std::deque<std::string> kept_;
+
+  // Of the record that has been begun.
+  Buffer undeclared_;
+  std::optional<Error> fault_;
+};
+
+}  // namespace millrace::format

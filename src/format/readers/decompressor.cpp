@@ -1,0 +1,123 @@
+#include "format/readers/decompressor.h"
+
+#define ZLIB_CONST
+#include <zlib.h>
+#include <zstd.h>
+
+#include "base/error.h"
+
+namespace millrace::format {
+
+class Decompressor::Codec {
+ public:
+  Codec() = default;
+  Codec(const Codec&) = delete;
+  virtual ~Codec() = default;
+
+  // Removes what it reads from `input`, and returns how much of `output` it filled.
+  virtual size_t run(std::string_view& input, std::span<char> output) = 0;
+  // Whether the stream may end here.
+  virtual bool complete() const = 0;
+};
+
+namespace {
+
+constexpr size_t kMagicBytes = 4;
+
+class Gzip final : public Decompressor::Codec {
+ public:
+  Gzip() { invariant(inflateInit2(&stream_, 16 + MAX_WBITS) == Z_OK, "zlib starts"); }
+  ~Gzip() override { inflateEnd(&stream_); }
+
+ private:
+  size_t run(std::string_view& input, std::span<char> output) override {
+    if (complete_ && input.empty()) return 0;
+    if (complete_) inflateReset(&stream_);  // Files may be joined end to end.
+    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream_.avail_in = input.size();
+    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
+    stream_.avail_out = output.size();
+    const int status = inflate(&stream_, Z_NO_FLUSH);
+    if (status != Z_OK && status != Z_STREAM_END && status != Z_BUF_ERROR) {
+      throw Error(sqlstate::kInvalidText, "the gzip data is damaged: {}", zError(status));
+    }
+    complete_ = status == Z_STREAM_END;
+    input.remove_prefix(input.size() - stream_.avail_in);
+    return output.size() - stream_.avail_out;
+  }
+  bool complete() const override { return complete_; }
+
+  z_stream stream_{};
+  bool complete_ = false;
+};
+
+class Zstd final : public Decompressor::Codec {
+ public:
+  // The sender chooses the window, and we must hold it. 32 MiB admits every level up to 20.
+  Zstd() { ZSTD_DCtx_setParameter(stream_, ZSTD_d_windowLogMax, 25); }
+  ~Zstd() override { ZSTD_freeDCtx(stream_); }
+
+ private:
+  size_t run(std::string_view& input, std::span<char> output) override {
+    if (complete_ && input.empty()) return 0;
+    ZSTD_inBuffer in{input.data(), input.size(), 0};
+    ZSTD_outBuffer out{output.data(), output.size(), 0};
+    const size_t status = ZSTD_decompressStream(stream_, &out, &in);
+    if (ZSTD_isError(status)) {
+      throw Error(sqlstate::kInvalidText, "the zstd data cannot be read: {}", ZSTD_getErrorName(status));
+    }
+    complete_ = status == 0;
+    input.remove_prefix(in.pos);
+    return out.pos;
+  }
+  bool complete() const override { return complete_; }
+
+  ZSTD_DCtx* stream_ = ZSTD_createDCtx();
+  bool complete_ = false;
+};
+
+// Null for plain input.
+std::unique_ptr<Decompressor::Codec> codec_for(std::string_view start) {
+  if (start.starts_with("\x1F\x8B")) return std::make_unique<Gzip>();
+  if (start.starts_with("\x28\xB5\x2F\xFD")) return std::make_unique<Zstd>();
+  return nullptr;
+}
+
+}  // namespace
+
+Decompressor::Decompressor() = default;
+Decompressor::~Decompressor() = default;
+
+void Decompressor::push(Bytes chunk) {
+  input_ =
+      input_.empty() ? std::move(chunk) : Bytes::copy_of(std::string(input_.view()).append(chunk.view()));
+}
+
+size_t Decompressor::read(Buffer& out, size_t bytes_max) {
+  if (!started_) {
+    if (input_.size() < kMagicBytes && !finished_) return 0;
+    codec_ = codec_for(input_.view());
+    started_ = true;
+  }
+  if (!codec_) {
+    const size_t size = std::min(input_.size(), bytes_max);
+    out.append(input_.view().substr(0, size));
+    input_ = size < input_.size() ? input_.slice(size) : Bytes();
+    return size;
+  }
+  const size_t size_before = out.size();
+  const std::span<char> room(out.extend(bytes_max), bytes_max);
+  std::string_view rest = input_.view();
+  size_t filled = 0;
+  do {
+    filled += codec_->run(rest, room.subspan(filled));
+  } while (filled < bytes_max && !rest.empty());
+  out.truncate(size_before + filled);
+  input_ = input_.slice(input_.size() - rest.size());
+  if (filled == 0 && finished_ && !codec_->complete()) {
+    throw Error(sqlstate::kInvalidText, "the compressed data is cut short");
+  }
+  return filled;
+}
+
+}  // namespace millrace::format

@@ -1,0 +1,154 @@
+#include "format/readers/record_reader.h"
+
+#include <algorithm>
+
+#include "format/readers/decompressor.h"
+#include "format/readers/splitter.h"
+
+namespace millrace::format {
+namespace {
+
+constexpr size_t kStepBytes = size_t{3} << 19;
+constexpr size_t kLittleBytes = size_t{32} << 10;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+// Nothing if that takes more of the input.
+std::optional<Syntax> detect_syntax(std::string_view start, bool last) {
+  while (!start.empty() && is_space(start.front())) start.remove_prefix(1);
+  if (start.empty() && !last) return std::nullopt;
+  if (start.starts_with('[')) return Syntax::kJson;
+  if (!start.starts_with('{')) return Syntax::kCsv;
+  const size_t line_end = start.find('\n');
+  if (line_end == std::string_view::npos && !last) return std::nullopt;
+  const bool indented = trim(start.substr(0, line_end)) == "{";
+  return indented ? Syntax::kJson : Syntax::kNdjson;
+}
+
+void refuse_other_encodings(std::string_view start) {
+  if (start.starts_with("\xFF\xFE") || start.starts_with("\xFE\xFF")) {
+    throw Error("22021", "line 1: the input is in UTF-16; save it as UTF-8");
+  }
+  if (start.starts_with("PK\3\4")) {
+    throw Error(kBadRecord, "line 1: the input is a zip archive or a spreadsheet; save it as CSV");
+  }
+}
+
+}  // namespace
+
+uint64_t Records::row_number(size_t batch_row) const {
+  // The k-th invalid record comes before the row if no more than `batch_row` valid ones come before it.
+  const auto after = std::ranges::partition_point(invalid, [&](const InvalidRecord& record) {
+    return record.row - first_row - (&record - invalid.data()) <= batch_row;
+  });
+  return first_row + batch_row + (after - invalid.begin());
+}
+
+class RecordReader::Impl {
+ public:
+  explicit Impl(ReadOptions options) : options_(std::move(options)) {}
+
+  void push(Bytes chunk) { input_.push(std::move(chunk)); }
+
+  void finish() {
+    input_.finish();
+    finished_ = true;
+  }
+
+  std::optional<Records> next() {
+    if (starved_ && !refill()) return std::nullopt;
+    if (splitter_ || start()) split();
+    return cells_.convert();
+  }
+
+  bool has_much_to_do() const {
+    return !starved_ || input_.is_compressed() || input_.unread_bytes() + rest().size() > kLittleBytes;
+  }
+
+ private:
+  std::string_view rest() const { return text_.view().substr(taken_); }
+
+  // Adds to the unread text. False if there is nothing new to look at.
+  bool refill() {
+    if (last_) {
+      if (splitter_) splitter_->check_end();
+      return false;
+    }
+    const std::string_view unread = rest();
+    if (taken_ > 0) std::memmove(text_.data(), unread.data(), unread.size());
+    text_.truncate(unread.size());
+    taken_ = 0;
+    const bool grew = input_.read(text_, kStepBytes) > 0;
+    last_ = !grew && finished_;
+    return grew || last_;
+  }
+
+  bool start() {
+    const bool sure = last_ || rest().size() > kRecordBytesMax;
+    if (rest().size() < 4 && !sure) return false;
+    refuse_other_encodings(rest());
+    if (rest().starts_with(kByteOrderMark)) taken_ += kByteOrderMark.size();
+    const auto syntax = options_.syntax == Syntax::kDetect ? detect_syntax(rest(), sure) : options_.syntax;
+    if (syntax) splitter_ = make_splitter(*syntax);
+    return syntax.has_value();
+  }
+
+  std::unique_ptr<Splitter> make_splitter(Syntax syntax) {
+    if (syntax == Syntax::kNdjson) return make_ndjson_splitter(options_, cells_);
+    if (syntax == Syntax::kJson) return make_json_splitter(options_, cells_);
+    if (syntax == Syntax::kCopyCsv) return make_copy_csv_splitter(options_, cells_);
+    if (syntax == Syntax::kCopyText) return make_copy_text_splitter(options_, cells_);
+    if (syntax == Syntax::kCopyBinary) return make_copy_binary_splitter(options_, cells_);
+    return make_csv_splitter(options_, cells_);
+  }
+
+  void split() {
+    if (skipping_line_) skip_line();
+    starved_ = false;
+    while (!starved_ && !cells_.full()) {
+      const size_t taken = rest().empty() ? 0 : splitter_->split(rest(), last_);
+      taken_ += taken;
+      starved_ = taken == 0;
+    }
+    // One byte more may be the first half of a CRLF.
+    if (starved_ && rest().size() > kRecordBytesMax + 1) reject_endless_record();
+  }
+
+  void reject_endless_record() {
+    if (!splitter_->has_lines() || rest().contains('\n')) {
+      throw Error(sqlstate::kLimitExceeded,
+                  "line {}: the record is longer than 1 MiB, or has an unclosed quote", splitter_->line());
+    }
+    cells_.begin_record();
+    cells_.end_record(splitter_->line(), rest());
+    taken_ = text_.size();
+    skipping_line_ = true;
+  }
+
+  void skip_line() {
+    const size_t end = rest().find('\n');
+    skipping_line_ = end == std::string_view::npos;
+    taken_ = skipping_line_ ? text_.size() : taken_ + end + 1;
+    if (!skipping_line_) splitter_->skip_line();
+  }
+
+  ReadOptions options_;
+  Decompressor input_;
+  Buffer text_;
+  size_t taken_ = 0;
+  bool finished_ = false;
+  bool last_ = false;    // text_ holds the end of the input.
+  bool starved_ = true;  // rest() holds no whole record.
+  bool skipping_line_ = false;
+  Cells cells_{options_};
+  std::unique_ptr<Splitter> splitter_;
+};
+
+RecordReader::RecordReader(ReadOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+RecordReader::~RecordReader() = default;
+
+void RecordReader::push(Bytes chunk) { impl_->push(std::move(chunk)); }
+void RecordReader::finish() { impl_->finish(); }
+std::optional<Records> RecordReader::next() { return impl_->next(); }
+bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
+
+}  // namespace millrace::format

@@ -1,0 +1,265 @@
+#include "format/readers/record_reader.h"
+
+#include <gmock/gmock.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include "format/parse.h"
+#include "format/pg_binary.h"
+#include "format/print.h"
+#include "format/writer.h"
+
+namespace millrace::format {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+
+ReadOptions options_for(Syntax syntax) {
+  return {.syntax = syntax,
+          .schema = {{"meter_id", {TypeId::kBigint}, true},
+                     {"load", {TypeId::kNumeric, 9, 3}},
+                     {"note", {TypeId::kText}}}};
+}
+
+ReadOptions open_options(Syntax syntax) {
+  ReadOptions options = options_for(syntax);
+  options.schema.push_back({"extra", {TypeId::kJsonb}});
+  options.open_column = 3;
+  return options;
+}
+
+ReadOptions keeping(ReadOptions options) {
+  options.keep_invalid = true;
+  return options;
+}
+
+// Each record in order, as "number:JSON array" or "number!raw text"; or only the error.
+std::string read_in_pieces(const ReadOptions& options, std::string_view input, size_t piece_bytes) try {
+  RecordReader reader(options);
+  std::map<uint64_t, std::string> lines;
+  const auto drain = [&] {
+    while (const std::optional<Records> records = reader.next()) {
+      for (size_t row = 0; row < records->batch.rows; ++row) {
+        Buffer line;
+        RowWriter::json_arrays(options.schema).write_row(line, records->batch, row);
+        lines[records->row_number(row)] += ":" + std::string(line.view());
+      }
+      for (const InvalidRecord& invalid : records->invalid)
+        lines[invalid.row] += "!" + invalid.raw.substr(0, 30);
+    }
+  };
+  for (size_t at = 0; at < input.size(); at += piece_bytes) {
+    reader.push(Bytes::copy_of(input.substr(at, piece_bytes)));
+    drain();
+  }
+  reader.finish();
+  drain();
+  std::string all;
+  for (const auto& [number, line] : lines) all += fmt::format("{}{}{}", all.empty() ? "" : " ", number, line);
+  return all;
+} catch (const Error& error) {
+  return error.message();
+}
+
+// Also checks that it makes no difference where the input is cut.
+std::string read(const ReadOptions& options, std::string_view input) {
+  const std::string whole = read_in_pieces(options, input, input.size());
+  for (const size_t piece_bytes :
+       input.size() < 2000 ? std::vector<size_t>{1, 2, 7} : std::vector<size_t>{70'001}) {
+    EXPECT_EQ(read_in_pieces(options, input, piece_bytes), whole) << "in pieces of " << piece_bytes;
+  }
+  return whole;
+}
+
+std::string read(Syntax syntax, std::string_view input) { return read(options_for(syntax), input); }
+
+std::string zstd(std::string_view text) {
+  std::string packed(ZSTD_compressBound(text.size()), '\0');
+  packed.resize(ZSTD_compress(packed.data(), packed.size(), text.data(), text.size(), 3));
+  return packed;
+}
+
+std::string gzip(std::string text) {
+  std::string packed(text.size() + 100, '\0');
+  z_stream stream{.next_in = reinterpret_cast<Bytef*>(text.data()),
+                  .avail_in = static_cast<uInt>(text.size()),
+                  .next_out = reinterpret_cast<Bytef*>(packed.data()),
+                  .avail_out = static_cast<uInt>(packed.size())};
+  deflateInit2(&stream, 6, Z_DEFLATED, 16 + MAX_WBITS, 8, Z_DEFAULT_STRATEGY);
+  deflate(&stream, Z_FINISH);
+  deflateEnd(&stream);
+  return packed.substr(0, stream.total_out);
+}
+
+constexpr std::string_view kClean = "meter_id,load,note\n1,2.5,a b\n2,,\n";
+constexpr std::string_view kCleanResult = R"(1:[1,2.500,"a b"] 2:[2,null,null])";
+
+TEST(RecordReader, FilesAsPeopleSaveThemGiveTheCleanResult) {
+  for (const std::string& input : {
+           std::string(kClean),
+           "\xEF\xBB\xBFmeter_id,load,note\r\n1,2.5,a b\r\n2,,"s,
+           "meter_id,load,note\r1,2.5,a b\r2,,\r"s,
+           "meter_id;load;note\n1;2.5;a b\n2;;\n"s,
+           "sep=;\nmeter_id;load;note\n1;2.5;a b\n2;;\n"s,
+           "meter_id\tload\tnote\n1\t2.5\ta b\n2\t\t\n"s,
+           "\n,,\nNote, Meter ID ,LOAD\n\na b,1,2.5\n , ,\n,2,\n\n\n"s,
+           "\"meter_id\",\"load\",\"note\"\n\"1\", \"2.5\" ,\"a b\"\n\"2\",\"\",\n"s,
+           "meter_id,load,note,,\n1,2.5,a b,,\n2,,,,\n"s,
+           "{\"meter_id\":1,\"load\":2.5,\"note\":\"a b\"}\r\n\n{\"note\" : null , \"Meter_Id\": \"2\"}"s,
+           R"([{"meter_id":1,"load":25e-1,"note":"a\u0020b"}, {"meter_id":2}])"s,
+           "{\n \"meter_id\":1,\"load\":2.5,\"note\":\"a b\"\n}\n{\n\"meter_id\":2\n}\n"s,
+           gzip(std::string(kClean)),
+           gzip(std::string(kClean.substr(0, 22))) + gzip(std::string(kClean.substr(22))),
+           zstd(kClean),
+       }) {
+    EXPECT_EQ(read(Syntax::kDetect, input), kCleanResult) << input;
+  }
+}
+
+TEST(RecordReader, NothingIsNoRecords) {
+  for (const std::string_view input : {"", "\n\n", "[]", " [ ] ", "meter_id\n"})
+    EXPECT_EQ(read(Syntax::kDetect, input), "");
+}
+
+TEST(RecordReader, QuotesHoldDelimitersAndLineBreaks) {
+  EXPECT_EQ(read(Syntax::kCsv, "meter_id,note\n1,\"a,\"\"b\"\"\nc\"\n2,\"\"\n3,5\" disk\n"),
+            R"(1:[1,null,"a,\"b\"\nc"] 2:[2,null,""] 3:[3,null,"5\" disk"])");
+}
+
+TEST(RecordReader, ErrorsNameTheLineAndTheCause) {
+  const std::pair<std::string, std::string_view> cases[] = {
+      {"meter_id,note\n1,\"a\nb\"\n\nx,c\n",
+       "line 5, column \"meter_id\": invalid input syntax for type bigint: \"x\""},
+      {"meter_id,load\n1,x\ny,2\n", "line 2, column \"load\""},
+      {"meter_id,load\n,1\n", "line 2, column \"meter_id\": the value is missing"},
+      {"meter_id,load\n1\n", "line 2: the row has 1 fields, but the header has 2"},
+      {"meter_id,load\n1,2,5\n", "line 2: the row has 3 fields"},
+      {"meter_id,note\n1,\"a\n2,b\n", "line 2: field 2 opens a quote"},
+      {"meter_id,note\n1,\"a\"b\n", "line 2: field 2 has text after"},
+      {"meter_id,note\n1,caf\xE9\n", "line 2, column \"note\""},
+      {"1,2,a\n", "line 1: the header lacks column \"meter_id\""},
+      {"meter_id,colour\n", "line 1: field \"colour\" is not a column"},
+      {"meter_id,Meter_id\n", "twice"},
+      {"\xFF\xFEm\0e\0"s, "UTF-16"},
+      {"{\"meter_id\":1}\n{\"meter_id\":1,\"colour\":2}\n", "line 2: field \"colour\" is not a column"},
+      {R"({"meter_id":1,"meter_id":2})", "twice"},
+      {R"({"meter_id":1.5})", "column \"meter_id\""},
+      {R"({"meter_id":1,"note":[1]})", "object or array"},
+      {"[\n{\"meter_id\":1},\n7]", "line 3: a record must be a JSON object"},
+      {R"([{"meter_id":1})", "never closed"},
+      {R"([{"meter_id":1},])", "expected an object"},
+      {R"([{"meter_id":1}{"meter_id":2}])", "expected , or ]"},
+      {zstd(kClean).substr(0, 20), "cut short"},
+  };
+  for (const auto& [input, expected] : cases) {
+    EXPECT_THAT(read(Syntax::kDetect, input), HasSubstr(expected)) << input;
+  }
+}
+
+TEST(RecordReader, MalformedJsonIsNeverTakenForARecord) {
+  for (const std::string_view line :
+       {R"({"meter_id":1)", R"({"meter_id":1}})", R"({"meter_id":1} {"meter_id":2})", R"({"meter_id":01})",
+        R"({"meter_id":1,})", R"({"meter_id":1 "note":"a"})", R"({"meter_id":1,"note":tru})",
+        R"({"meter_id":1,"note":"a":2})", R"({"meter_id":1,"note":})", R"({meter_id:1})",
+        R"({"meter_id":1,"a":[1,}})", R"({"meter_id":1,"note":"\ud800"})",
+        R"({"meter_id":1,"note":"\u0000"})", R"({"meter_id":1,"a":"\q"})", R"({"meter_id":1,"a":{"b" 1}})"}) {
+    EXPECT_THAT(read(open_options(Syntax::kNdjson), line), testing::StartsWith("line 1")) << line;
+  }
+}
+
+TEST(RecordReader, UndeclaredFieldsGoToTheOpenColumn) {
+  EXPECT_EQ(read(open_options(Syntax::kNdjson), R"({"b":[1,{"c":null}] ,"meter_id":1,"a":"x\n"}
+{"meter_id":2,"extra":{"k":1.50},"z":true}
+{"meter_id":3,"extra":"text"}
+{"meter_id":4,"extra":null})"),
+            R"(1:[1,null,null,{"a": "x\n", "b": [1, {"c": null}]}] 2:[2,null,null,{"k": 1.50, "z": true}] )"
+            R"(3:[3,null,null,"text"] 4:[4,null,null,null])");
+  EXPECT_EQ(read(open_options(Syntax::kCsv), "meter_id,colour\n1,red\n2,\n"),
+            R"(1:[1,null,null,{"colour": "red"}] 2:[2,null,null,null])");
+}
+
+TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {
+  EXPECT_EQ(read(keeping(options_for(Syntax::kCsv)), "meter_id,load\nx,1\n1,1\n2,\xFF\n3\n4,4\n"),
+            R"(1!x,1 2:[1,1.000,null] 3!2,\xff 4!3 5:[4,4.000,null])");
+  EXPECT_EQ(read(keeping(options_for(Syntax::kJson)), R"([1,"a,]",{"meter_id":3},[]])"),
+            R"(1!1 2!"a,]" 3:[3,null,null] 4![])");
+}
+
+TEST(RecordReader, ARecordIsLimitedInLength) {
+  const auto line = [](size_t bytes) {
+    return R"({"meter_id":1,"note":")" + std::string(bytes - 24, 'x') + "\"}\n";
+  };
+  EXPECT_THAT(read(Syntax::kNdjson, line(kRecordBytesMax)), testing::StartsWith("1:[1,"));
+  EXPECT_EQ(read(Syntax::kNdjson, line(kRecordBytesMax + 1)), "line 1: the record is longer than 1 MiB");
+  EXPECT_EQ(read(keeping(options_for(Syntax::kNdjson)), zstd(line(50 << 20) + "{\"meter_id\":2}\n")),
+            R"(1!{"meter_id":1,"note":"xxxxxxxx 2:[2,null,null])");
+  EXPECT_THAT(read(Syntax::kCsv, "meter_id,note\n1,\"" + std::string(4 << 20, '\n')),
+              HasSubstr("unclosed quote"));
+}
+
+TEST(RecordReader, ARecordIsLimitedInDepth) {
+  for (const std::string_view key : {"a", "extra"}) {
+    const auto nested = [&](size_t levels) {
+      return fmt::format(R"({{"meter_id":1,"{}":{}{}}})", key, std::string(levels - 1, '['),
+                         std::string(levels - 1, ']'));
+    };
+    EXPECT_THAT(read(open_options(Syntax::kNdjson), nested(64)), testing::StartsWith("1:[1,"));
+    EXPECT_THAT(read(open_options(Syntax::kNdjson), nested(65)), HasSubstr("64 levels"));
+    EXPECT_THAT(read(open_options(Syntax::kJson), nested(300'000)), HasSubstr("64 levels"));
+  }
+}
+
+TEST(RecordReader, CopyTextHasBackslashEscapes) {
+  ReadOptions options = options_for(Syntax::kCopyText);
+  options.dialect = {.delimiter = '\t', .null_text = "\\N"};
+  EXPECT_EQ(read(options, "1\t\\N\ta\\tb\\\\\\101\\x42\\q\n2\t3\t\n\\.\nignored"),
+            R"(1:[1,null,"a\tb\\ABq"] 2:[2,3.000,""])");
+  EXPECT_EQ(read(options, "1\t2\n"), "line 1: missing data for column \"note\"");
+  EXPECT_EQ(read(options, "1\t2\t3\t4\n"), "line 1: extra data after last expected column");
+}
+
+TEST(RecordReader, CopyCsvFollowsItsDialect) {
+  ReadOptions options = options_for(Syntax::kCopyCsv);
+  options.dialect = {.header = true, .delimiter = '|', .quote = '\'', .escape = '\\', .null_text = "NA"};
+  EXPECT_EQ(read(options, "any|thing\n1|NA|'NA'\n2|1|a'|\\'\n'b\n"),
+            R"(1:[1,null,"NA"] 2:[2,1.000,"a|'\nb"])");
+  EXPECT_EQ(read(options_for(Syntax::kCopyCsv), "1,,\"a\"\"b\"\r\n"), R"(1:[1,null,"a\"b"])");
+}
+
+TEST(RecordReader, CopyBinaryHasCountedFields) {
+  const std::string data = std::string(kBinaryCopySignature) + std::string(8, '\0') +
+                           "\0\3"
+                           "\0\0\0\x08\0\0\0\0\0\0\1\0"
+                           "\0\0\0\x0C\0\2\0\0\x40\0\0\1\0\2\x13\x88"
+                           "\xFF\xFF\xFF\xFF"s;
+  EXPECT_EQ(read(Syntax::kCopyBinary, data + "\xFF\xFF"), "1:[256,-2.500,null]");
+  EXPECT_THAT(read(Syntax::kCopyBinary, data.substr(0, data.size() - 1)), HasSubstr("unexpected EOF"));
+}
+
+TEST(PgBinary, ValuesSurviveTheRoundTrip) {
+  const std::pair<Type, std::vector<std::string_view>> cases[] = {
+      {{TypeId::kNumeric}, {"0", "0.00", "10000", "-0.00001200", "123456789.0123", "99990000"}},
+      {{TypeId::kNumeric, 30, 2}, {"-1234567890123456789012345678.90"}},
+      {{TypeId::kSmallint}, {"-32768"}},
+      {{TypeId::kReal}, {"0.1", "NaN"}},
+      {{TypeId::kUuid}, {"00112233-4455-6677-8899-aabbccddeeff", "ff112233-4455-6677-0099-aabbccddeeff"}},
+      {{TypeId::kTimestamp}, {"1969-12-31 23:59:59.999999+00"}},
+      {{TypeId::kDate}, {"2027-01-05"}},
+      {{TypeId::kInterval}, {"1 year 2 days -03:00:00"}},
+      {{TypeId::kJsonb}, {"{\"a\": 1}"}},
+  };
+  for (const auto& [type, texts] : cases) {
+    for (const std::string_view text : texts) {
+      ColumnBuilder values(type);
+      ValueParser(type).append(text, values);
+      Buffer binary;
+      print_binary(binary, values.view(), 0);
+      parse_binary(binary.view(), values);
+      EXPECT_EQ(to_text(values.view(), 1), text);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace millrace::format

@@ -1,0 +1,139 @@
+#include "server/access.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include "catalog/service.h"
+
+namespace millrace::server {
+namespace {
+
+constexpr uint32_t kUsualIterations = 4096;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+unsigned char* room_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+std::string hmac(std::string_view key, std::string_view message) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes_of(message), message.size(),
+       room_of(digest), nullptr);
+  return digest;
+}
+
+std::string sha256(std::string_view message) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(bytes_of(message), message.size(), room_of(digest));
+  return digest;
+}
+
+void require_scram(bool well_formed) {
+  if (!well_formed) throw Error(sqlstate::kProtocolViolation, "malformed SCRAM message");
+}
+
+// A name always gets the same salt from one process, as a real user's would.
+catalog::Verifier decoy_for(std::string_view user) {
+  static const std::string kKey = random_bytes(32);
+  return {kUsualIterations, hmac(kKey, user).substr(0, 16), random_bytes(32), random_bytes(32)};
+}
+
+}  // namespace
+
+void require_ready(const Services& services) {
+  if (services.ready()) return;
+  throw Error(sqlstate::kUnavailable, "this node is not ready: it is starting, or waits for `millrace init`");
+}
+
+bool needs_login(const Services& services, const Socket& socket) {
+  const bool has_users = services.catalog.state()->requires_login();
+  if (socket.from_loopback()) return has_users;
+  if (!socket.encrypted()) throw Error(kRefusedClient, "clients on other machines must use TLS");
+  if (!has_users) throw Error(kRefusedClient, "until a user exists, only clients on loopback are served");
+  return true;
+}
+
+Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name) {
+  if (!services.catalog.state()->users.contains(name)) std::ignore = co_await services.catalog.sync();
+  co_return catalog::find(services.catalog.state()->users, name);
+}
+
+Task<bool> PasswordChecker::accepts(Runtime& runtime, std::shared_ptr<const catalog::User> user,
+                                    std::string password) {
+  const catalog::Verifier verifier = user ? user->verifier : decoy_for("");
+  std::string fingerprint = hmac(verifier.stored_key, password);
+  if (user && secrets_equal(accepted_[user->name], fingerprint)) co_return true;
+  const auto check = [verifier, password] { return verifier.accepts(password); };
+  if (!co_await offload(runtime, Priority::kScan, check) || !user) co_return false;
+  accepted_[user->name] = std::move(fingerprint);
+  co_return true;
+}
+
+std::optional<Token> Token::claimed_by(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '.');
+  Token token;
+  int64_t expiry = 0;
+  if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[0], &token.user) ||
+      !absl::SimpleAtoi(parts[1], &expiry)) {
+    return std::nullopt;
+  }
+  token.expiry = timestamp(expiry);
+  return token;
+}
+
+std::string Token::signed_with(const catalog::Verifier& verifier) const {
+  const std::string claim = fmt::format("{}.{}", absl::WebSafeBase64Escape(user), micros(expiry));
+  const std::string key = hmac(verifier.server_key, "millrace token key");
+  return claim + "." + absl::WebSafeBase64Escape(hmac(key, claim));
+}
+
+ScramExchange::ScramExchange(std::string_view user, std::optional<catalog::Verifier> verifier,
+                             std::string server_nonce)
+    : verifier_(verifier ? std::move(*verifier) : decoy_for(user)), nonce_(std::move(server_nonce)) {}
+
+// "n,,n=user,r=nonce". PostgreSQL takes the user from the startup message instead.
+std::string ScramExchange::answer_first(std::string_view client_first) {
+  require_scram(client_first.starts_with("n,,") || client_first.starts_with("y,,"));
+  binding_header_ = client_first.substr(0, 3);
+  const std::string bare(client_first.substr(3));
+  const std::vector<std::string> attributes = absl::StrSplit(bare, ',');
+  require_scram(attributes.size() >= 2 && attributes[0].starts_with("n=") && attributes[1].starts_with("r="));
+  nonce_.insert(0, attributes[1].substr(2));
+  const std::string answer =
+      fmt::format("r={},s={},i={}", nonce_, absl::Base64Escape(verifier_.salt), verifier_.iterations);
+  transcript_ = bare + "," + answer + ",";
+  return answer;
+}
+
+// "c=binding,r=nonce,p=proof"
+std::optional<std::string> ScramExchange::answer_final(std::string_view client_final) const {
+  const size_t proof_at = client_final.rfind(",p=");
+  require_scram(
+      proof_at != std::string_view::npos &&
+      client_final.starts_with(fmt::format("c={},r={},", absl::Base64Escape(binding_header_), nonce_)));
+  std::string client_key;
+  require_scram(absl::Base64Unescape(std::string(client_final.substr(proof_at + 3)), &client_key) &&
+                client_key.size() == SHA256_DIGEST_LENGTH);
+
+  const std::string transcript = transcript_ + std::string(client_final.substr(0, proof_at));
+  const std::string signature = hmac(verifier_.stored_key, transcript);
+  std::ranges::transform(client_key, signature, client_key.begin(), std::bit_xor<char>());
+  if (!secrets_equal(sha256(client_key), verifier_.stored_key)) return std::nullopt;
+  return "v=" + absl::Base64Escape(hmac(verifier_.server_key, transcript));
+}
+
+std::string random_bytes(size_t count) {
+  std::string bytes(count, '\0');
+  invariant(RAND_bytes(room_of(bytes), static_cast<int>(count)) == 1, "the system gives random bytes");
+  return bytes;
+}
+
+bool secrets_equal(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+}  // namespace millrace::server

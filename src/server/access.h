@@ -1,0 +1,67 @@
+// Who a client is. Rights are checked where they are used.
+#pragma once
+
+#include <map>
+
+#include "catalog/user.h"
+#include "server/socket.h"
+
+namespace millrace::server {
+
+inline constexpr std::string_view kBadLogin = "28P01";
+inline constexpr std::string_view kRefusedClient = "28000";
+
+// Throws unless the node serves requests yet.
+void require_ready(const Services& services);
+
+// Whether this client has to log in. Throws if it may not even try: off loopback that takes TLS and users.
+bool needs_login(const Services& services, const Socket& socket);
+
+// Null if there is none, even after catching up with the catalog.
+Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name);
+
+// Checks passwords that come in the clear. Stretching one takes a millisecond, so a right one is remembered,
+// as a keyed hash, for as long as it stays the user's.
+class PasswordChecker {
+ public:
+  Task<bool> accepts(Runtime& runtime, std::shared_ptr<const catalog::User> user, std::string password);
+
+ private:
+  std::map<std::string, std::string> accepted_;  // By user.
+};
+
+// A token is its user and its expiry, signed with a key that comes from the user's password. So any node can
+// check it, nothing is stored, and changing the password revokes it.
+struct Token {
+  std::string user;
+  Timestamp expiry;
+
+  // What `text` claims, which is not yet to be believed.
+  static std::optional<Token> claimed_by(std::string_view text);
+  std::string signed_with(const catalog::Verifier& verifier) const;
+};
+
+// The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. Malformed messages throw.
+class ScramExchange {
+ public:
+  // For a user who does not exist, pass none: the exchange looks the same, and then fails.
+  ScramExchange(std::string_view user, std::optional<catalog::Verifier> verifier, std::string server_nonce);
+
+  std::string answer_first(std::string_view client_first);
+  // Nothing if the proof is wrong.
+  std::optional<std::string> answer_final(std::string_view client_final) const;
+
+ private:
+  catalog::Verifier verifier_;
+  std::string nonce_;
+  std::string binding_header_;
+  std::string transcript_;
+};
+
+// From the system's secure generator.
+std::string random_bytes(size_t count);
+
+// Takes the same time wherever they differ.
+bool secrets_equal(std::string_view a, std::string_view b);
+
+}  // namespace millrace::server

@@ -1,0 +1,38 @@
+#include "server/http/call.h"
+
+#include "format/print.h"
+#include "server/access.h"
+
+namespace millrace::server::http {
+
+void Call::require(Right right, uint32_t relation, std::string_view name) const {
+  if (services.catalog.state()->allows(user, right, relation)) return;
+  throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
+}
+
+Task<std::shared_ptr<const catalog::State>> Call::catalog_with(std::string relation) const {
+  if (!services.catalog.state()->has_relation(relation)) or_throw(co_await services.catalog.sync());
+  co_return services.catalog.state();
+}
+
+std::string to_json(const Error& error) {
+  return fmt::format(R"({{"code":"{}","message":{}}})", error.code(),
+                     format::to_json_string(error.message()));
+}
+
+Response response_for(const Error& error) {
+  if (error.is(sqlstate::kUnavailable)) return {.status = 503, .headers = "Retry-After: 1\r\n"};
+  if (error.is(kBadLogin)) {
+    return {.status = 401, .headers = "WWW-Authenticate: Basic realm=\"Millrace\", charset=\"UTF-8\"\r\n"};
+  }
+  if (error.is(sqlstate::kNotAllowed) || error.is(kRefusedClient)) return {.status = 403};
+  if (error.is(sqlstate::kUndefinedTable)) return {.status = 404};
+  if (error.code().starts_with("XX") || error.is(sqlstate::kIo)) return {.status = 500};
+  return {.status = 400};
+}
+
+Task<> respond_with(Connection& connection, Error error, Response response) {
+  co_await connection.respond(std::move(response), fmt::format("{{\"error\":{}}}\n", to_json(error)));
+}
+
+}  // namespace millrace::server::http

@@ -1,0 +1,36 @@
+// What a route is given, and the routes themselves.
+#pragma once
+
+#include "catalog/service.h"
+#include "server/http/connection.h"
+
+namespace millrace::server::http {
+
+// A request whose sender has been let in. A route responds, or throws Error before it has begun to.
+struct Call {
+  const Services& services;
+  Connection& connection;
+  const Request& request;
+  std::string user;
+
+  // Throws unless the user has the right now.
+  void require(Right right, uint32_t relation, std::string_view name) const;
+
+  // The catalog, caught up first unless it already has the relation.
+  Task<std::shared_ptr<const catalog::State>> catalog_with(std::string relation) const;
+};
+
+Task<> post_sql(const Call& call);
+Task<> post_records(const Call& call, std::string table);
+Task<> get_subscribe(const Call& call);
+Task<> get_metrics(const Call& call);
+// The console's file at the request's path. False if there is none.
+Task<bool> get_console(const Call& call);
+
+// {"code": ..., "message": ...}
+std::string to_json(const Error& error);
+// The status and the headers that go with an error.
+Response response_for(const Error& error);
+Task<> respond_with(Connection& connection, Error error, Response response);
+
+}  // namespace millrace::server::http

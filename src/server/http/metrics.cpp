@@ -1,0 +1,43 @@
+// GET /metrics, in Prometheus's text format.
+
+#include "server/http/call.h"
+
+namespace millrace::server::http {
+namespace {
+
+// Prometheus wants the samples of one name together, after a line that gives their type.
+class Exposition {
+ public:
+  void add(const std::string& sample, auto value) {
+    families_[sample.substr(0, sample.find('{'))] += fmt::format("{} {}\n", sample, value);
+  }
+
+  std::string text() const {
+    std::string text;
+    for (const auto& [name, samples] : families_) {
+      text += fmt::format("# TYPE {} {}\n{}", name, name.ends_with("_total") ? "counter" : "gauge", samples);
+    }
+    return text;
+  }
+
+ private:
+  std::map<std::string, std::string> families_;
+};
+
+}  // namespace
+
+Task<> get_metrics(const Call& call) {
+  Runtime& runtime = call.services.runtime;
+  Exposition metrics;
+  std::map<std::string, int64_t> values = runtime.metrics().read();
+  for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
+  metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
+  metrics.add("millrace_memory_limit_bytes", runtime.memory().limit_bytes());
+  // Under the names that Prometheus's own clients give them.
+  metrics.add("process_cpu_seconds_total", static_cast<double>(values["process_cpu_micros_total"]) / 1e6);
+  metrics.add("process_resident_memory_bytes", values["process_resident_bytes"]);
+  co_await call.connection.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8"},
+                                   metrics.text());
+}
+
+}  // namespace millrace::server::http

@@ -1,0 +1,145 @@
+#include "server/http/port.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <arpa/inet.h>
+
+#include "format/parse.h"
+#include "format/print.h"
+#include "server/running.h"
+
+namespace millrace::server::http {
+namespace {
+
+constexpr std::string_view kAnonymous = "millrace";
+
+// `host` may have a port.
+bool names_loopback(std::string_view host) {
+  const std::string name = absl::AsciiStrToLower(
+      std::string(host.substr(0, host.starts_with('[') ? host.find(']') + 1 : host.find(':'))));
+  in_addr address{};
+  if (inet_pton(AF_INET, name.c_str(), &address) == 1) return ntohl(address.s_addr) >> 24 == IN_LOOPBACKNET;
+  return name == "localhost" || name == "[::1]";
+}
+
+// Throws if a browser made the request on behalf of another site. Where no login is needed, a name that
+// another site has pointed at loopback is refused too.
+void refuse_other_sites(const Request& request, bool logs_in) {
+  const std::string_view host = request.header("host");
+  if (!logs_in && !host.empty() && !names_loopback(host)) {
+    throw Error(sqlstate::kNotAllowed,
+                "without users, this node answers only to localhost, not to other hosts");
+  }
+  const std::string_view origin = request.header("origin");
+  const bool other_origin = request.headers.contains("origin") && origin != fmt::format("http://{}", host) &&
+                            origin != fmt::format("https://{}", host);
+  // Browsers send no Origin with a GET from a tag. A link to the console is the one harmless case.
+  const std::string_view site = request.header("sec-fetch-site");
+  if (other_origin || ((site == "cross-site" || site == "same-site") && request.path != "/")) {
+    throw Error(sqlstate::kNotAllowed, "requests made for another site are refused");
+  }
+}
+
+bool has_password(const Request& request) {
+  return absl::StartsWithIgnoreCase(std::string(request.header("authorization")), "basic ");
+}
+
+Task<> post_token(const Call& call) {
+  constexpr int64_t kSecondsMax = 10LL * 366 * 86400;
+  call.request.allow_parameters({"seconds"});
+  const auto user = catalog::find(call.services.catalog.state()->users, call.user);
+  if (!user || !has_password(call.request)) {
+    throw Error(sqlstate::kNotAllowed, "a token is given only for a user's name and password");
+  }
+  const int64_t seconds = format::parse_integer(call.request.parameter("seconds").value_or("86400"));
+  if (seconds < 1 || seconds > kSecondsMax) {
+    throw Error(sqlstate::kInvalidParameter, "seconds must be between 1 and {}", kSecondsMax);
+  }
+  const Token token{user->name, call.services.runtime.wall_time() + std::chrono::seconds(seconds)};
+  co_await call.connection.respond(
+      {}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n", token.signed_with(user->verifier),
+                      format::to_rfc3339(micros(token.expiry))));
+}
+
+// The table in /v1/tables/{table}/records.
+std::optional<std::string> records_table(std::string_view path) {
+  constexpr std::string_view kBefore = "/v1/tables/";
+  constexpr std::string_view kAfter = "/records";
+  if (!path.starts_with(kBefore)) return std::nullopt;
+  path.remove_prefix(kBefore.size());
+  if (!path.ends_with(kAfter)) return std::nullopt;
+  return percent_decode(path.substr(0, path.size() - kAfter.size()));
+}
+
+// `route` has not started, and is dropped if the method is wrong.
+Task<> only(std::string_view method, const Call& call, Task<> route) {
+  if (call.request.method == method) return route;
+  return respond_with(call.connection,
+                      Error(sqlstate::kProtocolViolation, "{} takes {}", call.request.path, method),
+                      {.status = 405, .headers = fmt::format("Allow: {}\r\n", method)});
+}
+
+Task<> get_other(const Call& call) {
+  if (call.request.method == "GET" && co_await get_console(call)) co_return;
+  co_await respond_with(call.connection, Error("42704", "there is nothing at {}", call.request.path),
+                        {.status = 404});
+}
+
+Task<> route(const Call& call) {
+  const std::string& path = call.request.path;
+  if (auto table = records_table(path)) return only("POST", call, post_records(call, std::move(*table)));
+  if (path == "/v1/sql") return only("POST", call, post_sql(call));
+  if (path == "/v1/subscribe") return only("GET", call, get_subscribe(call));
+  if (path == "/v1/tokens") return only("POST", call, post_token(call));
+  if (path == "/metrics") return only("GET", call, get_metrics(call));
+  return get_other(call);
+}
+
+}  // namespace
+
+Task<> Port::serve(Socket& socket) {
+  const Instant deadline = services_.runtime.now() + 1min;
+  if (tls_ && co_await socket.starts_with_tls(deadline)) co_await socket.accept_tls(tls_, deadline);
+  Connection connection(services_.runtime, socket);
+  do {
+    const std::optional<Error> error = co_await failure_of(serve_request(connection));
+    if (error && !connection.has_responded()) co_await respond_with(connection, *error, response_for(*error));
+  } while (connection.reusable());
+}
+
+Task<> Port::serve_request(Connection& connection) {
+  const Request request = co_await connection.read_request();
+  refuse_other_sites(request,
+                     services_.catalog.state()->requires_login() || !connection.socket().from_loopback());
+  require_ready(services_);
+  if (request.path == "/health") co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
+
+  Call call{services_, connection, request, std::string(kAnonymous)};
+  if (needs_login(services_, connection.socket())) {
+    call.user = co_await authenticate(std::string(request.header("authorization")));
+  }
+  co_await route(call);
+}
+
+Task<std::string> Port::authenticate(std::string authorization) {
+  if (authorization.empty()) throw Error(kBadLogin, "this cluster has users: send a password or a token");
+  const std::string credentials = authorization.substr(authorization.find(' ') + 1);
+  std::string pair;
+  if (absl::StartsWithIgnoreCase(authorization, "bearer ")) {
+    const auto token = Token::claimed_by(credentials);
+    if (token && token->expiry > services_.runtime.wall_time()) {
+      const auto user = co_await find_user(services_, token->user);
+      if (user && secrets_equal(token->signed_with(user->verifier), credentials)) co_return user->name;
+    }
+  } else if (absl::StartsWithIgnoreCase(authorization, "basic ") &&
+             absl::Base64Unescape(credentials, &pair) && pair.contains(':')) {
+    const size_t colon = pair.find(':');
+    const auto user = co_await find_user(services_, pair.substr(0, colon));
+    if (co_await passwords_.accepts(services_.runtime, user, pair.substr(colon + 1))) co_return user->name;
+  }
+  ++services_.runtime.metrics()["failed_logins_total"];
+  throw Error(kBadLogin, "the password or the token is not accepted");
+}
+
+}  // namespace millrace::server::http

@@ -1,0 +1,24 @@
+// The HTTP port: lets clients in, and hands each request to its route.
+#pragma once
+
+#include "server/access.h"
+#include "server/http/call.h"
+
+namespace millrace::server::http {
+
+class Port {
+ public:
+  Port(const Services& services, TlsContext tls) : services_(services), tls_(std::move(tls)) {}
+
+  Task<> serve(Socket& socket);
+
+ private:
+  Task<> serve_request(Connection& connection);
+  Task<std::string> authenticate(std::string authorization);
+
+  const Services& services_;
+  TlsContext tls_;
+  PasswordChecker passwords_;
+};
+
+}  // namespace millrace::server::http

@@ -1,0 +1,200 @@
+// POST /v1/tables/{table}/records
+
+#include <absl/strings/ascii.h>
+
+#include "format/parse.h"
+#include "format/print.h"
+#include "server/http/body_writer.h"
+#include "server/http/call.h"
+#include "server/record_stream.h"
+#include "server/upload.h"
+
+namespace millrace::server::http {
+namespace {
+
+using feed::Outcome;
+using format::Syntax;
+
+// A reply that lists unacknowledged rows is due within 5 s.
+constexpr Duration kPatience = 4s;
+constexpr size_t kCausesMax = 100;
+
+// Nothing if the body is of a kind that cannot be read.
+std::optional<Syntax> syntax_of(const Request& request) {
+  const std::string encoding = absl::AsciiStrToLower(std::string(request.header("content-encoding")));
+  if (!encoding.empty() && encoding != "identity" && encoding != "gzip" && encoding != "zstd")
+    return std::nullopt;
+  const std::string_view header = request.header("content-type");
+  const std::string type = absl::AsciiStrToLower(std::string(header.substr(0, header.find_first_of("; "))));
+  if (type.ends_with("ndjson") || type.ends_with("jsonl") || type.ends_with("jsonlines"))
+    return Syntax::kNdjson;
+  if (type == "application/json") return Syntax::kJson;
+  if (type == "text/csv" || type == "text/tab-separated-values") return Syntax::kCsv;
+  // What tools send when they were told no type.
+  for (const char* vague : {"", "application/x-www-form-urlencoded", "application/octet-stream", "text/plain",
+                            "application/gzip", "application/zstd"}) {
+    if (type == vague) return Syntax::kDetect;
+  }
+  return std::nullopt;
+}
+
+feed::Progress progress_of(const Request& request, const format::Options& options) {
+  const std::optional<std::string> text = request.parameter("progress");
+  if (!text) return {};
+  if (text == "now") return {feed::Progress::Kind::kNow};
+  return {feed::Progress::Kind::kStated, timestamp(format::parse_timestamp(*text, options))};
+}
+
+Task<partition::TablePtr> find_table(const Call& call, std::string name) {
+  const auto state = co_await call.catalog_with(name);
+  partition::TablePtr table = catalog::find(state->tables, name);
+  if (!table && state->has_relation(name)) throw Error("42809", "\"{}\" is not a stream table", name);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name);
+  call.require(Right::kWrite, table->id, name);
+  co_return table;
+}
+
+// The rows that the reply has to list, as runs with one outcome.
+class UnsavedRows {
+ public:
+  void add(std::span<const Outcome> outcomes) {
+    for (const Outcome outcome : outcomes) {
+      ++rows_;
+      if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
+      if (runs_.empty() || runs_.back().end != rows_ || runs_.back().outcome != outcome) {
+        runs_.push_back({rows_, rows_, outcome});
+      }
+      ++runs_.back().end;
+    }
+  }
+
+  // Once this is true the rest of the body goes unacknowledged, which takes one run more.
+  bool full() const { return runs_.size() > kRunsMax; }
+
+  // Writes a JSON list's elements: `describe(row, outcome)` for the rows that are, or are not,
+  // unacknowledged.
+  Task<> write(BodyWriter& body, bool unacknowledged, std::function<void(uint64_t, Outcome)> describe) const {
+    std::string_view comma;
+    for (const Run& run : runs_) {
+      if ((run.outcome == Outcome::kUnacknowledged) != unacknowledged) continue;
+      for (uint64_t row = run.begin; row < run.end; ++row) {
+        body.out().append(std::exchange(comma, ","));
+        describe(row, run.outcome);
+        co_await body.send_if_large();
+      }
+    }
+  }
+
+ private:
+  static constexpr size_t kRunsMax = 2'000'000;
+
+  struct Run {
+    uint64_t begin;
+    uint64_t end;
+    Outcome outcome;
+  };
+
+  uint64_t rows_ = 0;
+  std::vector<Run> runs_;
+};
+
+class RecordsCall {
+ public:
+  RecordsCall(const Call& call, partition::TablePtr table, format::ReadOptions options)
+      : call_(call),
+        expects_aside_(options.keep_invalid),
+        stream_(call.services.runtime, std::move(options), [&call] { return call.connection.read_body(); }),
+        upload_(call.services.runtime,
+                call.services.feeds.begin(std::move(table), call.request.parameter("feed").value_or("")),
+                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
+
+  Task<> run(feed::Progress progress) {
+    std::optional<Error> error = co_await failure_of(load());
+    co_await upload_.drain();
+    if (!error) error = co_await failure_of(upload_.finish(progress));
+
+    Response response = error ? response_for(*error) : Response{};
+    const feed::Tally& tally = upload_.tally();
+    if (!error && tally[Outcome::kUnacknowledged] > 0) {
+      error = Error(sqlstate::kUnavailable, "{} rows are unacknowledged, as {}; send them again",
+                    tally[Outcome::kUnacknowledged],
+                    unsaved_.full() ? "the reply is full" : "a partition has no majority or no room");
+      response = response_for(*error);
+    } else if (!error && tally.set_aside() > 0) {
+      response.status = expects_aside_ ? 207 : 422;
+      if (!expects_aside_) error = Error("22000", "{}", tally.describe_aside());
+    }
+    co_await reply(std::move(response), std::move(error));
+  }
+
+ private:
+  Task<> load() {
+    while (std::optional<format::Records> records = co_await stream_.next()) {
+      for (const format::InvalidRecord& invalid : records->invalid) {
+        if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
+      }
+      // After one wait in vain the rest is only counted, so that the reply is not long in coming.
+      const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
+      co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience);
+    }
+  }
+
+  Task<> reply(Response response, std::optional<Error> error) {
+    BodyWriter body(call_.connection, std::move(response));
+    Buffer& out = body.out();
+    out.append(fmt::format(R"({{"saved":{},"duplicate":{},"aside":[)", upload_.tally()[Outcome::kSaved],
+                           upload_.tally()[Outcome::kDuplicate]));
+    co_await unsaved_.write(body, false, [&](uint64_t row, Outcome outcome) {
+      out.append(fmt::format(R"({{"row":{},"reason":"{}"}})", row, partition::name_of(outcome)));
+    });
+    out.append(R"(],"unacknowledged":[)");
+    co_await unsaved_.write(body, true, [&](uint64_t row, Outcome) { format::print_integer(out, row); });
+    out.append("]");
+    if (!causes_.empty()) write_causes(out);
+    if (error) out.append(",\"error\":" + to_json(*error));
+    out.append("}\n");
+    co_await body.finish();
+  }
+
+  void write_causes(Buffer& out) const {
+    out.append(R"(,"causes":[)");
+    for (std::string_view comma; const auto& [row, message] : causes_) {
+      out.append(fmt::format(R"({}{{"row":{},"message":{}}})", std::exchange(comma, ","), row,
+                             format::to_json_string(message)));
+    }
+    out.append("]");
+  }
+
+  const Call& call_;
+  bool expects_aside_;
+  UnsavedRows unsaved_;
+  std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
+  RecordStream stream_;
+  Upload upload_;
+};
+
+}  // namespace
+
+Task<> post_records(const Call& call, std::string table_name) {
+  const Request& request = call.request;
+  request.allow_parameters({"feed", "progress", "on_error", "epoch"});
+  const partition::TablePtr table = co_await find_table(call, std::move(table_name));
+  const std::optional<Syntax> syntax = syntax_of(request);
+  if (!syntax) {
+    co_return co_await respond_with(
+        call.connection,
+        Error(sqlstate::kUnsupported,
+              "send application/x-ndjson, application/json or text/csv, plain or with gzip or zstd"),
+        {.status = 415});
+  }
+
+  format::ReadOptions options = read_options_for(*table);
+  options.syntax = *syntax;
+  options.keep_invalid = request.chooses("on_error", "error", "aside");
+  if (const auto unit = request.parameter("epoch")) options.values.epoch = format::parse_epoch_unit(*unit);
+  const feed::Progress progress = progress_of(request, options.values);
+  RecordsCall records(call, table, std::move(options));
+  co_await records.run(progress);
+}
+
+}  // namespace millrace::server::http

@@ -1,0 +1,116 @@
+// POST /v1/sql
+
+#include "format/print.h"
+#include "format/writer.h"
+#include "query/session.h"
+#include "server/encode_rows.h"
+#include "server/http/body_writer.h"
+#include "server/http/call.h"
+#include "server/running.h"
+
+namespace millrace::server::http {
+namespace {
+
+using query::Execution;
+
+Task<std::string> read_sql(Connection& connection) {
+  std::string sql;
+  for (Bytes piece; !(piece = co_await connection.read_body()).empty();) {
+    sql += piece.view();
+    if (sql.size() > query::Statement::kTextBytesMax) {
+      throw Error(sqlstate::kLimitExceeded, "the SQL text is longer than {} bytes",
+                  query::Statement::kTextBytesMax);
+    }
+  }
+  co_return sql;
+}
+
+// Runs a body's statements in turn, and answers with the last one's result.
+class SqlCall {
+ public:
+  explicit SqlCall(const Call& call)
+      : call_(call), session_(call.services.queries, call.user), body_(call.connection, {}) {}
+
+  Task<> run(std::vector<query::Statement> statements) {
+    if (statements.empty()) throw Error("42601", "the body has no SQL statement");
+    for (const query::Statement& statement : std::span(statements).first(statements.size() - 1)) {
+      const auto execution = co_await start(statement);
+      while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {
+      }
+    }
+    const auto execution = co_await start(statements.back());
+    const std::optional<Error> error = co_await failure_of(write_result(*execution));
+    if (!error) co_return co_await body_.finish();
+    if (!call_.connection.has_responded()) throw Error(*error);
+    // The status is out. The stream is left unfinished, so that no client takes a part for the whole.
+    body_.out().append(fmt::format("],\"error\":{}}}\n", to_json(*error)));
+    co_await body_.send();
+  }
+
+ private:
+  // Gives up on `task` if the client does.
+  template <class T>
+  Task<T> watched(Task<T> task) {
+    Signal wake(call_.services.runtime);
+    Running running(std::move(task), wake);
+    while (!running.done()) {
+      if (!co_await wake.wait_for(1s) && call_.connection.socket().hung_up()) throw Disconnected();
+    }
+    co_return running.take();
+  }
+
+  Task<std::unique_ptr<Execution>> start(query::Statement statement) {
+    auto execution = co_await watched(session_.execute(std::move(statement)));
+    if (execution->kind() == Execution::Kind::kCopyIn) {
+      throw Error(sqlstate::kUnsupported,
+                  "COPY FROM is not supported over HTTP; use /v1/tables/{{table}}/records");
+    }
+    co_return execution;
+  }
+
+  Task<> write_result(Execution& execution) {
+    const bool has_rows = execution.kind() != Execution::Kind::kCommand;
+    Buffer& out = body_.out();
+    out.append(R"({"columns":[)");
+    for (std::string_view comma; const Field& field : has_rows ? execution.columns() : Schema()) {
+      out.append(fmt::format(R"({}{{"name":{},"type":"{}"}})", std::exchange(comma, ","),
+                             format::to_json_string(field.name), field.type.name()));
+    }
+    out.append(R"(],"rows":[)");
+    if (has_rows) co_await write_rows(execution);
+    out.append(R"(],"warnings":[)");
+    for (std::string_view comma; const Error& warning : session_.take_warnings()) {
+      out.append(std::exchange(comma, ","));
+      out.append(to_json(warning));
+    }
+    out.append(fmt::format("],\"command\":{}}}\n", format::to_json_string(execution.tag())));
+  }
+
+  Task<> write_rows(Execution& execution) {
+    const auto writer =
+        std::make_shared<const format::RowWriter>(format::RowWriter::json_arrays(execution.columns()));
+    std::string_view comma;
+    while (const std::optional<Batch> batch = co_await watched(execution.next())) {
+      for (size_t row = 0; row < batch->rows; row += kEncodeRowsMax) {
+        body_.out().append(std::exchange(comma, ","));
+        co_await encode_rows(call_.services.runtime, writer,
+                             batch->slice(row, std::min(batch->rows, row + kEncodeRowsMax)), body_.out());
+        co_await body_.send_if_large();
+      }
+    }
+  }
+
+  const Call& call_;
+  query::Session session_;
+  BodyWriter body_;
+};
+
+}  // namespace
+
+Task<> post_sql(const Call& call) {
+  const std::string sql = co_await read_sql(call.connection);
+  SqlCall statements(call);
+  co_await statements.run(query::Statement::parse(sql));
+}
+
+}  // namespace millrace::server::http

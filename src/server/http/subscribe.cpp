@@ -1,0 +1,117 @@
+// GET /v1/subscribe
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "format/parse.h"
+#include "server/http/call.h"
+#include "server/running.h"
+#include "window/service.h"
+
+namespace millrace::server::http {
+namespace {
+
+Task<window::SubscribeRequest> subscription_of(const Call& call) {
+  const Request& request = call.request;
+  request.allow_parameters({"view", "emit", "after", "from"});
+  window::SubscribeRequest wanted{.finals_only = request.chooses("emit", "all", "final"),
+                                  .after = request.parameter_list("after"),
+                                  .json = true};
+  if (const auto from = request.parameter("from")) wanted.from = timestamp(format::parse_timestamp(*from));
+  // A browser that reconnects sends the last id that it got.
+  if (const std::string id(request.header("last-event-id")); !id.empty()) {
+    wanted.after = absl::StrSplit(id, ' ', absl::SkipEmpty());
+    for (std::string& cursor : wanted.after) cursor = percent_decode(cursor);
+  }
+  for (const std::string& name : request.parameter_list("view")) {
+    window::ViewPtr view = catalog::find((co_await call.catalog_with(name))->views, name);
+    if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    if (std::ranges::count(wanted.views, view) == 0) wanted.views.push_back(std::move(view));
+  }
+  if (wanted.views.empty())
+    throw Error(sqlstate::kInvalidParameter, "name at least one view, as in ?view=load");
+  co_return wanted;
+}
+
+// Events are sent as the bytes that all of this node's subscribers share.
+class Subscriber {
+ public:
+  Subscriber(const Call& call, window::SubscribeRequest wanted)
+      : call_(call),
+        as_events_(call.request.header("accept").contains("text/event-stream")),
+        views_(wanted.views),
+        first_cursors_(wanted.after) {
+    check_rights();
+    subscription_ = call.services.windows.subscribe(std::move(wanted));
+  }
+
+  Task<> run() {
+    std::vector<window::EventPtr> events = co_await subscription_->next();
+    call_.connection.begin_stream({.content_type = as_events_ ? "text/event-stream" : "application/x-ndjson",
+                                   .headers = "X-Accel-Buffering: no\r\n"});
+    const Error error = *co_await failure_of(follow(std::move(events)));
+    const std::string line = fmt::format("{{\"type\":\"error\",\"error\":{}}}\n", to_json(error));
+    co_await call_.connection.stream({as_events_ ? "data: " : "", line, as_events_ ? "\n" : ""});
+    co_await call_.connection.end_stream();
+  }
+
+ private:
+  Task<> follow(std::vector<window::EventPtr> events) {
+    while (true) {
+      check_rights();
+      co_await send(std::move(events));
+      events = co_await subscription_->next();
+    }
+  }
+
+  Task<> send(std::vector<window::EventPtr> events) {
+    std::vector<std::string_view> pieces;
+    std::deque<std::string> ids;
+    for (const window::EventPtr& event : events) {
+      if (!as_events_) {
+        pieces.push_back(event->json.view());
+        continue;
+      }
+      if (!event->cursor.empty()) pieces.emplace_back(ids.emplace_back(id_line(*event)));
+      pieces.insert(pieces.end(), {"data: ", event->json.view(), "\n"});
+    }
+    co_await call_.connection.stream(std::move(pieces));
+  }
+
+  // An id holds the newest cursor of every view.
+  std::string id_line(const window::Event& event) {
+    cursors_[event.view->id] = escaped(event.cursor);
+    return fmt::format("id: {}\n", fmt::join(std::views::values(cursors_), " "));
+  }
+
+  static std::string escaped(const std::string& cursor) {
+    return absl::StrReplaceAll(cursor, {{"%", "%25"}, {" ", "%20"}, {"\n", "%0A"}, {"\r", "%0D"}});
+  }
+
+  // A subscription may outlast the grant that it started under.
+  void check_rights() {
+    const uint64_t version = call_.services.catalog.state()->version;
+    if (std::exchange(checked_version_, version) == version) return;
+    for (const window::ViewPtr& view : views_) call_.require(Right::kRead, view->id, view->name);
+  }
+
+  const Call& call_;
+  bool as_events_;
+  std::vector<window::ViewPtr> views_;
+  std::vector<std::string> first_cursors_;
+  std::map<uint32_t, std::string> cursors_;  // By view.
+  std::optional<uint64_t> checked_version_;
+  std::unique_ptr<window::Subscription> subscription_;
+};
+
+}  // namespace
+
+Task<> get_subscribe(const Call& call) {
+  Subscriber subscriber(call, co_await subscription_of(call));
+  co_await subscriber.run();
+}
+
+}  // namespace millrace::server::http

@@ -1,0 +1,229 @@
+#include "server/pg/conversation.h"
+
+#include "server/pg/types.h"
+
+namespace millrace::server::pg {
+namespace {
+
+namespace from_client {
+constexpr char kQuery = 'Q';
+constexpr char kParse = 'P';
+constexpr char kBind = 'B';
+constexpr char kDescribe = 'D';
+constexpr char kExecute = 'E';
+constexpr char kClose = 'C';
+constexpr char kFlush = 'H';
+constexpr char kSync = 'S';
+constexpr char kFunctionCall = 'F';
+constexpr char kTerminate = 'X';
+constexpr std::string_view kOfCopy = "dcf";
+constexpr std::string_view kKnown = "QPBDECHSFXdcf";
+}  // namespace from_client
+
+template <class T>
+std::vector<T> read_list(Message& message) {
+  std::vector<T> list(message.number<uint16_t>());
+  for (T& element : list) element = message.number<T>();
+  return list;
+}
+
+uint32_t declared_oid(const query::Prepared& prepared, size_t parameter) {
+  return parameter < prepared.declared_oids.size() ? prepared.declared_oids[parameter] : 0;
+}
+
+// Whether Describe or Close is about a statement, rather than a portal.
+bool names_statement(Message& message) {
+  const char kind = message.number<char>();
+  if (kind != 'S' && kind != 'P')
+    throw Error(sqlstate::kProtocolViolation, "invalid message subtype {}", int{kind});
+  return kind == 'S';
+}
+
+}  // namespace
+
+Conversation::Conversation(const Services& services, Wire& wire, std::string user)
+    : wire_(wire), session_(services.queries, std::move(user)), runner_(services.runtime, wire, session_) {}
+
+Task<> Conversation::run() {
+  using namespace from_client;
+  report_ready();
+  co_await wire_.flush();
+  bool skipping = false;  // After an error in the extended protocol, everything up to Sync is dropped.
+  while (true) {
+    const Message message = co_await wire_.read();
+    const char type = message.type();
+    if (type == kTerminate) co_return;
+    if (!kKnown.contains(type))
+      throw Error(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{type});
+    // The rest of a COPY that has failed is dropped too.
+    if (kOfCopy.contains(type) || (skipping && type != kSync)) continue;
+
+    runner_.forget_cancel();
+    const std::optional<Error> error = co_await failure_of(handle(message));
+    if (error && wire_.broken()) throw Error(*error);
+    runner_.send_warnings();
+    if (error) wire_.send_error(*error, "ERROR");
+    const bool ends_turn = type == kQuery || type == kSync || type == kFunctionCall;
+    skipping = error && !ends_turn;
+    if (ends_turn) report_ready();
+    if (ends_turn || error || type == kFlush || wire_.should_flush()) co_await wire_.flush();
+  }
+}
+
+Task<> Conversation::handle(Message message) {
+  using namespace from_client;
+  switch (message.type()) {
+    case kQuery:
+      co_return co_await run_simple(message.text());
+    case kParse:
+      co_return co_await parse(message);
+    case kBind:
+      co_return bind(message);
+    case kDescribe:
+      co_return describe(message);
+    case kExecute:
+      co_return co_await execute(message);
+    case kClose:
+      co_return close(message);
+    case kFunctionCall:
+      throw Error(sqlstate::kUnsupported, "fast-path function calls are not supported");
+    default:
+      co_return;
+  }
+}
+
+Task<> Conversation::run_simple(std::string_view sql) {
+  const std::vector<query::Statement> statements = query::Statement::parse(sql);
+  if (statements.empty()) wire_.send('I');
+  for (const query::Statement& statement : statements) {
+    Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
+    if (portal.execution->kind() == query::Execution::Kind::kRows) {
+      write_row_description(wire_.out(), portal.execution->columns(), {});
+    }
+    co_await runner_.run(portal, 0);
+  }
+}
+
+Task<> Conversation::parse(Message message) {
+  const std::string name(message.text());
+  const std::vector<query::Statement> statements = query::Statement::parse(message.text());
+  std::vector<uint32_t> oids = read_list<uint32_t>(message);
+  auto& named = session_.prepared_statements();
+  if (statements.size() > 1)
+    throw Error("42601", "cannot insert multiple commands into a prepared statement");
+  if (named.contains(name)) throw Error("42P05", "prepared statement \"{}\" already exists", name);
+  if (named.size() >= kNamesMax && !name.empty())
+    throw Error(sqlstate::kLimitExceeded, "too many prepared statements");
+  if (name.empty()) unnamed_.reset();
+
+  std::vector<std::optional<Type>> types;
+  for (uint32_t& oid : oids) {
+    if (!types.emplace_back(parameter_type(oid))) oid = 0;
+  }
+  query::Prepared prepared;
+  if (!statements.empty())
+    prepared = co_await runner_.guarded(session_.prepare(statements[0], std::move(types)));
+  prepared.declared_oids = std::move(oids);
+  (name.empty() ? unnamed_.emplace() : named[name]) = std::move(prepared);
+  wire_.send('1');
+}
+
+void Conversation::bind(Message& message) {
+  const std::string name(message.text());
+  Portal bound{.prepared = statement(std::string(message.text()))};
+  const std::vector<Type>& types = bound.prepared.parameter_types;
+  if (!name.empty() && portals_.contains(name)) throw Error("42P03", "cursor \"{}\" already exists", name);
+  if (portals_.size() >= kNamesMax) throw Error(sqlstate::kLimitExceeded, "too many portals");
+
+  const Formats formats(read_list<int16_t>(message), types.size());
+  if (const size_t count = message.number<uint16_t>(); count != types.size()) {
+    throw Error(sqlstate::kProtocolViolation,
+                "bind message supplies {} parameters, but the statement requires {}", count, types.size());
+  }
+  const format::Options options = runner_.format_options();
+  for (size_t index = 0; index < types.size(); ++index) {
+    const auto size = message.number<int32_t>();
+    bound.parameters.push_back(size == -1
+                                   ? Column::all_null(types[index], 1)
+                                   : parse_parameter(message.bytes(size), formats.binary(index), types[index],
+                                                     declared_oid(bound.prepared, index), options));
+  }
+  std::vector<int16_t> result_codes = read_list<int16_t>(message);
+  if (bound.prepared.columns)
+    bound.formats = Formats(std::move(result_codes), bound.prepared.columns->size());
+  portals_[name] = std::move(bound);
+  wire_.send('2');
+}
+
+void Conversation::describe(Message& message) {
+  const bool of_statement = names_statement(message);
+  const std::string name(message.text());
+  const query::Prepared& prepared = of_statement ? statement(name) : portal(name).prepared;
+  if (of_statement) {
+    Reply reply = wire_.send('t');
+    reply.number(static_cast<uint16_t>(prepared.parameter_types.size()));
+    for (size_t index = 0; const Type type : prepared.parameter_types) {
+      const uint32_t declared = declared_oid(prepared, index++);
+      reply.number(declared != 0 ? declared : wire_type_of(type).oid);
+    }
+  }
+  if (prepared.columns) {
+    write_row_description(wire_.out(), *prepared.columns, of_statement ? Formats() : portal(name).formats);
+  } else {
+    wire_.send('n');
+  }
+}
+
+Task<> Conversation::execute(Message message) {
+  const std::string name(message.text());
+  const auto rows_max = message.number<int32_t>();
+  Portal& running = portal(name);
+  if (running.prepared.statement.text().empty()) {
+    wire_.send('I');
+    co_return;
+  }
+  try {
+    if (!running.execution) {
+      running.execution =
+          co_await runner_.guarded(session_.execute(running.prepared, std::move(running.parameters)));
+    }
+    co_await runner_.run(running, std::max(rows_max, 0));
+  } catch (...) {
+    portals_.erase(name);
+    throw;
+  }
+}
+
+void Conversation::close(Message& message) {
+  const bool of_statement = names_statement(message);
+  const std::string name(message.text());
+  if (!of_statement) {
+    portals_.erase(name);
+  } else if (name.empty()) {
+    unnamed_.reset();
+  } else {
+    session_.prepared_statements().erase(name);
+  }
+  wire_.send('3');
+}
+
+void Conversation::report_ready() {
+  if (session_.transaction() == query::Session::Transaction::kIdle) portals_.clear();
+  for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
+  wire_.send('Z').number(static_cast<char>(session_.transaction()));
+}
+
+const query::Prepared& Conversation::statement(const std::string& name) {
+  if (name.empty() && unnamed_) return *unnamed_;
+  const auto found = session_.prepared_statements().find(name);
+  if (found != session_.prepared_statements().end()) return found->second;
+  throw Error("26000", "prepared statement \"{}\" does not exist", name);
+}
+
+Portal& Conversation::portal(const std::string& name) {
+  const auto found = portals_.find(name);
+  if (found == portals_.end()) throw Error("34000", "portal \"{}\" does not exist", name);
+  return found->second;
+}
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,42 @@
+// One client that has logged in: the simple and the extended query protocols.
+#pragma once
+
+#include "server/pg/runner.h"
+
+namespace millrace::server::pg {
+
+class Conversation {
+ public:
+  Conversation(const Services& services, Wire& wire, std::string user);
+
+  query::Session& session() { return session_; }
+
+  // Until the client leaves. Throws Error if it has to be sent away.
+  Task<> run();
+
+  // Ends the running statement, if there is one.
+  void cancel() { runner_.cancel(); }
+
+ private:
+  static constexpr size_t kNamesMax = 10'000;  // Of statements, and of portals.
+
+  Task<> handle(Message message);
+  Task<> run_simple(std::string_view sql);
+  Task<> parse(Message message);
+  void bind(Message& message);
+  void describe(Message& message);
+  Task<> execute(Message message);
+  void close(Message& message);
+  void report_ready();
+
+  const query::Prepared& statement(const std::string& name);
+  Portal& portal(const std::string& name);
+
+  Wire& wire_;
+  query::Session session_;
+  Runner runner_;
+  std::optional<query::Prepared> unnamed_;
+  std::map<std::string, Portal> portals_;
+};
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,159 @@
+#include "server/pg/port.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include "catalog/service.h"
+#include "server/access.h"
+#include "server/pg/conversation.h"
+
+namespace millrace::server::pg {
+namespace {
+
+// What a connection's first message starts with.
+constexpr uint32_t kVersion3 = 3 << 16;
+constexpr uint32_t kCancelRequest = 80877102;
+constexpr uint32_t kTlsRequest = 80877103;
+constexpr uint32_t kGssRequest = 80877104;
+
+// The kinds of authentication message.
+constexpr int32_t kAuthenticated = 0;
+constexpr int32_t kSaslStart = 10;
+constexpr int32_t kSaslContinue = 11;
+constexpr int32_t kSaslFinal = 12;
+
+constexpr std::string_view kDatabase = "millrace";
+constexpr std::string_view kScram = "SCRAM-SHA-256";
+
+// A client that asks for a later minor version, or for extensions, is told that it gets 3.0 and none.
+std::map<std::string, std::string> read_parameters(Wire& wire, Message& message, uint32_t version) {
+  if (version >> 16 != kVersion3 >> 16) {
+    throw Error(sqlstate::kUnsupported, "unsupported frontend protocol {}.{}", version >> 16,
+                version & 0xFFFF);
+  }
+  std::map<std::string, std::string> parameters;
+  std::vector<std::string_view> extensions;
+  for (std::string_view name; !(name = message.text()).empty();) {
+    const std::string_view value = message.text();
+    if (name.starts_with("_pq_.")) {
+      extensions.push_back(name);
+    } else {
+      parameters.emplace(name, value);
+    }
+  }
+  if (version != kVersion3 || !extensions.empty()) {
+    Reply reply = wire.send('v');
+    reply.number(kVersion3).number(static_cast<int32_t>(extensions.size()));
+    for (const std::string_view name : extensions) reply.text(name);
+  }
+  return parameters;
+}
+
+// `options` is a command line such as "-c millrace.feed=north --statement_timeout=5s".
+void apply_options(query::Session& session, const std::string& options) {
+  for (const auto part : absl::StrSplit(options, ' ', absl::SkipEmpty())) {
+    std::string_view word(part.data(), part.size());
+    if (word.starts_with("-c") || word.starts_with("--")) word.remove_prefix(2);
+    if (word.empty()) continue;
+    const size_t equals = word.find('=');
+    if (equals == std::string_view::npos) throw Error("42601", "the option \"{}\" needs a value", word);
+    session.set(word.substr(0, equals), word.substr(equals + 1), true);
+  }
+}
+
+Task<Message> read_sasl(Wire& wire, Instant deadline) {
+  co_await wire.flush();
+  const Message message = co_await wire.read(deadline);
+  if (message.type() != 'p') throw Error(sqlstate::kProtocolViolation, "expected a SASL response");
+  co_return message;
+}
+
+}  // namespace
+
+Port::Port(const Services& services, TlsContext tls) : services_(services), tls_(std::move(tls)) {}
+
+Task<> Port::serve(Socket& socket) {
+  Wire wire(socket);
+  if (const std::optional<Error> error = co_await failure_of(converse(wire)))
+    wire.send_error(*error, "FATAL");
+  co_await wire.flush();
+}
+
+Task<> Port::converse(Wire& wire) {
+  const Instant deadline = services_.runtime.now() + 1min;
+  std::optional<Parameters> parameters = co_await read_startup(wire, deadline);
+  if (!parameters) co_return;
+  const auto take = [&](const std::string& name) {
+    const auto entry = parameters->extract(name);
+    return entry ? entry.mapped() : "";
+  };
+  const std::string user = take("user");
+  if (user.empty()) throw Error(kRefusedClient, "no user name is given in the startup packet");
+  require_ready(services_);
+  if (needs_login(services_, wire.socket())) co_await authenticate(wire, user, deadline);
+  wire.send('R').number(kAuthenticated);
+  wire.admit_large_messages();
+
+  // Clients that are given no database ask for the one named after the user.
+  if (const std::string database = take("database");
+      !database.empty() && database != kDatabase && database != user) {
+    throw Error("3D000", "database \"{}\" does not exist; the only one is \"{}\"", database, kDatabase);
+  }
+  Conversation conversation(services_, wire, user);
+  apply_options(conversation.session(), take("options"));
+  for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
+
+  // The upper half poses as a process id, which clients expect to be positive.
+  const uint64_t cancel_key = format::load_big_endian<uint64_t>(random_bytes(8).data()) >> 1;
+  by_cancel_key_[cancel_key] = &conversation;
+  const absl::Cleanup forget = [&] { by_cancel_key_.erase(cancel_key); };
+  wire.send('K').number(cancel_key);
+  co_await conversation.run();
+}
+
+Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant deadline) {
+  while (true) {
+    Message message = co_await wire.read(deadline, false);
+    const auto code = message.number<uint32_t>();
+    if (code == kCancelRequest) {
+      const auto found = by_cancel_key_.find(message.number<uint64_t>());
+      if (found != by_cancel_key_.end()) found->second->cancel();
+      co_return std::nullopt;
+    }
+    if (code != kTlsRequest && code != kGssRequest) co_return read_parameters(wire, message, code);
+
+    const bool encrypts = code == kTlsRequest && tls_ && !wire.socket().encrypted();
+    // Bytes that came in the clear must not pass for ones that came through TLS.
+    if (encrypts && wire.has_unread_input()) {
+      throw Error(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
+    }
+    co_await wire.socket().write(encrypts ? "S" : "N");
+    if (encrypts) co_await wire.socket().accept_tls(tls_, deadline);
+  }
+}
+
+Task<> Port::authenticate(Wire& wire, std::string user, Instant deadline) {
+  // Catching up first means that a password changed through another node no longer works here.
+  std::ignore = co_await services_.catalog.sync();
+  const auto known = catalog::find(services_.catalog.state()->users, user);
+  ScramExchange scram(user, known ? std::optional(known->verifier) : std::nullopt,
+                      absl::Base64Escape(random_bytes(18)));
+  wire.send('R').number(kSaslStart).text(kScram).text("");
+
+  Message first = co_await read_sasl(wire, deadline);
+  if (first.text() != kScram)
+    throw Error(sqlstate::kProtocolViolation, "the only SASL mechanism is {}", kScram);
+  const std::string challenge = scram.answer_first(first.bytes(first.number<uint32_t>()));
+  wire.send('R').number(kSaslContinue).bytes(challenge);
+
+  const std::optional<std::string> signature =
+      scram.answer_final((co_await read_sasl(wire, deadline)).rest());
+  if (!signature) {
+    ++services_.runtime.metrics()["failed_logins_total"];
+    throw Error(kBadLogin, "password authentication failed for user \"{}\"", user);
+  }
+  wire.send('R').number(kSaslFinal).bytes(*signature);
+}
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,31 @@
+// The SQL port: the start of each connection, up to where the client may send statements.
+#pragma once
+
+#include <map>
+
+#include "server/pg/wire.h"
+
+namespace millrace::server::pg {
+
+class Conversation;
+
+class Port {
+ public:
+  Port(const Services& services, TlsContext tls);
+
+  Task<> serve(Socket& socket);
+
+ private:
+  using Parameters = std::map<std::string, std::string>;
+
+  Task<> converse(Wire& wire);
+  // Nothing if the client only came to cancel a statement.
+  Task<std::optional<Parameters>> read_startup(Wire& wire, Instant deadline);
+  Task<> authenticate(Wire& wire, std::string user, Instant deadline);
+
+  const Services& services_;
+  TlsContext tls_;
+  std::map<uint64_t, Conversation*> by_cancel_key_;
+};
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,124 @@
+#include "server/pg/runner.h"
+
+#include "server/encode_rows.h"
+#include "server/record_stream.h"
+
+namespace millrace::server::pg {
+namespace {
+
+using query::Execution;
+
+format::Syntax syntax_of(query::CopyOptions::Format format) {
+  if (format == query::CopyOptions::Format::kCsv) return format::Syntax::kCopyCsv;
+  return format == query::CopyOptions::Format::kText ? format::Syntax::kCopyText
+                                                     : format::Syntax::kCopyBinary;
+}
+
+}  // namespace
+
+void Runner::cancel() {
+  cancelled_ = true;
+  wake_.notify();
+}
+
+void Runner::throw_if_cancelled() const {
+  if (cancelled_) throw Error(sqlstate::kCancelled, "canceling statement due to user request");
+}
+
+void Runner::send_warnings() {
+  for (const Error& warning : session_.take_warnings()) wire_.send_error(warning, "WARNING");
+}
+
+format::Options Runner::format_options() {
+  if (std::string name = session_.show("TimeZone"); name != zone_name_) {
+    options_.zone = format::find_zone(name);
+    zone_name_ = std::move(name);
+  }
+  return options_;
+}
+
+Task<> Runner::run(Portal& portal, size_t rows_max) {
+  Execution& execution = *portal.execution;
+  if (!portal.ended && execution.kind() != Execution::Kind::kCommand) {
+    if (execution.kind() == Execution::Kind::kCopyIn) {
+      co_await receive_rows(execution);
+      portal.ended = true;
+    } else {
+      co_await send_rows(portal,
+                         rows_max > 0 && execution.kind() == Execution::Kind::kRows ? rows_max : SIZE_MAX);
+    }
+    if (!portal.ended) {
+      wire_.send('s');
+      co_return;
+    }
+  }
+  send_warnings();
+  wire_.send('C').text(execution.tag());
+}
+
+Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
+  Execution& execution = *portal.execution;
+  const auto encoder = std::make_shared<const RowEncoder>(execution, portal.formats, format_options());
+  Buffer& out = wire_.out();
+  if (execution.kind() == Execution::Kind::kCopyOut) write_copy_response(out, 'H', execution);
+  encoder->write_start(out);
+  for (bool first = true; rows_max > 0 && !portal.ended; first = false) {
+    throw_if_cancelled();
+    if (portal.unsent.rows == 0) portal.unsent = (co_await guarded(execution.next())).value_or(Batch());
+    const size_t count = std::min({portal.unsent.rows, rows_max, kEncodeRowsMax});
+    const size_t written_at = out.size();
+    portal.ended = count == 0;
+    if (portal.ended) {
+      encoder->write_end(out);
+    } else {
+      co_await encode_rows(runtime_, encoder, portal.unsent.slice(0, count), out);
+      portal.unsent = portal.unsent.slice(count, portal.unsent.rows);
+      rows_max -= count;
+    }
+    if (first) encoder->join_binary_header(out, written_at);
+    if (wire_.should_flush()) co_await wire_.flush();
+  }
+}
+
+Task<> Runner::receive_rows(Execution& copy) {
+  write_copy_response(wire_.out(), 'G', copy);
+  co_await wire_.flush();
+  const query::CopyOptions& given = copy.copy_options();
+  bool done = false;
+  RecordStream stream(runtime_,
+                      {.syntax = syntax_of(given.format),
+                       .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
+                       .schema = copy.columns(),
+                       .values = format_options(),
+                       .keep_invalid = session_.sets_invalid_aside()},
+                      [&] { return gather_copy_data(done); });
+  while (std::optional<format::Records> records = co_await stream.next()) {
+    if (records->batch.rows > 0) co_await guarded(copy.write(std::move(records->batch)));
+    if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
+  }
+  co_await guarded(copy.finish());
+}
+
+Task<Bytes> Runner::gather_copy_data(bool& done) {
+  Buffer data;
+  Instant deadline = kNoDeadline;
+  while (!done && data.size() < kGatherBytes) {
+    std::optional<Message> message = wire_.take_buffered();
+    if (!message) {
+      if (deadline == kNoDeadline && !data.empty()) deadline = runtime_.now() + kGatherTime;
+      if (!co_await wire_.receive(deadline)) break;
+    } else if (message->type() == 'd') {
+      data.append(message->rest());
+    } else if (message->type() == 'c') {
+      done = true;
+    } else if (message->type() == 'f') {
+      throw Error(sqlstate::kCancelled, "COPY from stdin failed: {}", message->text());
+    } else if (message->type() != 'H' && message->type() != 'S') {
+      throw Error(sqlstate::kProtocolViolation, "unexpected message type {} during COPY from stdin",
+                  int{message->type()});
+    }
+  }
+  co_return data.share();
+}
+
+}  // namespace millrace::server::pg

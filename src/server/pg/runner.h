@@ -1,0 +1,71 @@
+// Carries a running statement's rows over the wire, in either direction.
+#pragma once
+
+#include "query/session.h"
+#include "server/pg/row_encoder.h"
+#include "server/pg/wire.h"
+#include "server/running.h"
+
+namespace millrace::server::pg {
+
+// A statement with its parameters, and how far it has run.
+struct Portal {
+  query::Prepared prepared;
+  std::vector<Column> parameters;
+  Formats formats;
+  std::unique_ptr<query::Execution> execution;
+  Batch unsent;
+  bool ended = false;
+};
+
+class Runner {
+ public:
+  Runner(Runtime& runtime, Wire& wire, query::Session& session)
+      : runtime_(runtime), wire_(wire), session_(session), wake_(runtime) {}
+
+  // Runs a portal that has its execution to the end, or until it has sent `rows_max` rows if that is not
+  // zero.
+  Task<> run(Portal& portal, size_t rows_max);
+
+  // Awaits a call into the session. If that takes a while, the client gets what is ready meanwhile, as a
+  // subscriber must. Throws if the statement is cancelled or the client hangs up.
+  template <class T>
+  Task<T> guarded(Task<T> task) {
+    throw_if_cancelled();
+    Running running(std::move(task), wake_);
+    while (!running.done()) {
+      const bool woken = co_await wake_.wait_for(wire_.out().empty() ? 1s : kHoldTime);
+      if (running.done()) break;
+      throw_if_cancelled();
+      if (woken) continue;
+      if (wire_.out().empty() && wire_.socket().hung_up()) throw Disconnected();
+      co_await wire_.flush();
+    }
+    co_return running.take();
+  }
+
+  void cancel();
+  // A request to cancel is for the statement that was running when it came.
+  void forget_cancel() { cancelled_ = false; }
+
+  void send_warnings();
+  format::Options format_options();
+
+ private:
+  static constexpr Duration kHoldTime = 5ms;
+
+  void throw_if_cancelled() const;
+  Task<> send_rows(Portal& portal, size_t rows_max);
+  Task<> receive_rows(query::Execution& copy);
+  Task<Bytes> gather_copy_data(bool& done);
+
+  Runtime& runtime_;
+  Wire& wire_;
+  query::Session& session_;
+  Signal wake_;
+  bool cancelled_ = false;
+  std::string zone_name_;
+  format::Options options_;
+};
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,67 @@
+#include "server/pg/wire.h"
+
+#include "format/parse.h"
+
+namespace millrace::server::pg {
+namespace {
+
+// A buffer that has grown beyond this is given back once it is empty.
+constexpr size_t kKeptBytesMax = size_t{4} << 20;
+
+}  // namespace
+
+std::string_view Message::bytes(size_t size) {
+  if (size > rest_.size()) throw Error(sqlstate::kProtocolViolation, "insufficient data left in message");
+  return std::exchange(rest_, rest_.substr(size)).substr(0, size);
+}
+
+std::string_view Message::text() {
+  const std::string_view text = bytes(rest_.find('\0'));
+  bytes(1);
+  format::check_utf8(text);
+  return text;
+}
+
+std::optional<Message> Wire::take_buffered(bool typed) {
+  const std::string_view unread = input_.view().substr(taken_);
+  const size_t length_at = typed ? 1 : 0;
+  if (unread.size() < length_at + 4) return std::nullopt;
+  const size_t length = format::load_big_endian<uint32_t>(&unread[length_at]);
+  if (length < 4 || length > message_bytes_max_) {
+    broken_ = true;
+    throw Error(sqlstate::kProtocolViolation, "a message's length is {}; the limit is {} bytes", length,
+                message_bytes_max_);
+  }
+  if (unread.size() < length_at + length) return std::nullopt;
+  taken_ += length_at + length;
+  return Message(typed ? unread.front() : '\0', unread.substr(length_at + 4, length - 4));
+}
+
+Task<bool> Wire::receive(Instant deadline) {
+  if (taken_ > 0) std::memmove(input_.data(), input_.data() + taken_, input_.size() - taken_);
+  input_.truncate(input_.size() - std::exchange(taken_, 0));
+  if (input_.empty() && input_.capacity() > kKeptBytesMax) input_ = {};
+  return socket_.read(input_, deadline);
+}
+
+Task<Message> Wire::read(Instant deadline, bool typed) {
+  while (true) {
+    if (const std::optional<Message> message = take_buffered(typed)) co_return *message;
+    if (!co_await receive(deadline)) throw Disconnected();
+  }
+}
+
+void Wire::send_error(const Error& error, std::string_view severity) {
+  Reply reply = send(severity == "WARNING" ? 'N' : 'E');
+  reply.number('S').text(severity).number('V').text(severity);
+  reply.number('C').text(error.code()).number('M').text(error.message()).number('\0');
+}
+
+Task<> Wire::flush() {
+  if (output_.empty()) co_return;
+  co_await socket_.write(output_.view());
+  output_.truncate(0);
+  if (output_.capacity() > kKeptBytesMax) output_ = {};
+}
+
+}  // namespace millrace::server::pg

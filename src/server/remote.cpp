@@ -1,0 +1,42 @@
+#include "server/remote.h"
+
+#include "catalog/service.h"
+#include "server/access.h"
+
+namespace millrace::server {
+
+RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
+    : services_(services),
+      handlers_{rpc.serve<WatchRequest>(std::bind_front(&RemoteViews::watch, this)),
+                rpc.serve<VerifyRequest>(
+                    [this](const Caller&, VerifyRequest request) { return verify(request); })} {}
+
+Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
+  const auto key = std::tuple(caller.address, request.view, request.id);
+  std::unique_ptr<window::Subscription> subscription;
+  if (const auto resting = resting_.extract(key)) {
+    subscription = std::move(resting.mapped().subscription);
+  } else {
+    subscription = services_.windows.subscribe(
+        {{co_await find_view(request.view)}, request.finals_only, request.after, request.from, true});
+  }
+  WatchRequest::Reply events = co_await subscription->next();
+  resting_[key] = {std::move(subscription),
+                   services_.runtime.after(30s, [this, key] { resting_.erase(key); })};
+  co_return events;
+}
+
+Task<window::Verification> RemoteViews::verify(VerifyRequest request) {
+  co_return co_await services_.windows.verify(co_await find_view(request.view), request.ends,
+                                              request.windows_max);
+}
+
+Task<window::ViewPtr> RemoteViews::find_view(uint32_t id) {
+  require_ready(services_);
+  if (!catalog::find(services_.catalog.state()->views, id)) or_throw(co_await services_.catalog.sync());
+  window::ViewPtr view = catalog::find(services_.catalog.state()->views, id);
+  if (!view) throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  co_return view;
+}
+
+}  // namespace millrace::server

@@ -1,0 +1,24 @@
+#include "server/running.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/socket.h"
+
+namespace millrace::server {
+
+Error current_error() {
+  try {
+    throw;
+  } catch (const Error& error) {
+    return error;
+  } catch (const Disconnected&) {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return Error(sqlstate::kOutOfMemory, "out of memory");
+  } catch (const std::exception& error) {
+    spdlog::error("a request failed unexpectedly: {}", error.what());
+    return Error(sqlstate::kInternal, "internal error: {}", error.what());
+  }
+}
+
+}  // namespace millrace::server

@@ -1,0 +1,57 @@
+#include "server/upload.h"
+
+#include "server/record_stream.h"
+
+namespace millrace::server {
+
+using feed::Outcome;
+
+Upload::Upload(Runtime& runtime, feed::Request request, OnOutcomes on_outcomes)
+    : runtime_(runtime),
+      request_(std::move(request)),
+      on_outcomes_(std::move(on_outcomes)),
+      retired_(runtime) {}
+
+Task<> Upload::add(format::Records records, Duration patience) {
+  in_flight_.emplace_back(send(std::move(records), patience), retired_);
+  co_await retire_down_to(kInFlightMax - 1);
+}
+
+Task<> Upload::drain() { return retire_down_to(0); }
+
+Task<> Upload::finish(feed::Progress progress) {
+  co_await drain();
+  if (tally_[Outcome::kUnacknowledged] == 0) co_await request_.finish(progress);
+}
+
+Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patience) {
+  std::vector<Outcome> outcomes(records.size(), Outcome::kUnacknowledged);
+  if (patience <= Duration::zero()) co_return outcomes;
+  if (records.invalid.empty()) co_return co_await request_.write(std::move(records.batch), patience);
+
+  Signal wake(runtime_);
+  Running invalid(request_.write_invalid(raw_rows_of(records), patience), wake);
+  if (records.batch.rows > 0) {
+    const std::vector<Outcome> valid = co_await request_.write(records.batch, patience);
+    for (size_t row = 0; row < valid.size(); ++row) {
+      outcomes[records.row_number(row) - records.first_row] = valid[row];
+    }
+  }
+  while (!invalid.done()) co_await wake.wait();
+  for (size_t index = 0; const Outcome outcome : invalid.take()) {
+    outcomes[records.invalid[index++].row - records.first_row] = outcome;
+  }
+  co_return outcomes;
+}
+
+Task<> Upload::retire_down_to(size_t in_flight) {
+  while (!in_flight_.empty() && (in_flight_.front().done() || in_flight_.size() > in_flight)) {
+    while (!in_flight_.front().done()) co_await retired_.wait();
+    const std::vector<Outcome> outcomes = in_flight_.front().take();
+    in_flight_.pop_front();
+    tally_.add(outcomes);
+    on_outcomes_(outcomes);
+  }
+}
+
+}  // namespace millrace::server
