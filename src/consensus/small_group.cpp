@@ -7,8 +7,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
-// Saving this often keeps replay short, and lets the shared log go without pressure.
-constexpr LogIndex kEntriesBetweenSaves = 256;
+// Saving this soon after a change keeps replay short, and lets the shared log go without pressure.
+constexpr Duration kSaveDelay = 10s;
 
 }  // namespace
 
@@ -50,7 +50,11 @@ void SmallGroup::apply(LogIndex index, Bytes command) {
   applied_ = index;
   Bytes result = machine_.apply(index, std::move(command));
   if (const auto proposal = proposals_.extract(index)) proposal.mapped().set(std::move(result));
-  if (index >= durable_.index + kEntriesBetweenSaves) persist_through(index);
+  if (save_timer_) return;
+  save_timer_ = host_.runtime().after(kSaveDelay, [this] {
+    save_timer_.reset();
+    persist_through(applied_);
+  });
 }
 
 void SmallGroup::on_leading(bool leading) {
@@ -76,6 +80,7 @@ Task<> SmallGroup::persist() {
 }
 
 Task<> SmallGroup::install(ReceivedSnapshot snapshot) {
+  save_timer_.reset();
   while (writing_) co_await written_.wait();
   or_throw(co_await write({snapshot.index, Bytes::copy_of(snapshot.meta.view())}));
   applied_ = durable_.index;

@@ -60,6 +60,7 @@ class SmallGroup : private StateMachine {
   Saved durable_;
   LogIndex applied_ = 0;
   bool writing_ = false;
+  Timer save_timer_;
   Signal written_;
   std::map<LogIndex, Future<Result<Bytes>>> proposals_;
   TaskScope tasks_;

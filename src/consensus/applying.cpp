@@ -1,0 +1,135 @@
+// The part of Replica that serves its machine: applying, snapshots, and letting go of the log behind it.
+//
+// The machine may be ahead of the log, after the log was damaged or a snapshot was installed. That is
+// harmless, since it holds only committed commands: the log catches up, and applying resumes where the
+// machine stands.
+#include <spdlog/spdlog.h>
+
+#include "consensus/replica.h"
+
+namespace millrace::consensus {
+namespace {
+
+// Per group and turn of the loop, so that a long replay delays no heartbeat.
+constexpr uint64_t kApplyBytesMax = 512 << 10;
+constexpr Duration kSnapshotRetry = 200ms;
+
+}  // namespace
+
+void Replica::apply_committed() {
+  if (restoring_ || loading_) return;
+  if (needs_snapshot()) {
+    tasks_.spawn(restore_machine());
+    return;
+  }
+  applied_ = std::max(applied_, log_.base().last.index);
+  if (applied_ >= log_.commit()) return;
+  if (applied_ + 1 < log_.first_in_memory()) {
+    tasks_.spawn(load_and_apply());
+    return;
+  }
+  const LogIndex last = log_.batch_end(applied_ + 1, log_.commit(), kApplyBytesMax);
+  while (applied_ < last && !needs_snapshot()) apply(applied_ + 1, log_.at(applied_ + 1));
+  if (applied_ < log_.commit()) wake();
+}
+
+void Replica::apply(LogIndex index, const Entry& entry) {
+  applied_ = index;
+  if (entry.kind == Entry::Kind::kCommand) machine_.apply(index, entry.data);
+}
+
+Task<> Replica::load_and_apply() {
+  const LogIndex first = applied_ + 1;
+  const LogIndex last =
+      log_.batch_end(first, std::min(log_.commit(), log_.first_in_memory() - 1), kApplyBytesMax);
+  loading_ = true;
+  const SharedLog::Loaded loaded = co_await services_.log.load(id_, first, last);
+  loading_ = false;
+  for (const Entry& entry : loaded.entries) {
+    if (!needs_snapshot()) apply(applied_ + 1, entry);
+  }
+  if (loaded.damaged) on_unreadable(first + loaded.entries.size());
+  wake();
+}
+
+void Replica::rebuild(std::string why) {
+  if (!damage_.empty()) return;
+  spdlog::error("group {}.{} is rebuilt from a peer: {}", id_.table, id_.index, why);
+  count("raft_rebuilds_total");
+  damage_ = why.empty() ? "its storage is damaged" : std::move(why);
+  wake();
+}
+
+void Replica::on_diverged() {
+  count("raft_divergences_total");
+  rebuild("it holds commands that the group has lost");
+}
+
+// The leader is the most likely to be recent enough. After a failure the others take turns.
+Address Replica::snapshot_source(size_t failures) const {
+  std::vector<Address> sources;
+  for (const Address& voter : raft_.members().voters) {
+    if (voter != self() && hears(voter))
+      sources.insert(voter == leader() ? sources.begin() : sources.end(), voter);
+  }
+  if (sources.empty()) throw Error(sqlstate::kUnavailable, "no other replica is within reach");
+  return sources[failures % sources.size()];
+}
+
+Task<> Replica::restore_machine() {
+  restoring_ = true;
+  for (size_t failures = 0;; ++failures) {
+    try {
+      ReceivedSnapshot snapshot = co_await services_.snapshots.fetch(
+          id_, snapshot_source(failures), [this] { return log_.base().last_command; });
+      const LogIndex index = snapshot.index;
+      installing_ = true;
+      co_await machine_.install(std::move(snapshot));
+      applied_ = index;
+      break;
+    } catch (const Error& error) {
+      snapshot_failure_ = error.message();
+      count("raft_snapshots_failed_total");
+    }
+    installing_ = false;
+    co_await sleep(runtime_, kSnapshotRetry);
+  }
+  count("raft_snapshots_installed_total");
+  damage_.clear();
+  snapshot_failure_.clear();
+  origin_ = runtime_.random();
+  co_await services_.snapshots.discard(id_);
+  restoring_ = installing_ = false;
+  wake();
+}
+
+std::optional<Snapshots::Taken> Replica::take_snapshot(LogIndex at_least) {
+  if (restoring_ || needs_snapshot())
+    throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
+  if (machine_.durable_index() >= at_least) return Snapshots::Taken{machine_.snapshot(), origin_};
+  if (applied_ >= at_least) machine_.persist_through(at_least);
+  return std::nullopt;
+}
+
+Replica::Release Replica::release_through(LogIndex index, bool urged, bool forced) {
+  index = std::min(index, log_.last_index());
+  if (index <= log_.base().last.index) return Release::kDone;
+  if (installing_) return Release::kLater;
+
+  const LogIndex settled = std::min({index, log_.commit(), log_.synced()});
+  const LogIndex command = log_.last_command_through(settled);
+  // A machine that awaits a snapshot has no use for the log yet, and can fetch a later one instead.
+  const bool covered = restoring_ ? forced : !needs_snapshot() && machine_.durable_index() >= command;
+  if (!covered) {
+    if (urged && !restoring_ && !needs_snapshot() && applied_ >= command) {
+      count("raft_persists_urged_total");
+      machine_.persist_through(command);
+    }
+    return Release::kLater;
+  }
+  if (!forced && (settled < index || raft_.replicated() < index)) return Release::kLater;
+  log_.compact_through(settled);
+  return settled == index ? Release::kDone : Release::kMustCopy;
+}
+
+}  // namespace millrace::consensus

@@ -1,0 +1,197 @@
+#include "consensus/host.h"
+
+#include "consensus/replica.h"
+
+namespace millrace::consensus {
+namespace {
+
+// A segment that has been the oldest for this long has machines persist, so that quiet groups do not grow the
+// log.
+constexpr Duration kSegmentPatience = 60s;
+
+}  // namespace
+
+class Host::Impl {
+ public:
+  Impl(Rpc& rpc, HostOptions options)
+      : runtime(rpc.runtime()),
+        log(runtime, options.segment_bytes, [this](GroupId id) { wake(id); }),
+        log_bytes_max_(options.log_bytes_max),
+        peers_(rpc, {std::bind_front(&Impl::on_message, this), std::bind_front(&Impl::on_peer_event, this)}),
+        snapshots_(rpc, options.snapshot_bytes_per_second, std::bind_front(&Impl::take_snapshot, this)),
+        services_{rpc, log, peers_, snapshots_, [this](GroupId id) { wake(id); }},
+        oldest_since_(runtime.now()),
+        log_bytes_(runtime.metrics()["log_bytes"]) {
+    tasks_.spawn(keep_ticking());
+  }
+
+  Group& open(GroupId id, GroupOptions options, StateMachine& machine) {
+    invariant(find(id) == nullptr, "a group is opened once");
+    invariant(!options.first_members.empty(), "a group has members");
+    auto replica = std::make_unique<Replica>(services_, id, std::move(options), machine);
+    return *replicas_.emplace(id, std::move(replica)).first->second;
+  }
+
+  void close(GroupId id) {
+    if (replicas_.erase(id) > 0) tasks_.spawn(snapshots_.discard(id));
+  }
+
+  Replica* find(GroupId id) const {
+    const auto found = replicas_.find(id);
+    return found == replicas_.end() ? nullptr : found->second.get();
+  }
+
+  void set_horizon(uint64_t catalog_version) {
+    log.set_horizon(catalog_version);
+    for (const auto& [id, replica] : replicas_) replica->on_horizon();
+  }
+
+  Runtime& runtime;
+  SharedLog log;
+
+ private:
+  // A machine may open and close other groups when it is called, so no iterator is kept across the call.
+  template <class Visit>
+  void for_each_replica(Visit visit) {
+    for (auto next = replicas_.begin(); next != replicas_.end();) {
+      const GroupId id = next->first;
+      visit(*next->second);
+      next = replicas_.upper_bound(id);
+    }
+  }
+
+  void on_message(const Address& from, GroupId id, Message message) {
+    if (Replica* replica = find(id)) replica->on_message(from, std::move(message));
+  }
+
+  void on_peer_event(const Address& peer, Peers::Event event) {
+    for_each_replica([&](Replica& replica) { replica.on_peer_event(peer, event); });
+  }
+
+  std::optional<Snapshots::Taken> take_snapshot(GroupId id, LogIndex at_least) {
+    Replica* replica = find(id);
+    if (replica == nullptr)
+      throw Error(sqlstate::kUnavailable, "{} has no such replica", services_.rpc.self());
+    return replica->take_snapshot(at_least);
+  }
+
+  void wake(GroupId id) {
+    if (woken_.empty()) {
+      runtime.post([this, alive = std::weak_ptr(alive_)] {
+        if (!alive.expired()) flush();
+      });
+    }
+    if (woken_.empty() || woken_.back() != id) woken_.push_back(id);
+  }
+
+  void flush() {
+    std::vector<GroupId> woken = std::exchange(woken_, {});
+    std::ranges::sort(woken);
+    woken.erase(std::ranges::unique(woken).begin(), woken.end());
+    for (const GroupId id : woken) {
+      if (Replica* replica = find(id)) replica->flush();
+    }
+    peers_.flush();
+    log.write();
+  }
+
+  Task<> keep_ticking() {
+    for (;;) {
+      co_await sleep(runtime, Peers::kTickInterval);
+      for_each_replica([](Replica& replica) { replica.tick(); });
+      flush();
+      peers_.tick();
+      snapshots_.tick();
+      log_bytes_ = static_cast<int64_t>(log.bytes());
+      if (may_release_oldest_segment()) tasks_.spawn(release_segments());
+    }
+  }
+
+  bool may_release_oldest_segment() {
+    const Segment* oldest = log.oldest_segment();
+    if (oldest == nullptr) {
+      oldest_since_ = runtime.now();
+      return false;
+    }
+    const bool forced = log.bytes() > log_bytes_max_;
+    const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
+    bool may = true;
+    for (const auto [id, last] : std::map(oldest->last_indexes)) {
+      Replica::Release release = Replica::Release::kDone;
+      if (Replica* replica = find(id)) {
+        release = replica->release_through(last, urged, forced);
+      } else if (log.groups().contains(id) && log.group(id).base().last.index < last) {
+        release = forced ? Replica::Release::kMustCopy : Replica::Release::kLater;
+      }
+      may &= release == Replica::Release::kDone || (release == Replica::Release::kMustCopy && log.may_copy());
+    }
+    return may;
+  }
+
+  Task<> release_segments() {
+    do {
+      if (const auto unreadable = co_await log.release_oldest_segment()) {
+        give_up_entry(unreadable->first, unreadable->second);
+        co_return;
+      }
+      oldest_since_ = runtime.now();
+    } while (may_release_oldest_segment());
+  }
+
+  void give_up_entry(GroupId id, LogIndex index) {
+    if (Replica* replica = find(id)) {
+      replica->on_unreadable(index);
+      return;
+    }
+    GroupLog& closed = log.group(id);
+    closed.truncate_from(index);
+    closed.set_ballot({closed.ballot().term, closed.ballot().vote, Standing::kRecovering});
+  }
+
+  uint64_t log_bytes_max_;
+  Peers peers_;
+  Snapshots snapshots_;
+  Services services_;
+  std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  std::vector<GroupId> woken_;
+  Instant oldest_since_;
+  Metrics::Value& log_bytes_;
+  std::shared_ptr<void> alive_ = std::make_shared<bool>();
+  TaskScope tasks_;
+};
+
+Host::Host(Rpc& rpc, HostOptions options) : impl_(std::make_unique<Impl>(rpc, options)) {}
+
+Host::~Host() = default;
+
+Runtime& Host::runtime() const { return impl_->runtime; }
+
+void Host::found() { impl_->set_horizon(0); }
+
+bool Host::needs_horizon() const { return !impl_->log.horizon(); }
+
+// A catalog that can be read exists, so its own group, placed at version 1, is not new.
+void Host::set_horizon(uint64_t catalog_version) {
+  if (needs_horizon()) impl_->set_horizon(std::max<uint64_t>(catalog_version, 1));
+}
+
+Group& Host::open(GroupId id, GroupOptions options, StateMachine& machine) {
+  return impl_->open(id, std::move(options), machine);
+}
+
+void Host::close(GroupId id) { impl_->close(id); }
+
+void Host::drop(GroupId id) {
+  close(id);
+  impl_->log.drop(id);
+}
+
+Group* Host::find(GroupId id) const { return impl_->find(id); }
+
+std::vector<GroupId> Host::groups() const {
+  std::vector<GroupId> ids;
+  for (const auto& [id, log] : impl_->log.groups()) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace millrace::consensus

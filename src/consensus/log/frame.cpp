@@ -1,0 +1,84 @@
+#include "consensus/log/frame.h"
+
+#include <charconv>
+
+#include "base/disk.h"
+
+namespace millrace::consensus {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// A buffer that one large frame has grown past this is not kept.
+constexpr size_t kKeptBufferBytesMax = 16 << 20;
+
+static_assert(std::has_unique_object_representations_v<FrameHeader>);
+
+size_t round_up(size_t size) { return (size + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment; }
+
+uint32_t checksum_of(const FrameHeader& header) {
+  const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof header);
+  return checksum(bytes.substr(sizeof header.checksum));
+}
+
+}  // namespace
+
+std::optional<Frame> parse_frame(const Bytes& bytes, uint64_t salt) {
+  if (bytes.size() < sizeof(FrameHeader)) return std::nullopt;
+  const auto header = Reader(bytes).get<FrameHeader>();
+  if (header.salt != salt || header.checksum != checksum_of(header)) return std::nullopt;
+  if (header.version > kFormatVersion) {
+    throw Error(sqlstate::kUnsupported, "the log has format {}, and this release reads up to {}",
+                header.version, kFormatVersion);
+  }
+  Bytes body = bytes.slice(sizeof header, header.body_bytes);
+  if (body.size() != header.body_bytes || checksum(body.view()) != header.body_checksum) return std::nullopt;
+  return Frame{header, std::move(body), round_up(sizeof header + header.body_bytes)};
+}
+
+size_t FrameBuilder::aligned_start() const {
+  const auto address = reinterpret_cast<uintptr_t>(buffer_.data());
+  return round_up(address) - address;
+}
+
+void FrameBuilder::start() {
+  if (buffer_.capacity() > kKeptBufferBytesMax) buffer_ = Buffer();
+  buffer_.truncate(0);
+  start_ = aligned_start();
+  buffer_.extend(start_ + sizeof(FrameHeader));
+}
+
+Bytes FrameBuilder::finish(uint64_t salt, uint64_t sequence, uint64_t oldest_sequence) {
+  const size_t used = size();
+  const size_t padded = round_up(used);
+  buffer_.extend(padded - used + kDirectAlignment);
+  char* const frame = buffer_.data() + aligned_start();
+  if (aligned_start() != start_) std::memmove(frame, buffer_.data() + start_, used);  // The buffer grew.
+  std::memset(frame + used, 0, padded - used);
+
+  const std::string_view body(frame + sizeof(FrameHeader), used - sizeof(FrameHeader));
+  FrameHeader header{.version = kFormatVersion,
+                     .salt = salt,
+                     .sequence = sequence,
+                     .oldest_sequence = oldest_sequence,
+                     .body_bytes = static_cast<uint32_t>(body.size()),
+                     .body_checksum = checksum(body)};
+  header.checksum = checksum_of(header);
+  std::memcpy(frame, &header, sizeof header);
+  return buffer_.share().slice(aligned_start(), padded);
+}
+
+std::string SegmentName::path() const {
+  return fmt::format("{}/{:016x}-{:016x}", kLogDirectory, number, salt);
+}
+
+std::optional<SegmentName> SegmentName::parse(const std::string& file_name) {
+  constexpr size_t kDigits = 16;
+  if (file_name.size() != 2 * kDigits + 1) return std::nullopt;
+  SegmentName name;
+  std::from_chars(file_name.data(), file_name.data() + kDigits, name.number, 16);
+  std::from_chars(file_name.data() + kDigits + 1, file_name.data() + file_name.size(), name.salt, 16);
+  if (name.path() != kLogDirectory + "/" + file_name) return std::nullopt;
+  return name;
+}
+
+}  // namespace millrace::consensus

@@ -1,0 +1,33 @@
+// Reads the shared log back when a node starts.
+#pragma once
+
+#include <deque>
+
+#include "base/disk.h"
+#include "consensus/log/frame.h"
+
+namespace millrace::consensus {
+
+struct Segment {
+  SegmentName name;
+  std::shared_ptr<File> file;
+  uint64_t first_sequence = 0;
+  uint64_t bytes = 0;
+  std::map<GroupId, LogIndex> last_indexes;  // No entry here has a higher index.
+};
+
+struct LogContents {
+  NodeRecord node;
+  std::map<GroupId, GroupLog> groups;
+  std::deque<Segment> segments;
+  uint64_t last_sequence = 0;
+  // Frames are missing before the last good one, which no crash can cause. A bad frame at the very end is
+  // either torn or damaged, and only the witness can tell which.
+  bool damaged = false;
+};
+
+// Keeps every good frame, and of each group the entries that still form one log. Removes files that hold
+// nothing.
+LogContents replay_log(Disk& disk);
+
+}  // namespace millrace::consensus

@@ -1,0 +1,237 @@
+#include "consensus/log/shared_log.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::consensus {
+namespace {
+
+const std::string kSparePath = kLogDirectory + "/spare";
+
+// A frame stops taking entries at this size.
+constexpr size_t kFrameBytes = 8 << 20;
+
+}  // namespace
+
+// All that the log's thread does for one frame.
+struct SharedLog::WriteJob {
+  std::string path;
+  std::shared_ptr<File> file;  // Null until the segment has been started.
+  uint64_t offset = 0;
+  Bytes frame;
+  Witness witness;
+  std::string released_path;
+
+  void run(Disk& disk) {
+    if (!file) {
+      if (disk.exists(kSparePath)) disk.rename(kSparePath, path);
+      file = disk.open(path, OpenMode::kDirect);
+      disk.sync_directory(kLogDirectory);
+    }
+    file->write(offset, frame.view());
+    file->sync();
+    disk.write_witness(to_bytes(witness).view());
+    if (released_path.empty()) return;
+    disk.rename(released_path, kSparePath);
+    disk.sync_directory(kLogDirectory);
+  }
+};
+
+SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<void(GroupId)> on_synced)
+    : runtime_(runtime),
+      segment_bytes_(segment_bytes),
+      on_synced_(std::move(on_synced)),
+      written_(runtime),
+      syncs_(runtime.metrics()["log_syncs_total"]),
+      bytes_written_(runtime.metrics()["log_written_bytes_total"]) {
+  runtime.disk().make_directory(kLogDirectory);
+  LogContents contents = replay_log(runtime.disk());
+  node_ = contents.node;
+  groups_ = std::move(contents.groups);
+  segments_ = std::move(contents.segments);
+  sequence_ = contents.last_sequence;
+  check_witness(contents);
+
+  // The last segment may end in a torn frame, so it is never continued.
+  const uint64_t number = segments_.empty() ? 1 : segments_.back().name.number + 1;
+  segments_.push_back({.name = {number, runtime_.random()}, .first_sequence = sequence_ + 1});
+  WriteJob job = prepare_write();
+  job.run(runtime.disk());
+  finish_write(job);
+}
+
+void SharedLog::check_witness(const LogContents& contents) {
+  const std::optional<Bytes> bytes = runtime_.disk().read_witness();
+  const bool has_witness = bytes && bytes->size() == sizeof(Witness);
+  const Witness witness = has_witness ? from_bytes<Witness>(*bytes) : Witness{};
+  if (contents.damaged) {
+    ++runtime_.metrics()["log_damaged_total"];
+  } else if (!has_witness) {
+    if (!groups_.empty()) spdlog::info("the machine has rebooted, so replicas check with their peers first");
+    ++runtime_.metrics()["log_starts_without_witness_total"];
+  } else if (witness.lineage != node_.lineage || witness.sequence > sequence_) {
+    if (sequence_ > 0) spdlog::warn("the log lacks writes that it had synced: the disk is old, or damaged");
+    ++runtime_.metrics()["log_starts_behind_witness_total"];
+  } else {
+    return;
+  }
+  node_.lineage = runtime_.random() | 1;
+  node_.horizon.reset();
+  for (auto& [id, log] : groups_)
+    log.set_ballot({log.ballot().term, log.ballot().vote, Standing::kRecovering});
+}
+
+void SharedLog::set_horizon(uint64_t catalog_version) {
+  node_.horizon = catalog_version;
+  checkpoint_due_ = true;
+  write();
+}
+
+void SharedLog::drop(GroupId id) {
+  if (groups_.erase(id) == 0) return;
+  changed_.erase(id);
+  for (Segment& segment : segments_) segment.last_indexes.erase(id);
+  dropped_.push_back(id);
+  write();
+}
+
+uint64_t SharedLog::bytes() const {
+  uint64_t total = 0;
+  for (const Segment& segment : segments_) total += segment.bytes;
+  return total;
+}
+
+void SharedLog::write() {
+  if (writing_ || (changed_.empty() && dropped_.empty() && !checkpoint_due_)) return;
+  bool urgent = false;
+  uint64_t bytes = 0;
+  for (const GroupId id : changed_) {
+    const GroupLog& log = groups_.at(id);
+    urgent |= log.state_changed();
+    bytes += log.bytes_between(log.written(), log.last_index());
+  }
+  const Instant now = runtime_.now();
+  if (const Duration hold = urgent ? Duration::zero() : pacer_.hold_time(now, bytes);
+      hold > Duration::zero()) {
+    if (hold_) return;
+    hold_ = runtime_.after(hold, [this] {
+      hold_.reset();
+      write();
+    });
+    return;
+  }
+  hold_.reset();
+  pacer_.on_write(now, bytes);
+  write_started_at_ = now;
+  writing_ = true;
+  tasks_.spawn(run_write());
+}
+
+Task<> SharedLog::run_write() {
+  try {
+    finish_write(co_await offload(runtime_, Priority::kLog,
+                                  [job = prepare_write(), &disk = runtime_.disk()]() mutable {
+                                    job.run(disk);
+                                    return std::move(job);
+                                  }));
+  } catch (const Error& error) {
+    // What a failed sync left on the disk is unknown, and trying again could report success for lost pages.
+    runtime_.halt(fmt::format("cannot write the log: {}", error.message()));
+    co_return;
+  }
+  writing_ = false;
+  for (const GroupId id : in_frame_) on_synced_(id);
+  written_.notify();
+  write();
+}
+
+SharedLog::WriteJob SharedLog::prepare_write() {
+  if (segments_.back().bytes >= segment_bytes_) {
+    const SegmentName name{segments_.back().name.number + 1, runtime_.random()};
+    segments_.push_back({.name = name, .first_sequence = sequence_ + 1});
+  }
+  frame_.start();
+  in_frame_.clear();
+  add_states();
+  add_moves();
+  add_entries();
+
+  WriteJob job;
+  if (std::exchange(release_due_, false)) {
+    job.released_path = segments_.front().name.path();
+    segments_.pop_front();
+  }
+  Segment& head = segments_.back();
+  job.path = head.name.path();
+  job.file = head.file;
+  job.offset = head.bytes;
+  job.frame = frame_.finish(head.name.salt, ++sequence_, segments_.front().first_sequence);
+  job.witness = {node_.lineage, sequence_};
+  head.bytes += job.frame.size();
+  copy_credit_bytes_ = std::min<int64_t>(copy_credit_bytes_ + job.frame.size(), segment_bytes_);
+  return job;
+}
+
+void SharedLog::add_states() {
+  for (const GroupId id : std::exchange(dropped_, {})) frame_.add(DropRecord{id});
+  const bool checkpoint = std::exchange(checkpoint_due_, false);
+  if (checkpoint) {
+    frame_.add(node_);
+    for (const auto& [id, log] : groups_) changed_.insert(id);
+  }
+  for (const GroupId id : changed_) {
+    GroupLog& log = groups_.at(id);
+    if (checkpoint || log.state_changed()) {
+      frame_.add(StateRecord{id, log.ballot(), log.base(), log.mark_state_written()});
+    }
+    in_frame_.push_back(id);
+  }
+}
+
+void SharedLog::add_moves() {
+  for (Move& move : std::exchange(moves_, {})) {
+    if (!lies_at(move.group, move.index, move.from)) continue;
+    GroupLog& log = groups_.at(move.group);
+    copy_credit_bytes_ -= 2 * static_cast<int64_t>(move.data.size());
+    log.move(move.index, add_entry(move.group, log, move.index, std::move(move.data), true));
+  }
+}
+
+void SharedLog::add_entries() {
+  const size_t size_max = frame_.size() + kFrameBytes;
+  std::ranges::rotate(in_frame_, std::ranges::lower_bound(in_frame_, first_served_));
+  changed_.clear();
+  for (const GroupId id : in_frame_) {
+    GroupLog& log = groups_.at(id);
+    while (log.has_unwritten() && frame_.size() < size_max) {
+      const LogIndex index = log.written() + 1;
+      log.mark_entry_written(add_entry(id, log, index, log.at(index).data, false));
+    }
+    if (!log.has_unwritten()) continue;
+    if (changed_.empty()) first_served_ = id;
+    changed_.insert(id);
+  }
+}
+
+Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Bytes data, bool moved) {
+  const auto size = static_cast<uint32_t>(data.size());
+  const uint32_t sum = checksum(data.view());
+  const Entry& entry = log.at(index);
+  frame_.add(
+      EntryRecord{id, log.id_at(index - 1), log.commit(), moved, {entry.term, entry.kind, std::move(data)}});
+
+  Segment& head = segments_.back();
+  LogIndex& last = head.last_indexes[id];
+  last = std::max(last, index);
+  return {head.name.number, static_cast<uint32_t>(head.bytes + frame_.size() - size), size, sum};
+}
+
+void SharedLog::finish_write(const WriteJob& job) {
+  segments_.back().file = job.file;
+  ++syncs_;
+  bytes_written_ += static_cast<int64_t>(job.frame.size());
+  for (const GroupId id : in_frame_) {
+    if (const auto found = groups_.find(id); found != groups_.end()) found->second.mark_synced();
+  }
+}
+
+}  // namespace millrace::consensus

@@ -1,0 +1,102 @@
+// The one log of a node. It writes the changes of all GroupLogs in frames, one sync each, keeps the witness
+// up to date, reads entries back, and recycles segments. A failed write or sync halts the node.
+#pragma once
+
+#include <set>
+
+#include "base/async.h"
+#include "consensus/log/replay.h"
+#include "consensus/log/sync_pacer.h"
+
+namespace millrace::consensus {
+
+class SharedLog {
+ public:
+  // Replays the log and starts a segment, blocking. Unless the witness vouches for the disk, every group is
+  // marked as recovering and the horizon is forgotten. `on_synced` is called for each group that a write has
+  // advanced.
+  SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<void(GroupId)> on_synced);
+
+  const std::optional<uint64_t>& horizon() const { return node_.horizon; }
+  void set_horizon(uint64_t catalog_version);
+
+  // Made blank if it is new. The reference lasts until drop().
+  GroupLog& group(GroupId id) { return groups_[id]; }
+  const std::map<GroupId, GroupLog>& groups() const { return groups_; }
+  void drop(GroupId id);
+
+  // Notes that a group has something unwritten. write() then starts a write, now or soon.
+  void note_change(GroupId id) { changed_.insert(id); }
+  void write();
+  // How long the write in flight has taken so far.
+  Duration write_delay() const { return writing_ ? runtime_.now() - write_started_at_ : Duration::zero(); }
+
+  struct Loaded {
+    std::vector<Entry> entries;  // From the first that was asked for. Fewer if the log changed meanwhile.
+    bool damaged = false;        // The entry after those is unreadable.
+  };
+  // Reads synced entries back from disk.
+  Task<Loaded> load(GroupId id, LogIndex first, LogIndex last);
+
+  uint64_t bytes() const;
+  // The segment to release next, if it is complete and no release is under way.
+  const Segment* oldest_segment() const;
+  // Copies to the head of the log what the groups still hold in the oldest segment, then recycles that.
+  // Returns without releasing if an entry is unreadable, and names it.
+  Task<std::optional<std::pair<GroupId, LogIndex>>> release_oldest_segment();
+  // False while copying would cost more than the fresh writes since the last copy, as when all of the log is
+  // live.
+  bool may_copy() const { return copy_credit_bytes_ >= 0; }
+
+ private:
+  struct Move {
+    GroupId group;
+    LogIndex index = 0;
+    Place from;
+    Bytes data;
+  };
+  struct WriteJob;
+
+  void check_witness(const LogContents& contents);
+  Task<> run_write();
+  WriteJob prepare_write();
+  void add_states();
+  void add_moves();
+  void add_entries();
+  Place add_entry(GroupId id, const GroupLog& log, LogIndex index, Bytes data, bool moved);
+  void finish_write(const WriteJob& job);
+  bool lies_at(GroupId id, LogIndex index, const Place& place) const;
+  Task<std::vector<Bytes>> read(std::vector<Place> places);
+
+  Runtime& runtime_;
+  uint64_t segment_bytes_;
+  std::function<void(GroupId)> on_synced_;
+  NodeRecord node_;
+  std::map<GroupId, GroupLog> groups_;
+  std::deque<Segment> segments_;
+  uint64_t sequence_ = 0;
+
+  // For the next frame.
+  std::set<GroupId> changed_;
+  std::vector<GroupId> dropped_;
+  std::vector<Move> moves_;
+  bool checkpoint_due_ =
+      true;  // It restates the node and every group, so that older frames are not needed for that.
+  bool release_due_ = false;
+  GroupId first_served_;  // Groups take turns at going first, for when a frame cannot hold them all.
+
+  FrameBuilder frame_;
+  std::vector<GroupId> in_frame_;
+  bool writing_ = false;
+  bool releasing_ = false;
+  Instant write_started_at_;
+  SyncPacer pacer_;
+  int64_t copy_credit_bytes_ = 0;
+  Timer hold_;
+  Signal written_;
+  Metrics::Value& syncs_;
+  Metrics::Value& bytes_written_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::consensus

@@ -1,0 +1,122 @@
+#include "consensus/peers.h"
+
+namespace millrace::consensus {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 150ms;
+constexpr Duration kSilenceMax = 1s;
+constexpr Duration kSweepInterval = 10s;
+constexpr size_t kEnvelopeBytes = 4 << 20;
+// More than any message or entry takes beyond its data and its addresses.
+constexpr size_t kOverheadBytes = 96;
+
+// Takes no room on the wire. It sizes the buffer, so that entries are copied into it only once.
+struct Reservation {
+  size_t bytes = 0;
+
+  void encode(Buffer& out) const { out.reserve(out.size() + bytes); }
+  static Reservation decode(Reader& /*in*/) { return {}; }
+};
+
+size_t estimated_bytes(const Message& message) {
+  size_t bytes = kOverheadBytes;
+  if (const auto* append = std::get_if<Append>(&message.body)) {
+    for (const Entry& entry : append->entries) bytes += kOverheadBytes + entry.data.size();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+struct Peers::Envelope {
+  static constexpr std::string_view kName = "consensus.envelope";
+
+  Reservation reservation;
+  uint64_t from_run = 0;
+  // An answer meant for an earlier process must not reach its successor, which may have a different disk.
+  uint64_t to_run = 0;
+  std::vector<std::pair<GroupId, Message>> messages;
+};
+
+Peers::Peers(Rpc& rpc, Listener listener)
+    : rpc_(rpc),
+      listener_(std::move(listener)),
+      run_(rpc.runtime().random() | 1),
+      ticked_at_(rpc.runtime().now()),
+      swept_at_(ticked_at_),
+      envelopes_sent_(rpc.runtime().metrics()["raft_envelopes_sent_total"]),
+      listening_(rpc.listen<Envelope>(
+          [this](const Address& from, Envelope envelope) { receive(from, std::move(envelope)); })),
+      watching_links_(rpc.on_link_broken([this](const Address& peer) { lose(peer); })) {}
+
+Peers::Peer& Peers::watch(const Address& address) {
+  const auto [found, added] = peers_.try_emplace(address);
+  if (added) found->second.heard_at = rpc_.runtime().now();
+  found->second.watched = true;
+  return found->second;
+}
+
+void Peers::send(const Address& to, GroupId group, Message message) {
+  Peer& peer = watch(to);
+  peer.queued_bytes += estimated_bytes(message);
+  peer.queue.emplace_back(group, std::move(message));
+  if (peer.queued_bytes >= kEnvelopeBytes) send_envelope(to, peer);
+}
+
+void Peers::flush() {
+  for (auto& [address, peer] : peers_) {
+    if (!peer.queue.empty()) send_envelope(address, peer);
+  }
+}
+
+void Peers::send_envelope(const Address& to, Peer& peer) {
+  Envelope envelope{
+      {std::exchange(peer.queued_bytes, 0) + kOverheadBytes}, run_, peer.run, std::move(peer.queue)};
+  rpc_.send(to, envelope);
+  peer.queue = std::move(envelope.messages);
+  peer.queue.clear();
+  peer.sent_at = rpc_.runtime().now();
+  ++envelopes_sent_;
+}
+
+void Peers::receive(const Address& from, Envelope envelope) {
+  const auto [found, added] = peers_.try_emplace(from);
+  Peer& peer = found->second;
+  peer.heard_at = rpc_.runtime().now();
+  const bool was_heard = std::exchange(peer.heard, true);
+  const bool new_run = std::exchange(peer.run, envelope.from_run) != envelope.from_run;
+  if (new_run) {
+    peer.queue.clear();
+    listener_.on_event(from, Event::kRestarted);
+  }
+  // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
+  if (envelope.to_run != run_ || !was_heard) send_envelope(from, peer);
+  if (new_run || !was_heard) listener_.on_event(from, Event::kFound);
+  if (envelope.to_run != run_ && envelope.to_run != 0) return;
+  for (auto& [group, message] : envelope.messages) listener_.on_message(from, group, std::move(message));
+}
+
+void Peers::lose(const Address& address) {
+  const auto found = peers_.find(address);
+  if (found == peers_.end() || !std::exchange(found->second.heard, false)) return;
+  ++rpc_.runtime().metrics()["raft_peers_lost_total"];
+  send_envelope(address, found->second);  // If only the link broke, this makes a new one.
+  listener_.on_event(address, Event::kLost);
+}
+
+void Peers::tick() {
+  const Instant now = rpc_.runtime().now();
+  // Time in which this loop did not run is no evidence against a peer: its messages may be waiting unread.
+  const Duration stall = std::max(now - std::exchange(ticked_at_, now) - 2 * kTickInterval, Duration::zero());
+  for (auto& [address, peer] : peers_) {
+    peer.heard_at = std::min(peer.heard_at + stall, now);
+    if (now - peer.heard_at > kSilenceMax) lose(address);
+    if (now - peer.sent_at >= kHeartbeatInterval && peer.watched) send_envelope(address, peer);
+  }
+  if (now - swept_at_ < kSweepInterval) return;
+  swept_at_ = now;
+  std::erase_if(peers_, [](const auto& peer) { return !peer.second.watched; });
+  for (auto& [address, peer] : peers_) peer.watched = false;
+}
+
+}  // namespace millrace::consensus

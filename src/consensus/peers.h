@@ -1,0 +1,60 @@
+// The links to the nodes that share a group with this one: one envelope per peer per turn, and one heartbeat
+// per peer for all groups.
+#pragma once
+
+#include <map>
+
+#include "base/rpc.h"
+#include "consensus/raft/messages.h"
+
+namespace millrace::consensus {
+
+class Peers {
+ public:
+  enum class Event : uint8_t { kLost, kFound, kRestarted };
+
+  struct Listener {
+    std::function<void(const Address& from, GroupId group, Message message)> on_message;
+    std::function<void(const Address& peer, Event event)> on_event;
+  };
+
+  static constexpr Duration kTickInterval = 100ms;
+
+  Peers(Rpc& rpc, Listener listener);
+
+  // Asking keeps the peer watched for a while. One that is new gets the benefit of the doubt.
+  bool hears(const Address& peer) { return watch(peer).heard; }
+  void send(const Address& to, GroupId group, Message message);
+  void flush();
+  void tick();
+
+ private:
+  struct Envelope;
+
+  struct Peer {
+    uint64_t run = 0;  // Names the peer's process. Zero until it has spoken.
+    bool heard = true;
+    bool watched = false;  // Since the last sweep.
+    Instant heard_at;
+    Instant sent_at;
+    std::vector<std::pair<GroupId, Message>> queue;
+    size_t queued_bytes = 0;
+  };
+
+  Peer& watch(const Address& address);
+  void receive(const Address& from, Envelope envelope);
+  void lose(const Address& address);
+  void send_envelope(const Address& to, Peer& peer);
+
+  Rpc& rpc_;
+  Listener listener_;
+  uint64_t run_;
+  std::map<Address, Peer> peers_;
+  Instant ticked_at_;
+  Instant swept_at_;
+  Metrics::Value& envelopes_sent_;
+  std::shared_ptr<void> listening_;
+  std::shared_ptr<void> watching_links_;
+};
+
+}  // namespace millrace::consensus

@@ -1,0 +1,218 @@
+#include "consensus/raft/leadership.h"
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/codec.h"
+
+namespace millrace::consensus {
+namespace {
+
+constexpr uint64_t kBatchBytesMax = 512 << 10;
+// Sent to one follower and not yet synced there.
+constexpr uint64_t kWindowBytes = 2 << 20;
+// A follower that owes an answer and has been silent this long is asked again.
+constexpr Duration kResendInterval = 200ms;
+// Under load, commits ride on the next entries well within this.
+constexpr Duration kCommitNoticeDelay = 30ms;
+
+}  // namespace
+
+Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& members)
+    : world_(world), log_(log), first_index_(log.last_index() + 1) {
+  change_members(members);
+}
+
+void Leadership::change_members(const Membership& members) {
+  const LogIndex index = log_.append({log_.ballot().term, Entry::Kind::kMembership, to_bytes(members)});
+  voters_ = members.voters;
+  std::erase_if(followers_, [&](const auto& follower) { return !members.includes(follower.first); });
+  for (const auto* nodes : {&members.voters, &members.learners}) {
+    for (const Address& node : *nodes) {
+      if (node == world_.self()) continue;
+      followers_.try_emplace(node, Follower{.next = index, .attempt = ++attempts_, .heard_at = world_.now()});
+    }
+  }
+}
+
+void Leadership::on_reply(const Address& from, const AppendReply& reply) {
+  const auto found = followers_.find(from);
+  if (found == followers_.end() || reply.stamp.attempt != found->second.attempt) return;
+  Follower& follower = found->second;
+  follower.heard_at = world_.now();
+  follower.counts = reply.counts;
+  follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
+  if (!reply.accepted) {
+    world_.count("raft_appends_rejected_total");
+    probe(follower, std::min(reply.index, log_.last_index()) + 1);
+    return;
+  }
+  follower.probing = false;
+  follower.next = std::max(follower.next, reply.index + 1);
+  follower.synced = std::max(follower.synced, reply.synced);
+  if (!reply.ready || log_.bytes_between(follower.synced, log_.commit()) > kWindowBytes) {
+    follower.ready_since.reset();
+  } else if (!follower.ready_since) {
+    follower.ready_since = world_.now();
+  }
+}
+
+void Leadership::probe(Follower& follower, LogIndex next) {
+  follower.next = next;
+  follower.synced = std::min(follower.synced, next - 1);
+  follower.probing = follower.due = true;
+  follower.attempt = ++attempts_;
+  follower.ready_since.reset();
+}
+
+void Leadership::forget(const Address& follower) {
+  const auto found = followers_.find(follower);
+  if (found == followers_.end()) return;
+  probe(found->second, log_.last_index() + 1);
+  found->second.synced = 0;
+  found->second.counts = false;
+}
+
+void Leadership::poke(const Address& follower) {
+  if (const auto found = followers_.find(follower); found != followers_.end()) found->second.due = true;
+}
+
+void Leadership::tick() {
+  const Instant now = world_.now();
+  for (auto& [address, follower] : followers_) {
+    const Duration quiet = now - follower.sent_at;
+    const bool owes = follower.probing || follower.synced < log_.last_index() || !follower.ready_since ||
+                      follower.round_confirmed < round_;
+    follower.due |= quiet >= (owes ? kResendInterval : kKeepAliveInterval);
+    follower.due |= quiet >= kCommitNoticeDelay && !follower.probing && follower.commit_sent < log_.commit();
+    if (!reaches(address)) follower.ready_since.reset();
+  }
+}
+
+void Leadership::flush(bool prompt_commits) {
+  // Entries of earlier terms are committed only through one of this term (Raft, section 5.4.2).
+  const LogIndex agreed = majority_value(log_.synced(), &Follower::synced);
+  if (agreed >= first_index_) log_.commit_through(agreed);
+
+  for (auto& [address, follower] : followers_) {
+    if (!world_.hears(address)) continue;
+    follower.due |= follower.round_sent < round_;
+    follower.due |= prompt_commits && !follower.probing && follower.commit_sent < log_.commit();
+    if (follower.next <= log_.base().last.index) {
+      if (!follower.probing) probe(follower, follower.next);
+      if (follower.due) send_rebase(address, follower);
+      continue;
+    }
+    if (!follower.probing) feed(address, follower);
+    if (follower.due) send_append(address, follower, {});
+  }
+}
+
+void Leadership::feed(const Address& address, Follower& follower) {
+  // Nothing is known of a follower that has not answered in this term, so its window starts with the term.
+  const LogIndex acknowledged =
+      follower.synced > 0 ? follower.synced : std::min(first_index_, follower.next) - 1;
+  while (!follower.loading && follower.next <= log_.last_index() &&
+         log_.bytes_between(acknowledged, follower.next - 1) < kWindowBytes) {
+    if (follower.next < log_.first_in_memory()) {
+      follower.loading = true;
+      world_.load_for(address, follower.next,
+                      log_.batch_end(follower.next, log_.first_in_memory() - 1, kBatchBytesMax));
+      return;
+    }
+    const LogIndex end = log_.batch_end(follower.next, log_.last_index(), kBatchBytesMax);
+    std::vector<Entry> entries;
+    entries.reserve(end - follower.next + 1);
+    for (LogIndex index = follower.next; index <= end; ++index) entries.push_back(log_.at(index));
+    send_append(address, follower, std::move(entries));
+  }
+}
+
+void Leadership::on_loaded(const Address& follower, LogIndex first, std::vector<Entry> entries) {
+  const auto found = followers_.find(follower);
+  if (found == followers_.end()) return;
+  found->second.loading = false;
+  if (entries.empty() || found->second.probing || found->second.next != first) return;
+  if (first > log_.base().last.index) send_append(follower, found->second, std::move(entries));
+}
+
+Stamp Leadership::stamp(Follower& follower) {
+  follower.due = false;
+  follower.sent_at = world_.now();
+  follower.round_sent = round_;
+  return {round_, follower.attempt};
+}
+
+void Leadership::send_append(const Address& address, Follower& follower, std::vector<Entry> entries) {
+  const EntryId previous = log_.id_at(follower.next - 1);
+  follower.next += entries.size();
+  follower.commit_sent = log_.commit();
+  world_.send(address, Append{stamp(follower), previous, std::move(entries), log_.commit(), replicated()});
+}
+
+void Leadership::send_rebase(const Address& address, Follower& follower) {
+  // A leader that itself lacks a snapshot must not make the follower give up a state that may be the last.
+  if (world_.fitness() == Fitness::kUnfit) return;
+  world_.send(address, Rebase{stamp(follower), log_.base()});
+}
+
+uint64_t Leadership::majority_value(uint64_t own, uint64_t Follower::* field) const {
+  boost::container::small_vector<uint64_t, 8> values;
+  for (const Address& voter : voters_) {
+    const auto found = followers_.find(voter);
+    values.push_back(found == followers_.end() ? own : found->second.counts ? found->second.*field : 0);
+  }
+  std::sort(values.begin(), values.end(), std::greater());
+  return values[majority_of(values.size()) - 1];
+}
+
+uint64_t Leadership::start_round() { return ++round_; }
+
+uint64_t Leadership::confirmed_round() const { return majority_value(round_, &Follower::round_confirmed); }
+
+std::vector<Address> Leadership::confirmations_for(const Address& inquirer, uint64_t nonce) {
+  const auto found = followers_.find(inquirer);
+  if (found == followers_.end()) return {};
+  if (std::exchange(found->second.inquiry_nonce, nonce) != nonce) found->second.inquiry_round = start_round();
+  std::vector<Address> confirmed;
+  for (const auto& [address, follower] : followers_) {
+    if (follower.round_confirmed >= found->second.inquiry_round) confirmed.push_back(address);
+  }
+  return confirmed;
+}
+
+bool Leadership::reaches(const Address& follower) const {
+  const auto found = followers_.find(follower);
+  return found != followers_.end() && world_.hears(follower) &&
+         world_.now() - found->second.heard_at < kGroupSilenceMax;
+}
+
+bool Leadership::reaches_majority_of(const std::vector<Address>& voters) const {
+  const size_t reached = std::ranges::count_if(
+      voters, [&](const Address& voter) { return voter == world_.self() || reaches(voter); });
+  return reached >= majority_of(voters.size());
+}
+
+std::optional<Instant> Leadership::ready_since(const Address& follower) const {
+  return reaches(follower) ? followers_.at(follower).ready_since : std::nullopt;
+}
+
+bool Leadership::can_succeed(const Address& follower) const {
+  return ready_since(follower) && followers_.at(follower).next > log_.last_index();
+}
+
+LogIndex Leadership::replicated() const {
+  LogIndex least = log_.synced();
+  for (const auto& [address, follower] : followers_) least = std::min(least, follower.synced);
+  return least;
+}
+
+LogIndex Leadership::sent_through() const {
+  LogIndex least = log_.last_index();
+  for (const auto& [address, follower] : followers_) {
+    if (!follower.probing && follower.next >= log_.first_in_memory())
+      least = std::min(least, follower.next - 1);
+  }
+  return least;
+}
+
+}  // namespace millrace::consensus

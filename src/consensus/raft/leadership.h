@@ -1,0 +1,84 @@
+// A leader's side of replication, for one term: what each follower has, what to send it, and what is
+// committed.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "consensus/raft/surroundings.h"
+
+namespace millrace::consensus {
+
+class Leadership {
+ public:
+  // Logs `members` as the term's first entry.
+  Leadership(Surroundings& world, GroupLog& log, const Membership& members);
+
+  LogIndex first_index() const { return first_index_; }
+  void change_members(const Membership& members);
+
+  void on_reply(const Address& from, const AppendReply& reply);
+  // What the follower said earlier may no longer hold.
+  void forget(const Address& follower);
+  // Sends the follower something now.
+  void poke(const Address& follower);
+  void on_loaded(const Address& follower, LogIndex first, std::vector<Entry> entries);
+  void tick();
+  // Commits what it can, and sends what is due.
+  void flush(bool prompt_commits);
+
+  // A round that no follower has seen yet. Once confirmed_round() reaches it, this was the leader at the
+  // call.
+  uint64_t start_round();
+  uint64_t confirmed_round() const;
+  // The followers that have confirmed this term since `inquirer` was first seen with `nonce`.
+  std::vector<Address> confirmations_for(const Address& inquirer, uint64_t nonce);
+
+  // Whether the follower answers.
+  bool reaches(const Address& follower) const;
+  bool reaches_majority_of(const std::vector<Address>& voters) const;
+  // Since when the follower has been fit and keeping up.
+  std::optional<Instant> ready_since(const Address& follower) const;
+  // Whether it is ready and has been sent the whole log.
+  bool can_succeed(const Address& follower) const;
+  LogIndex replicated() const;
+  // No follower that keeps up needs the entries through here again.
+  LogIndex sent_through() const;
+
+ private:
+  struct Follower {
+    LogIndex next = 0;
+    LogIndex synced = 0;
+    bool probing = false;  // Looking for where the logs agree, and sending no entries until then.
+    bool loading = false;
+    bool due = true;
+    bool counts = false;
+    uint64_t attempt = 0;
+    uint64_t round_sent = 0;
+    uint64_t round_confirmed = 0;
+    LogIndex commit_sent = 0;
+    Instant sent_at;
+    Instant heard_at;
+    std::optional<Instant> ready_since;
+    uint64_t inquiry_nonce = 0;
+    uint64_t inquiry_round = 0;
+  };
+
+  void probe(Follower& follower, LogIndex next);
+  void feed(const Address& address, Follower& follower);
+  void send_append(const Address& address, Follower& follower, std::vector<Entry> entries);
+  void send_rebase(const Address& address, Follower& follower);
+  Stamp stamp(Follower& follower);
+  // The greatest value that a majority has reached, where this replica has `own`.
+  uint64_t majority_value(uint64_t own, uint64_t Follower::* field) const;
+
+  Surroundings& world_;
+  GroupLog& log_;
+  LogIndex first_index_;
+  std::vector<Address> voters_;
+  std::map<Address, Follower> followers_;
+  uint64_t round_ = 0;
+  uint64_t attempts_ = 0;
+};
+
+}  // namespace millrace::consensus

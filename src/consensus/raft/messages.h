@@ -1,0 +1,81 @@
+// What the replicas of a group say to each other. Any message may be lost.
+#pragma once
+
+#include <variant>
+
+#include "consensus/raft/group_log.h"
+
+namespace millrace::consensus {
+
+// A trial (Raft's pre-vote) asks about the term after the sender's, and changes nothing.
+struct VoteRequest {
+  EntryId last;
+  bool trial = false;
+};
+
+// Refusals are not sent.
+struct VoteGrant {
+  Term for_term = 0;
+  bool trial = false;
+};
+
+// Echoed by the follower, to say which of the leader's messages it has seen.
+struct Stamp {
+  uint64_t round = 0;    // Of confirming leadership.
+  uint64_t attempt = 0;  // Of finding where the logs agree.
+};
+
+struct Append {
+  Stamp stamp;
+  EntryId previous;
+  std::vector<Entry> entries;
+  LogIndex commit = 0;
+  LogIndex replicated = 0;  // Every member has synced this.
+};
+
+// The leader no longer has what the follower lacks. The follower restarts its log here, and its machine
+// fetches a snapshot by itself.
+struct Rebase {
+  Stamp stamp;
+  Base base;
+};
+
+struct AppendReply {
+  Stamp stamp;
+  bool accepted = false;
+  LogIndex index = 0;   // If accepted, the logs agree through here. Otherwise they may.
+  LogIndex synced = 0;  // The part of that which is on disk.
+  bool counts = false;  // False from a replica that may have forgotten a promise. It is fed but not counted.
+  bool ready = false;   // It could lead at once.
+};
+
+// The sender no longer leads. If it names a successor, that should stand without a trial.
+struct Resign {
+  Address successor;
+};
+
+// The sender has just opened the group, or wants the receiver to see its term.
+struct Hello {};
+
+// From a recovering replica. The nonce is drawn when the recovery starts.
+struct Inquiry {
+  uint64_t nonce = 0;
+};
+
+struct Report {
+  uint64_t nonce = 0;
+  EntryId last;  // Synced or not.
+  std::vector<Address> voters;
+  // From a leader: the followers that have confirmed its term since it first saw the nonce.
+  std::vector<Address> confirmed_by;
+};
+
+struct Message {
+  using Body =
+      std::variant<VoteRequest, VoteGrant, Append, Rebase, AppendReply, Resign, Hello, Inquiry, Report>;
+
+  Term term = 0;  // The sender's.
+  Body body;
+};
+
+}  // namespace millrace::consensus

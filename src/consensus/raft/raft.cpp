@@ -1,0 +1,199 @@
+#include "consensus/raft/raft.h"
+
+#include "base/error.h"
+
+namespace millrace::consensus {
+namespace {
+
+template <class... Bodies>
+bool is(const Message& message) {
+  return (std::holds_alternative<Bodies>(message.body) || ...);
+}
+
+}  // namespace
+
+Raft::Raft(Surroundings& world, GroupLog& log, std::vector<Address> first_members, bool prompt_commits)
+    : world_(world),
+      log_(log),
+      first_members_{.voters = std::move(first_members)},
+      prompt_commits_(prompt_commits) {
+  if (log_.ballot().standing != Standing::kTrusted) start_recovery();
+  for (const Address& voter : members().voters) {
+    if (voter != world_.self()) world_.send(voter, Hello{});
+  }
+  stand_soon();
+}
+
+const Membership& Raft::members() const {
+  if (forced_members_) return *forced_members_;
+  const Membership& logged = log_.members_at(log_.last_index());
+  return logged.voters.empty() ? first_members_ : logged;
+}
+
+bool Raft::has_majority() const {
+  const std::vector<Address>& voters = members().voters;
+  if (leadership_) return leadership_->reaches_majority_of(voters);
+  const size_t heard = std::ranges::count_if(voters, [&](const Address& voter) {
+    return voter == world_.self() ? informed() : world_.hears(voter);
+  });
+  return leader_ || heard >= majority_of(voters.size());
+}
+
+void Raft::on_message(const Address& from, Message message) {
+  // A replica that was removed, and does not know it, must not depose the leader.
+  const bool from_stranger = leader_ && !members().includes(from) && is<Hello, VoteRequest, Inquiry>(message);
+  if (message.term > term() && !from_stranger) adopt_term(message.term);
+
+  if (message.term != term() && is<Append, Rebase, AppendReply, Resign, VoteRequest>(message)) {
+    if (message.term < term() && is<Append, Rebase, VoteRequest>(message)) world_.send(from, Hello{});
+    return;
+  }
+  std::visit([&](auto& body) { handle(from, body); }, message.body);
+}
+
+void Raft::on_peer_lost(const Address& peer) {
+  if (leader_ == peer) lose_leader();
+}
+
+void Raft::on_peer_found(const Address& peer) {
+  if (!members().includes(peer)) return;
+  Hello hello;
+  handle(peer, hello);
+}
+
+void Raft::on_peer_restarted(const Address& peer) {
+  if (leadership_) leadership_->forget(peer);
+  on_peer_lost(peer);
+}
+
+void Raft::tick() {
+  const Instant now = world_.now();
+  if (leadership_) {
+    leadership_->tick();
+    steer();
+  } else if (leader_ && (!world_.hears(*leader_) || now - leader_heard_at_ > kGroupSilenceMax)) {
+    lose_leader();
+  }
+  if (recovery_ && now >= inquire_at_) inquire();
+  if (const auto due = deadline(); due && now >= *due) stand(Candidacy::kTrial);
+}
+
+std::optional<Instant> Raft::deadline() const {
+  // While its own vote is on its way to disk, an election has not begun.
+  if (leader_ || !may_stand() || !log_.state_synced()) return std::nullopt;
+  return std::max(stand_at_, wait_until_);
+}
+
+void Raft::flush() {
+  finish_recovery_if_caught_up();
+  if (leadership_) {
+    leadership_->flush(prompt_commits_);
+  } else if (leader_ && (reply_due_ || std::min(matched_, log_.synced()) > acknowledged_)) {
+    reply(true, matched_);
+  }
+}
+
+void Raft::follow(const Address& leader, Stamp stamp) {
+  invariant(!leadership_, "a term has one leader");
+  reply_due_ |= leader_ != leader || stamp.round != stamp_.round || stamp.attempt != stamp_.attempt;
+  leader_ = leader;
+  leader_heard_at_ = world_.now();
+  stamp_ = stamp;
+  candidacy_ = Candidacy::kNone;
+  elections_failed_ = 0;
+  wait_until_ = {};
+  forced_members_.reset();
+}
+
+void Raft::handle(const Address& from, Append& append) {
+  follow(from, append.stamp);
+  if (!accept(append)) {
+    reply(false, agreement_hint(append.previous.index));
+    return;
+  }
+  matched_ = std::max(matched_, append.previous.index + append.entries.size());
+  log_.commit_through(std::min(append.commit, matched_));
+  replicated_ = append.replicated;
+  // New entries are answered when they have been synced.
+  reply_due_ |= append.entries.empty();
+}
+
+bool Raft::accept(Append& append) {
+  // The base is committed, so what lies before it agrees.
+  if (append.previous.index >= log_.base().last.index && !log_.holds(append.previous)) {
+    if (append.previous.index <= log_.commit()) diverge();
+    return false;
+  }
+  LogIndex index = append.previous.index;
+  for (Entry& entry : append.entries) {
+    ++index;
+    if (index < log_.base().last.index || log_.holds({entry.term, index})) continue;
+    if (index <= log_.commit()) {
+      diverge();
+      return false;
+    }
+    if (index <= log_.last_index()) {
+      world_.count("raft_log_truncations_total");
+      log_.truncate_from(index);
+    }
+    log_.append(std::move(entry));
+  }
+  return true;
+}
+
+// Skips the whole of a conflicting term, rather than take a round trip for each of its entries.
+LogIndex Raft::agreement_hint(LogIndex mismatch) const {
+  if (mismatch > log_.last_index() || mismatch <= log_.commit()) return log_.last_index();
+  const Term conflicting = log_.id_at(mismatch).term;
+  LogIndex hint = mismatch - 1;
+  while (hint > log_.commit() && log_.id_at(hint).term == conflicting) --hint;
+  return hint;
+}
+
+void Raft::diverge() {
+  log_.reset({});
+  matched_ = acknowledged_ = 0;
+  set_standing(Standing::kRecovering);
+  start_recovery();
+  world_.on_diverged();
+}
+
+void Raft::handle(const Address& from, Rebase& rebase) {
+  follow(from, rebase.stamp);
+  const EntryId last = rebase.base.last;
+  if (last.index > log_.commit() && !log_.holds(last)) {
+    world_.count("raft_rebases_total");
+    log_.reset(std::move(rebase.base));
+  }
+  matched_ = std::max(matched_, last.index);
+  reply_due_ = true;
+}
+
+void Raft::reply(bool accepted, LogIndex index) {
+  reply_due_ = false;
+  acknowledged_ = std::min(matched_, log_.synced());
+  const bool ready = !recovery_ && world_.fitness() == Fitness::kFit;
+  world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, informed(), ready});
+}
+
+void Raft::handle(const Address& from, AppendReply& reply) {
+  if (leadership_) leadership_->on_reply(from, reply);
+}
+
+void Raft::handle(const Address& from, Resign& resign) {
+  if (leader_ != from) return;
+  lose_leader();
+  if (resign.successor == world_.self() && may_stand()) {
+    stand(Candidacy::kReal);
+  } else if (!resign.successor.empty()) {
+    wait_until_ = world_.now() + election_patience();
+  }
+}
+
+void Raft::handle(const Address& from, Hello& /*hello*/) {
+  if (leadership_) leadership_->poke(from);
+  if (recovery_) world_.send(from, Inquiry{recovery_->nonce()});
+  if (!leader_) stand_soon();
+}
+
+}  // namespace millrace::consensus

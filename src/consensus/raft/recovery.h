@@ -1,0 +1,43 @@
+// How a replica that may have forgotten votes and entries learns enough to be safe again.
+//
+// Every majority that it was ever part of had other members. Once it has a fresh report from one of each, it
+// knows a term at least as high as any it voted in, and an entry at least as good as any it helped to commit:
+// the floor. In a group of three that takes both others, each either directly or by confirming the leader's
+// term.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "consensus/raft/surroundings.h"
+
+namespace millrace::consensus {
+
+class Recovery {
+ public:
+  Recovery(Address self, uint64_t nonce) : self_(std::move(self)), nonce_(nonce) {}
+
+  uint64_t nonce() const { return nonce_; }
+  void on_report(const Address& from, const Report& report);
+  // Counts a replica that is gone for good as having reported an empty log.
+  void write_off(const Address& peer) { reports_.try_emplace(peer); }
+
+  // Those whose reports would help, given each set of voters that the replica knows of.
+  std::set<Address> peers(std::vector<std::vector<Address>> voter_sets) const;
+  bool has_reported(const Address& peer) const { return reports_.contains(peer); }
+  // Sets the floor from the latest reports, if they are enough.
+  void conclude(std::vector<std::vector<Address>> voter_sets);
+  const std::optional<EntryId>& floor() const { return floor_; }
+
+ private:
+  const Report* best() const;
+  bool covers(const std::vector<Address>& voters) const;
+
+  Address self_;
+  uint64_t nonce_;
+  std::map<Address, Report> reports_;
+  std::optional<EntryId> floor_;
+};
+
+}  // namespace millrace::consensus

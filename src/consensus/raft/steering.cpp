@@ -1,0 +1,95 @@
+// What a leader decides for itself: when to step down, to whom, and how the membership moves toward the
+// wanted one.
+#include "consensus/raft/raft.h"
+
+namespace millrace::consensus {
+namespace {
+
+// Long enough for a broken link to be made again.
+constexpr Duration kMinorityPatience = 250ms;
+// The preferred leader must have been ready this long, so that a flapping node does not drag leadership with
+// it.
+constexpr Duration kHandBackDelay = 2s;
+
+}  // namespace
+
+void Raft::steer() {
+  if (has_majority()) majority_at_ = world_.now();
+  if (world_.now() - majority_at_ > kMinorityPatience) {
+    world_.count("raft_majorities_lost_total");
+    resign({});
+    return;
+  }
+  // One change at a time, and none before an entry of this term is committed. That entry is a membership too.
+  if (log_.last_membership_index() <= log_.commit()) {
+    if (const std::optional<Membership> next = next_membership()) {
+      world_.count("raft_membership_changes_total");
+      leadership_->change_members(*next);
+      return;
+    }
+  }
+  find_better_leader();
+}
+
+void Raft::resign(const Address& successor) {
+  for (const Address& voter : members().voters) {
+    if (voter != world_.self()) world_.send(voter, Resign{successor});
+  }
+  lose_leader();
+  wait_until_ = world_.now() + election_patience();
+}
+
+// The successor has been sent every entry ahead of this message, so the old leader need not linger.
+bool Raft::hand_over(const Address& successor) {
+  if (!leadership_ || !members().votes(successor) || !leadership_->can_succeed(successor)) return false;
+  world_.count("raft_handovers_total");
+  resign(successor);
+  return true;
+}
+
+std::optional<Membership> Raft::next_membership() const {
+  if (wanted_voters_.empty() || (members().voters == wanted_voters_ && members().learners.empty())) return {};
+  const Membership wanted{.voters = wanted_voters_};
+  Membership next = members();
+  if (std::erase_if(next.learners, [&](const Address& learner) { return !wanted.votes(learner); }) > 0)
+    return next;
+
+  for (const Address& node : wanted.voters) {
+    if (next.votes(node)) continue;
+    if (!next.includes(node)) {
+      next.learners.push_back(node);
+      return next;
+    }
+    if (!leadership_->ready_since(node)) continue;
+    std::erase(next.learners, node);
+    next.voters.push_back(node);
+    return next;
+  }
+  if (!next.learners.empty()) return {};
+  if (next.voters.size() == wanted.voters.size()) return wanted;
+
+  // A leader never removes itself: it hands over, and its successor does that.
+  for (const Address& node : members().voters) {
+    if (wanted.votes(node) || node == world_.self()) continue;
+    next = members();
+    std::erase(next.voters, node);
+    if (leadership_->reaches_majority_of(next.voters)) return next;
+  }
+  return {};
+}
+
+void Raft::find_better_leader() {
+  const std::vector<Address>& preference = wanted_voters_.empty() ? members().voters : wanted_voters_;
+  const bool unfit = world_.fitness() == Fitness::kUnfit;
+  const bool unwanted = std::ranges::count(preference, world_.self()) == 0 && members().learners.empty();
+  for (const Address& voter : preference) {
+    if (const std::optional<Instant> since = leadership_->ready_since(voter)) {
+      // Proposals in flight would end with an unknown outcome, so first wait for a moment without any.
+      const Duration delay = log_.commit() == log_.last_index() ? kHandBackDelay : 2 * kHandBackDelay;
+      if ((unfit || world_.now() - *since >= delay) && hand_over(Address(voter))) return;
+    }
+    if (!unfit && !unwanted) return;
+  }
+}
+
+}  // namespace millrace::consensus

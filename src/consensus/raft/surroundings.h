@@ -1,0 +1,46 @@
+// All that the Raft core asks of the world. No call blocks, does I/O or calls back.
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+#include "consensus/raft/messages.h"
+
+namespace millrace::consensus {
+
+// What the layer around the core knows of its machine and disk.
+enum class Fitness : uint8_t {
+  kFit,
+  kBehind,  // It is replaying its log, and would be slow to lead.
+  kUnfit,   // It lacks a snapshot, or its disk hangs. It leads only to bring another replica up to date.
+};
+
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+
+  virtual const Address& self() const = 0;
+  virtual Instant now() const = 0;
+  virtual uint64_t random() = 0;
+  // Whether the peer's node has been heard from lately, about any group.
+  virtual bool hears(const Address& peer) const = 0;
+  virtual Fitness fitness() const = 0;
+  virtual LogIndex applied() const = 0;
+
+  // Queues a message, with the current term, until GroupLog::state_synced().
+  virtual void send(const Address& to, Message::Body body) = 0;
+  // Asks for Raft::on_loaded() with entries that have left memory.
+  virtual void load_for(const Address& follower, LogIndex first, LogIndex last) = 0;
+  // Committed entries turned out not to be in the leader's log, which only an accepted loss can cause.
+  virtual void on_diverged() = 0;
+  virtual void count(std::string_view metric) = 0;
+};
+
+// A leader speaks to each follower this often even in an idle group. It backs up the liveness of nodes, for a
+// group that stops while its node runs.
+inline constexpr Duration kKeepAliveInterval = 1s;
+inline constexpr Duration kGroupSilenceMax = 3500ms;
+
+constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
+
+}  // namespace millrace::consensus

@@ -1,0 +1,261 @@
+#include "consensus/replica.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace millrace::consensus {
+namespace {
+
+// Proposed and not yet both committed and synced here.
+constexpr uint64_t kPendingBytesMax = 16 << 20;
+// Synced entries that wait to be applied or sent stay in memory up to this much.
+constexpr uint64_t kCachedBytesMax = 4 << 20;
+constexpr uint64_t kReplayBytesWhenFit = 2 << 20;
+constexpr Duration kWriteDelayWhenFit = 2s;
+// Messages that wait for a hung disk are dropped beyond this.
+constexpr size_t kOutboxMax = 1024;
+constexpr Duration kUnreadableRetry = 200ms;
+
+}  // namespace
+
+Replica::Replica(const Services& services, GroupId id, GroupOptions options, StateMachine& machine)
+    : services_(services),
+      runtime_(services.rpc.runtime()),
+      id_(id),
+      placed_at_(options.placed_at),
+      machine_(machine),
+      log_(services.log.group(id)),
+      applied_(machine.durable_index()),
+      origin_(runtime_.random()),
+      raft_(*this, log_, std::move(options.first_members), options.prompt_commits),
+      changed_(runtime_) {
+  on_horizon();
+}
+
+Replica::~Replica() {
+  for (const Read& read : reads_) read.confirmed.set(false);
+  changed_.notify();
+}
+
+void Replica::on_horizon() {
+  if (services_.log.horizon() && placed_at_ > *services_.log.horizon()) raft_.vouch_if_blank();
+  wake();
+}
+
+LogIndex Replica::propose(Bytes command) {
+  invariant(leading(), "only a leader proposes");
+  invariant(command.size() <= kCommandBytesMax, "a command is within the limit");
+  wake();
+  return log_.append({term(), Entry::Kind::kCommand, std::move(command)});
+}
+
+bool Replica::has_room() const {
+  return log_.bytes_between(std::min(log_.commit(), log_.synced()), log_.last_index()) < kPendingBytesMax;
+}
+
+Task<Result<LogIndex>> Replica::read_index() {
+  if (!leading()) co_return fail(sqlstate::kUnavailable, "this node does not lead the group");
+  const Read read{raft_.leadership()->start_round(), log_.commit(), Future<bool>(runtime_)};
+  reads_.push_back(read);
+  wake();
+  if (co_await read.confirmed) co_return read.index;
+  co_return fail(sqlstate::kUnavailable, "leadership was lost before it could be confirmed");
+}
+
+Membership Replica::members() const {
+  const Membership& committed = log_.members_at(log_.commit());
+  return committed.voters.empty() ? raft_.members() : committed;
+}
+
+bool Replica::transfer_leadership(const Address& to) {
+  if (!leading() || !raft_.members().votes(to) || !raft_.leadership()->ready_since(to)) return false;
+  successor_ = to;
+  wake();
+  return true;
+}
+
+void Replica::accept_loss(std::vector<Address> gone) {
+  spdlog::warn("group {}.{} no longer waits for {}", id_.table, id_.index, fmt::join(gone, ", "));
+  raft_.accept_loss(gone);
+  wake();
+}
+
+Fitness Replica::fitness() const {
+  if (restoring_ || needs_snapshot() || services_.log.write_delay() > kWriteDelayWhenFit)
+    return Fitness::kUnfit;
+  return log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit ? Fitness::kBehind : Fitness::kFit;
+}
+
+void Replica::on_message(const Address& from, Message message) {
+  raft_.on_message(from, std::move(message));
+  after_event();
+}
+
+void Replica::on_peer_event(const Address& peer, Peers::Event event) {
+  switch (event) {
+    case Peers::Event::kLost:
+      raft_.on_peer_lost(peer);
+      break;
+    case Peers::Event::kFound:
+      raft_.on_peer_found(peer);
+      break;
+    case Peers::Event::kRestarted:
+      std::erase_if(outbox_, [&](const auto& queued) { return queued.first == peer; });
+      raft_.on_peer_restarted(peer);
+      break;
+  }
+  after_event();
+}
+
+void Replica::tick() {
+  raft_.tick();
+  if (unreadable_ > log_.base().last.index) release_through(unreadable_, true, true);
+  after_event();
+}
+
+void Replica::after_event() {
+  update_leading();
+  wake();
+}
+
+void Replica::flush() {
+  raft_.flush();
+  if (successor_) raft_.hand_over(*std::exchange(successor_, std::nullopt));
+  update_leading();
+  apply_committed();
+  update_leading();
+  answer_reads();
+  send_queued();
+  if (log_.has_unwritten()) services_.log.note_change(id_);
+  evict();
+  arm_election_timer();
+  announce_changes();
+}
+
+void Replica::update_leading() {
+  const Leadership* leadership = raft_.leadership();
+  const bool leads = leadership != nullptr && !restoring_ && !needs_snapshot() &&
+                     log_.commit() >= leadership->first_index() && applied_ >= leadership->first_index();
+  if (leading() && (!leads || leading_term_ != term())) {
+    leading_term_ = 0;
+    for (const Read& read : std::exchange(reads_, {})) read.confirmed.set(false);
+    machine_.on_leading(false);
+  }
+  if (!leads || leading() || needs_snapshot()) return;
+  leading_term_ = term();
+  machine_.on_leading(true);
+}
+
+void Replica::answer_reads() {
+  if (reads_.empty()) return;
+  const uint64_t confirmed = raft_.leadership()->confirmed_round();
+  while (!reads_.empty() && reads_.front().round <= confirmed && reads_.front().index <= applied_) {
+    reads_.front().confirmed.set(true);
+    reads_.pop_front();
+  }
+}
+
+void Replica::send(const Address& to, Message::Body body) {
+  if (outbox_.size() < kOutboxMax) outbox_.emplace_back(to, Message{term(), std::move(body)});
+}
+
+void Replica::send_queued() {
+  if (!log_.state_synced()) return;
+  for (auto& [to, message] : outbox_) services_.peers.send(to, id_, std::move(message));
+  outbox_.clear();
+}
+
+void Replica::evict() {
+  const Leadership* leadership = raft_.leadership();
+  log_.evict_through(leadership != nullptr ? std::min(applied_, leadership->sent_through()) : applied_);
+  const uint64_t cached_bytes_max = restoring_ ? 0 : kCachedBytesMax;
+  while (log_.bytes_between(log_.first_in_memory() - 1, log_.synced()) > cached_bytes_max) {
+    log_.evict_through(log_.first_in_memory());
+  }
+}
+
+void Replica::arm_election_timer() {
+  const std::optional<Instant> deadline = raft_.deadline();
+  if (std::exchange(election_timer_at_, deadline) == deadline) return;
+  election_timer_.reset();
+  if (!deadline) return;
+  election_timer_ = runtime_.after(std::max(*deadline - now(), Duration::zero()), [this] { tick(); });
+}
+
+void Replica::announce_changes() {
+  const LogIndex membership = log_.last_membership_index();
+  const LogIndex committed = membership <= log_.commit() ? membership : 0;
+  const bool majority = has_majority();
+  if (outlook_.leader == raft_.leader() && outlook_.leading == leading() &&
+      outlook_.has_majority == majority && outlook_.committed_membership == committed) {
+    return;
+  }
+  outlook_ = {raft_.leader(), leading(), majority, committed};
+  changed_.notify();
+}
+
+void Replica::load_for(const Address& follower, LogIndex first, LogIndex last) {
+  tasks_.spawn(load_and_send(follower, first, last));
+}
+
+Task<> Replica::load_and_send(Address follower, LogIndex first, LogIndex last) {
+  const Term asked_in = term();
+  SharedLog::Loaded loaded = co_await services_.log.load(id_, first, last);
+  if (loaded.damaged) on_unreadable(first + loaded.entries.size());
+  if (loaded.damaged && loaded.entries.empty()) co_await sleep(runtime_, kUnreadableRetry);
+  if (raft_.leadership() == nullptr || term() != asked_in) co_return;
+  raft_.leadership()->on_loaded(follower, first, std::move(loaded.entries));
+  wake();
+}
+
+void Replica::on_unreadable(LogIndex index) {
+  if (index <= unreadable_) return;
+  spdlog::error("entry {} of group {}.{} is damaged in the log; repairing it", index, id_.table, id_.index);
+  count("log_entries_damaged_total");
+  if (index <= std::min(applied_, log_.commit()) && !needs_snapshot()) {
+    unreadable_ = index;
+  } else {
+    raft_.lose_from(index);
+  }
+  after_event();
+}
+
+std::string Replica::why_waiting() const {
+  if (const std::vector<Address> awaited = raft_.awaited_reports(); !awaited.empty()) {
+    return fmt::format("its disk may be old or empty, and it must hear from {} before it votes",
+                       fmt::join(awaited, " and "));
+  }
+  if (raft_.recovering())
+    return "its disk may be old or empty, and it is catching up before it stands for election";
+  if (restoring_ || needs_snapshot()) {
+    return fmt::format("it is fetching a snapshot, because {}{}{}",
+                       damage_.empty() ? "it is far behind" : damage_,
+                       snapshot_failure_.empty() ? "" : "; the last try failed: ", snapshot_failure_);
+  }
+  if (!has_majority()) return "it cannot reach a majority";
+  if (!raft_.leader()) return "an election is under way";
+  if (fitness() == Fitness::kUnfit) return "its disk is not answering";
+  if (fitness() == Fitness::kBehind) return "it is replaying its log";
+  return {};
+}
+
+GroupStatus Replica::status() const {
+  GroupStatus status{.term = term(),
+                     .leader = leader(),
+                     .members = raft_.members(),
+                     .last_index = log_.last_index(),
+                     .commit_index = log_.commit(),
+                     .applied_index = applied_,
+                     .waiting = why_waiting()};
+  if (leading()) {
+    status.role = GroupStatus::Role::kLeader;
+  } else if (raft_.recovering() || restoring_ || needs_snapshot()) {
+    status.role = GroupStatus::Role::kRecovering;
+  }
+  for (const Address& voter : status.members.voters) {
+    if (voter != self() && !hears(voter)) status.missing.push_back(voter);
+  }
+  return status;
+}
+
+}  // namespace millrace::consensus

@@ -1,0 +1,131 @@
+// Joins a Raft core to its machine, the shared log and the links.
+#pragma once
+
+#include "consensus/host.h"
+#include "consensus/log/shared_log.h"
+#include "consensus/peers.h"
+#include "consensus/raft/raft.h"
+#include "consensus/snapshots.h"
+
+namespace millrace::consensus {
+
+// What the replicas of a node share.
+struct Services {
+  Rpc& rpc;
+  SharedLog& log;
+  Peers& peers;
+  Snapshots& snapshots;
+  std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
+};
+
+class Replica final : public Group, private Surroundings {
+ public:
+  Replica(const Services& services, GroupId id, GroupOptions options, StateMachine& machine);
+  ~Replica() override;
+
+  bool leading() const override { return leading_term_ != 0; }
+  std::optional<Address> leader() const override { return raft_.leader(); }
+  Term term() const override { return log_.ballot().term; }
+  bool has_majority() const override { return raft_.has_majority(); }
+  LogIndex next_index() const override { return log_.last_index() + 1; }
+  LogIndex propose(Bytes command) override;
+  bool has_room() const override;
+  LogIndex applied() const override { return applied_; }
+  Task<Result<LogIndex>> read_index() override;
+  Signal& changed() override { return changed_; }
+  GroupStatus status() const override;
+  void set_voters(std::vector<Address> voters) override { raft_.set_voters(std::move(voters)); }
+  Membership members() const override;
+  bool transfer_leadership(const Address& to) override;
+  void rebuild(std::string why) override;
+  void accept_loss(std::vector<Address> gone) override;
+
+  // These may call the machine.
+  void on_message(const Address& from, Message message);
+  void on_peer_event(const Address& peer, Peers::Event event);
+  void on_unreadable(LogIndex index);
+  void tick();
+  void flush();
+
+  void on_horizon();
+
+  // Tries to compact the log through `index`, whatever followers lack if `forced`, and asks the machine to
+  // persist if `urged`.
+  enum class Release : uint8_t { kDone, kLater, kMustCopy };
+  Release release_through(LogIndex index, bool urged, bool forced);
+  std::optional<Snapshots::Taken> take_snapshot(LogIndex at_least);
+
+ private:
+  struct Read {
+    uint64_t round = 0;
+    LogIndex index = 0;
+    Future<bool> confirmed;
+  };
+
+  // What changed() is about.
+  struct Outlook {
+    std::optional<Address> leader;
+    bool leading = false;
+    bool has_majority = false;
+    LogIndex committed_membership = 0;
+  };
+
+  const Address& self() const override { return services_.rpc.self(); }
+  Instant now() const override { return runtime_.now(); }
+  uint64_t random() override { return runtime_.random(); }
+  bool hears(const Address& peer) const override { return services_.peers.hears(peer); }
+  Fitness fitness() const override;
+  void send(const Address& to, Message::Body body) override;
+  void load_for(const Address& follower, LogIndex first, LogIndex last) override;
+  void on_diverged() override;
+  void count(std::string_view metric) override { ++runtime_.metrics()[metric]; }
+
+  void wake() { services_.wake(id_); }
+  void after_event();
+  void update_leading();
+  void answer_reads();
+  void send_queued();
+  void evict();
+  void arm_election_timer();
+  void announce_changes();
+  std::string why_waiting() const;
+  Task<> load_and_send(Address follower, LogIndex first, LogIndex last);
+
+  // applying.cpp
+  bool needs_snapshot() const { return !damage_.empty() || applied_ < log_.base().last_command; }
+  void apply_committed();
+  void apply(LogIndex index, const Entry& entry);
+  Task<> load_and_apply();
+  Task<> restore_machine();
+  Address snapshot_source(size_t failures) const;
+
+  const Services& services_;
+  Runtime& runtime_;
+  GroupId id_;
+  uint64_t placed_at_;
+  StateMachine& machine_;
+  GroupLog& log_;
+
+  LogIndex applied_;
+  bool loading_ = false;
+  bool restoring_ = false;
+  bool installing_ = false;
+  std::string damage_;            // Why the machine must be rebuilt.
+  std::string snapshot_failure_;  // The last, for status.
+  uint64_t origin_;
+  LogIndex unreadable_ =
+      0;  // An applied entry that followers cannot be sent. Compacting past it gets them a snapshot.
+
+  std::vector<std::pair<Address, Message>> outbox_;
+  Raft raft_;
+  Term leading_term_ = 0;
+  std::optional<Address> successor_;
+  std::deque<Read> reads_;
+  Outlook outlook_;
+  Signal changed_;
+  Timer election_timer_;
+  std::optional<Instant> election_timer_at_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::consensus

@@ -1,0 +1,185 @@
+#include "consensus/snapshots.h"
+
+namespace millrace::consensus {
+namespace {
+
+const std::string kStagingDirectory = "incoming";
+
+constexpr size_t kChunkBytes = 1 << 20;
+// Dirty pages are synced as they gather, so that no one sync holds up the log's.
+constexpr uint64_t kSyncEveryBytes = 8 << 20;
+// Few at a time, so that each ends soon, while the log still holds what follows it.
+constexpr size_t kFetchesMax = 3;
+constexpr Duration kPersistWait = 5s;
+constexpr Duration kPersistPoll = 20ms;
+constexpr Duration kCallTimeout = 20s;
+constexpr Duration kOfferLifetime = 20s;
+
+std::string staging_directory(GroupId group) {
+  return fmt::format("{}/{}-{}", kStagingDirectory, group.table, group.index);
+}
+
+}  // namespace
+
+struct Snapshots::Offer {
+  uint64_t id = 0;
+  uint64_t origin = 0;
+  LogIndex index = 0;
+  Bytes meta;
+  std::vector<std::pair<std::string, uint64_t>> files;  // Names and sizes.
+};
+
+struct Snapshots::OfferRequest {
+  static constexpr std::string_view kName = "consensus.offer";
+  using Reply = Offer;
+
+  GroupId group;
+  LogIndex at_least = 0;
+};
+
+struct Snapshots::ChunkRequest {
+  static constexpr std::string_view kName = "consensus.chunk";
+  using Reply = Bytes;
+
+  GroupId group;
+  uint64_t offer = 0;
+  uint32_t file = 0;
+  uint64_t offset = 0;
+};
+
+// One of the kFetchesMax places.
+class Snapshots::Turn {
+ public:
+  explicit Turn(Snapshots& owner) : owner_(owner) { ++owner_.fetching_; }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    --owner_.fetching_;
+    owner_.turn_ended_.notify();
+  }
+
+ private:
+  Snapshots& owner_;
+};
+
+Snapshots::Snapshots(Rpc& rpc, uint64_t bytes_per_second, Source source)
+    : rpc_(rpc),
+      runtime_(rpc.runtime()),
+      bytes_per_second_(bytes_per_second),
+      source_(std::move(source)),
+      turn_ended_(runtime_),
+      serving_offers_(rpc.serve<OfferRequest>(std::bind_front(&Snapshots::make_offer, this))),
+      serving_chunks_(rpc.serve<ChunkRequest>(std::bind_front(&Snapshots::read_chunk, this))) {
+  runtime_.disk().remove(kStagingDirectory);
+}
+
+void Snapshots::tick() {
+  std::erase_if(pinned_,
+                [&](const auto& held) { return runtime_.now() - held.second.used_at > kOfferLifetime; });
+}
+
+Task<Snapshots::Offer> Snapshots::make_offer(Caller caller, OfferRequest request) {
+  const Instant deadline = runtime_.now() + kPersistWait;
+  std::optional<Taken> taken;
+  while (!(taken = source_(request.group, request.at_least))) {
+    if (runtime_.now() > deadline) throw Error(sqlstate::kUnavailable, "{} has no snapshot yet", rpc_.self());
+    co_await sleep(runtime_, kPersistPoll);
+  }
+  Offer offer{runtime_.random(), taken->origin, taken->snapshot.index, taken->snapshot.meta};
+  for (const SnapshotFile& file : taken->snapshot.files)
+    offer.files.emplace_back(file.name, file.file->size());
+  pinned_[{caller.address, request.group}] = {offer.id, std::move(taken->snapshot.files), runtime_.now()};
+  co_return offer;
+}
+
+Task<Bytes> Snapshots::read_chunk(Caller caller, ChunkRequest request) {
+  const auto found = pinned_.find({caller.address, request.group});
+  if (found == pinned_.end() || found->second.id != request.offer ||
+      request.file >= found->second.files.size()) {
+    throw Error(sqlstate::kUnavailable, "the snapshot is no longer on offer");
+  }
+  found->second.used_at = runtime_.now();
+  co_return co_await offload(runtime_, Priority::kFlush,
+                             [file = found->second.files[request.file].file, request] {
+                               return file->read(request.offset, kChunkBytes);
+                             });
+}
+
+Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<LogIndex()> needed) {
+  std::optional<Turn> turn;
+  for (;;) {
+    Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group, needed()}, kCallTimeout));
+    // A snapshot without files, such as the catalog's, does not queue behind large ones.
+    if (!turn && !offer.files.empty()) {
+      const bool waits = fetching_ >= kFetchesMax;
+      while (fetching_ >= kFetchesMax) co_await turn_ended_.wait();
+      turn.emplace(*this);
+      if (waits) continue;
+    }
+    co_await fetch_files(group, peer, offer);
+    if (offer.index >= needed()) {
+      ReceivedSnapshot received{offer.index, offer.meta, staging_directory(group)};
+      for (auto& [name, size] : offer.files) received.names.push_back(std::move(name));
+      staged_.erase(group);
+      co_return received;
+    }
+    ++runtime_.metrics()["raft_snapshot_rounds_repeated_total"];
+  }
+}
+
+Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer) {
+  const std::string directory = staging_directory(group);
+  Staged kept{.origin = offer.origin};
+  for (const auto& [name, size] : offer.files) {
+    if (name.empty() || name.starts_with('.') || name.contains('/')) {
+      throw Error(sqlstate::kProtocolViolation, "a snapshot has a file named \"{}\"", name);
+    }
+    if (staged_[group].origin == offer.origin && staged_[group].sizes.contains(name)) kept.sizes[name] = size;
+  }
+  staged_[group] = kept;
+  co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), directory, kept] {
+    disk.make_directory(directory);
+    for (const std::string& name : disk.list(directory)) {
+      if (!kept.sizes.contains(name)) disk.remove(directory + "/" + name);
+    }
+  });
+
+  for (uint32_t i = 0; i < offer.files.size(); ++i) {
+    const auto& [name, size] = offer.files[i];
+    if (kept.sizes.contains(name)) continue;
+    co_await fetch_file(peer, {group, offer.id, i}, directory + "/" + name, size);
+    staged_[group].sizes[name] = size;
+  }
+}
+
+Task<> Snapshots::fetch_file(Address peer, ChunkRequest request, std::string path, uint64_t size) {
+  const auto file = co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), path] {
+    return disk.open(path, OpenMode::kWrite);
+  });
+  while (request.offset < size) {
+    const Bytes chunk = or_throw(co_await rpc_.call(peer, request, kCallTimeout));
+    if (chunk.empty()) throw Error(sqlstate::kDamaged, "{} has only part of {}", peer, path);
+    const uint64_t offset = std::exchange(request.offset, request.offset + chunk.size());
+    const bool sync = request.offset >= size || request.offset % kSyncEveryBytes == 0;
+    co_await offload(runtime_, Priority::kFlush, [file, chunk, offset, sync] {
+      file->write(offset, chunk.view());
+      if (sync) file->sync();
+    });
+    runtime_.metrics()["raft_snapshot_bytes_fetched_total"] += static_cast<int64_t>(chunk.size());
+
+    const Duration cost(chunk.size() * std::micro::den / bytes_per_second_);
+    paced_until_ = std::max(paced_until_ + cost, runtime_.now());
+    co_await sleep(runtime_, paced_until_ - runtime_.now());
+  }
+}
+
+Task<> Snapshots::discard(GroupId group) {
+  staged_.erase(group);
+  try {
+    co_await offload(runtime_, Priority::kFlush,
+                     [&disk = runtime_.disk(), group] { disk.remove(staging_directory(group)); });
+  } catch (const Error&) {
+    ++runtime_.metrics()["raft_snapshot_cleanups_failed_total"];  // The next start removes it.
+  }
+}
+
+}  // namespace millrace::consensus

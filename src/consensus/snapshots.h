@@ -1,0 +1,69 @@
+// Moves snapshots between replicas. The replica that needs one pulls it, from any peer that has one recent
+// enough.
+#pragma once
+
+#include <map>
+
+#include "base/rpc.h"
+#include "consensus/state_machine.h"
+
+namespace millrace::consensus {
+
+class Snapshots {
+ public:
+  // A snapshot of a local replica, and a number that changes whenever the meaning of its file names may.
+  struct Taken {
+    Snapshot snapshot;
+    uint64_t origin = 0;
+  };
+  // Empty if the replica has nothing durable at `at_least` yet. Throws if waiting will not help.
+  using Source = std::function<std::optional<Taken>(GroupId group, LogIndex at_least)>;
+
+  Snapshots(Rpc& rpc, uint64_t bytes_per_second, Source source);
+
+  // Fetches from `peer` until it holds a snapshot whose index is at least what `needed` returns by then. Each
+  // round fetches only the files that are new since the last, so it converges while the peer flushes and
+  // merges. Throws Error.
+  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<LogIndex()> needed);
+  // Removes what fetch() left on disk.
+  Task<> discard(GroupId group);
+  // Lets go of the files of offers that nobody reads.
+  void tick();
+
+ private:
+  struct Offer;
+  struct OfferRequest;
+  struct ChunkRequest;
+  class Turn;
+
+  struct Pinned {
+    uint64_t id = 0;
+    std::vector<SnapshotFile> files;
+    Instant used_at;
+  };
+
+  // The files that have arrived whole, and whose they are.
+  struct Staged {
+    uint64_t origin = 0;
+    std::map<std::string, uint64_t> sizes;
+  };
+
+  Task<Offer> make_offer(Caller caller, OfferRequest request);
+  Task<Bytes> read_chunk(Caller caller, ChunkRequest request);
+  Task<> fetch_files(GroupId group, Address peer, Offer offer);
+  Task<> fetch_file(Address peer, ChunkRequest request, std::string path, uint64_t size);
+
+  Rpc& rpc_;
+  Runtime& runtime_;
+  uint64_t bytes_per_second_;
+  Source source_;
+  std::map<std::pair<Address, GroupId>, Pinned> pinned_;
+  std::map<GroupId, Staged> staged_;
+  Instant paced_until_;
+  size_t fetching_ = 0;
+  Signal turn_ended_;
+  std::shared_ptr<void> serving_offers_;
+  std::shared_ptr<void> serving_chunks_;
+};
+
+}  // namespace millrace::consensus

@@ -1,0 +1,122 @@
+#include "consensus/tests/cluster.h"
+
+#include <fmt/format.h>
+
+namespace millrace::consensus {
+namespace {
+
+std::vector<size_t> founders(uint32_t group) { return {group % 3, (group + 1) % 3, (group + 2) % 3}; }
+
+std::vector<Address> addresses(const std::vector<size_t>& nodes) {
+  std::vector<Address> addresses;
+  std::ranges::transform(nodes, std::back_inserter(addresses), &Cluster::address);
+  return addresses;
+}
+
+}  // namespace
+
+Cluster::Cluster(ClusterOptions options)
+    : world(options.seed), options_(options), hosts_(options.nodes), ledgers_(options.nodes) {
+  for (uint32_t group = 0; group < options.groups; ++group) voters_.push_back(founders(group));
+  for (size_t node = 0; node < options.nodes; ++node) world.add_node(address(node));
+  for (size_t node = 0; node < options.nodes; ++node) boot(node, true);
+}
+
+void Cluster::start(size_t node) {
+  machine(node).start();
+  boot(node, false);
+}
+
+void Cluster::boot(size_t node, bool founding) {
+  sim::Machine& machine = this->machine(node);
+  metrics_.push_back(&machine.runtime().metrics());
+  hosts_[node] = nullptr;
+  ledgers_[node].clear();
+  try {
+    Host& host = machine.emplace<Host>(machine.emplace<Rpc>(machine.runtime()), options_.host);
+    if (founding) host.found();
+    for (uint32_t id = 0; id < options_.groups; ++id) {
+      const GroupOptions group_options{.first_members = addresses(founders(id))};
+      ledgers_[node].push_back(&machine.emplace<Ledger>(host, GroupId{1, id}, group_options, histories_[id]));
+      group(node, id).set_voters(addresses(voters_[id]));
+    }
+    hosts_[node] = &host;
+  } catch (const Error& error) {
+    machine.runtime().halt(error.message());
+  }
+}
+
+void Cluster::set_voters(uint32_t id, const std::vector<size_t>& nodes) {
+  voters_[id] = nodes;
+  for (size_t node = 0; node < options_.nodes; ++node) {
+    if (up(node)) group(node, id).set_voters(addresses(nodes));
+  }
+}
+
+std::map<std::string, int64_t> Cluster::metrics() const {
+  std::map<std::string, int64_t> totals;
+  for (const Metrics* metrics : metrics_) {
+    for (const auto& [name, value] : metrics->read()) totals[name] += value;
+  }
+  return totals;
+}
+
+std::optional<size_t> Cluster::leader(uint32_t id) {
+  std::optional<size_t> best;
+  for (size_t node = 0; node < options_.nodes; ++node) {
+    if (up(node) && group(node, id).leading() &&
+        (!best || group(node, id).term() > group(*best, id).term())) {
+      best = node;
+    }
+  }
+  return best;
+}
+
+bool Cluster::write(const std::string& command, uint32_t id, Duration limit) {
+  for (const Duration deadline = world.elapsed() + limit; world.elapsed() < deadline; world.run_for(1ms)) {
+    const std::optional<size_t> node = leader(id);
+    if (!node) continue;
+    const LogIndex index = group(*node, id).propose(Bytes::copy_of(command));
+    const auto& commands = histories_[id].commands;
+    world.run_until([&] { return commands.contains(index) || leader(id) != node; },
+                    deadline - world.elapsed());
+    if (commands.contains(index) && commands.at(index) == command) return true;
+  }
+  return false;
+}
+
+bool Cluster::converged() {
+  for (uint32_t id = 0; id < options_.groups; ++id) {
+    if (leader(id) != voters_[id].front()) return false;
+    for (const size_t node : voters_[id]) {
+      if (!up(node) || !group(node, id).status().waiting.empty()) return false;
+      if (group(node, id).members() != Membership{.voters = addresses(voters_[id])}) return false;
+      if (ledger(node, id).commands() != histories_[id].commands) return false;
+    }
+  }
+  return true;
+}
+
+bool Cluster::converge(Duration limit) {
+  const Duration deadline = world.elapsed() + limit;
+  while (!converged() && world.elapsed() < deadline) world.run_for(50ms);
+  return converged();
+}
+
+std::string Cluster::describe() {
+  std::string text;
+  for (uint32_t id = 0; id < options_.groups; ++id) {
+    text += fmt::format("group {} wants {}\n", id, fmt::join(voters_[id], " "));
+    for (size_t node = 0; node < options_.nodes; ++node) {
+      if (!up(node)) continue;
+      const GroupStatus status = group(node, id).status();
+      text += fmt::format("  n{}: term {} leader {} last {} commit {} applied {} voters {} learners {}: {}\n",
+                          node, status.term, status.leader.value_or("-"), status.last_index,
+                          status.commit_index, status.applied_index, fmt::join(status.members.voters, ","),
+                          fmt::join(status.members.learners, ","), status.waiting);
+    }
+  }
+  return text;
+}
+
+}  // namespace millrace::consensus

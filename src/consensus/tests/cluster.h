@@ -1,0 +1,58 @@
+// Simulated nodes that each run a Host and a Ledger for every group.
+#pragma once
+
+#include "consensus/tests/ledger.h"
+#include "sim/world.h"
+
+namespace millrace::consensus {
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  size_t nodes = 3;  // The first three found every group.
+  uint32_t groups = 1;
+  HostOptions host{.log_bytes_max = 256 << 10, .segment_bytes = 32 << 10};
+};
+
+class Cluster {
+ public:
+  explicit Cluster(ClusterOptions options = {});
+
+  static Address address(size_t node) { return fmt::format("n{}:1", node); }
+  sim::Machine& machine(size_t node) { return world.machine(address(node)); }
+  bool up(size_t node) { return machine(node).running() && hosts_[node] != nullptr; }
+  Host& host(size_t node) { return *hosts_[node]; }
+  Ledger& ledger(size_t node, uint32_t group = 0) { return *ledgers_[node][group]; }
+  Group& group(size_t node, uint32_t group = 0) { return ledger(node, group).group(); }
+  History& history(uint32_t group = 0) { return histories_[group]; }
+  int64_t metric(size_t node, std::string_view name) { return machine(node).runtime().metrics()[name]; }
+  // Summed over all processes, past and present.
+  std::map<std::string, int64_t> metrics() const;
+
+  // Starts the node, or restarts it.
+  void start(size_t node);
+  void set_voters(uint32_t group, const std::vector<size_t>& nodes);
+  const std::vector<size_t>& voters(uint32_t group) const { return voters_[group]; }
+
+  // The leader with the highest term.
+  std::optional<size_t> leader(uint32_t group = 0);
+  // Runs until a leader has committed the command. False if none did within `limit`.
+  bool write(const std::string& command, uint32_t group = 0, Duration limit = 10s);
+  // Runs until every voter of every group is at work and has applied the whole history.
+  bool converge(Duration limit = 30s);
+  std::string describe();
+
+  sim::World world;
+
+ private:
+  void boot(size_t node, bool founding);
+  bool converged();
+
+  ClusterOptions options_;
+  std::map<uint32_t, History> histories_;
+  std::vector<Host*> hosts_;
+  std::vector<std::vector<Ledger*>> ledgers_;
+  std::vector<std::vector<size_t>> voters_;
+  std::vector<Metrics*> metrics_;
+};
+
+}  // namespace millrace::consensus

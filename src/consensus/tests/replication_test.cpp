@@ -1,0 +1,219 @@
+// Times here are simulated, so they are exact and repeatable.
+#include <gmock/gmock.h>
+
+#include "consensus/tests/cluster.h"
+
+namespace millrace::consensus {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(Replication, ANewGroupElectsItsPreferredLeaderAtOnce) {
+  Cluster cluster({.groups = 6});
+  cluster.world.run_for(40ms);
+  for (uint32_t group = 0; group < 6; ++group) EXPECT_EQ(cluster.leader(group), group % 3);
+}
+
+TEST(Replication, ANewGroupStartsWithItsPreferredLeaderDown) {
+  Cluster cluster;
+  cluster.machine(0).kill();
+  EXPECT_TRUE(cluster.write("a", 0, 100ms));
+}
+
+TEST(Replication, AKilledLeaderIsReplacedOnTheBrokenLink) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(0).kill();
+  EXPECT_TRUE(cluster.write("b", 0, 100ms));
+  cluster.start(0);
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
+TEST(Replication, APausedOrCutOffLeaderIsReplacedWithinOneAndAHalfSeconds) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Cluster cluster({.seed = seed});
+    ASSERT_TRUE(cluster.write("a"));
+    cluster.world.run_for(seed * 7ms);
+    seed % 2 == 0 ? cluster.machine(0).pause() : cluster.world.isolate(Cluster::address(0));
+    EXPECT_TRUE(cluster.write("b", 0, 1500ms)) << seed;
+  }
+}
+
+TEST(Replication, ALeaderThatCannotHearIsReplaced) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  for (const size_t node : {1, 2}) cluster.world.cut(Cluster::address(node), Cluster::address(0));
+  EXPECT_TRUE(cluster.write("b", 0, 1500ms));
+}
+
+TEST(Replication, ALeaderWhoseDiskHangsHandsOver) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(0).disk_faults.latency = 60s;
+  EXPECT_TRUE(cluster.write("b", 0, 50ms));
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.leader() == 1; }, 3s));
+}
+
+TEST(Replication, OneBadLinkOrAStallOfAllDeposesNobody) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  const Term term = cluster.group(0).term();
+  cluster.world.break_link(Cluster::address(0), Cluster::address(1));
+  cluster.world.run_for(1s);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).pause();
+  cluster.world.run_for(2s);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).resume();
+  cluster.world.cut(Cluster::address(0), Cluster::address(1));
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.group(0).leading());
+  EXPECT_EQ(cluster.group(0).term(), term);
+}
+
+TEST(Replication, AMinorityCommitsNothingAndSaysWhy) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(1).kill();
+  cluster.machine(2).kill();
+  EXPECT_FALSE(cluster.write("b", 0, 3s));
+  EXPECT_FALSE(cluster.group(0).has_majority());
+  EXPECT_THAT(cluster.group(0).status().waiting, HasSubstr("majority"));
+  EXPECT_EQ(cluster.group(0).status().missing.size(), 2);
+}
+
+TEST(Replication, ADeposedLeaderCannotRead) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  EXPECT_EQ(cluster.world.run(cluster.group(0).read_index()).value(), cluster.group(0).applied());
+  cluster.machine(0).pause();
+  ASSERT_TRUE(cluster.write("b"));
+  ASSERT_TRUE(cluster.group(0).leading());
+  cluster.world.schedule(1ms, [&] { cluster.machine(0).resume(); });
+  EXPECT_FALSE(cluster.world.run(cluster.group(0).read_index()));
+}
+
+TEST(Replication, IdleGroupsCostNoSyncsAndNoMessagesOfTheirOwn) {
+  Cluster cluster({.groups = 60});
+  ASSERT_TRUE(cluster.converge());
+  cluster.world.run_for(5s);
+  const int64_t syncs = cluster.metric(0, "log_syncs_total");
+  const int64_t envelopes = cluster.metric(0, "raft_envelopes_sent_total");
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.metric(0, "log_syncs_total"), syncs);
+  EXPECT_LE(cluster.metric(0, "raft_envelopes_sent_total") - envelopes, 2 * 80);
+}
+
+TEST(Replication, SyncsArePacedUnderLoadButALoneWriterIsNotHeld) {
+  Cluster cluster({.groups = 30, .host = {}});
+  cluster.world.conditions.job_delay_max = 200us;
+  ASSERT_TRUE(cluster.converge());
+  const int64_t syncs = cluster.metric(0, "log_syncs_total");
+  for (uint32_t turn = 0; turn < 1500; ++turn) {
+    cluster.group(turn % 3, turn % 30).propose(Bytes::copy_of(std::string(5000, 'x')));
+    cluster.world.run_for(667us);
+  }
+  EXPECT_LE(cluster.metric(0, "log_syncs_total") - syncs, 140);
+
+  ASSERT_TRUE(cluster.converge());
+  cluster.world.run_for(100ms);
+  ASSERT_TRUE(cluster.write("lone", 0, 2ms));
+  const Duration start = cluster.world.elapsed();
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.write("one after another", i % 30));
+  EXPECT_LT(cluster.world.elapsed() - start, 1000 * 1200us);
+}
+
+TEST(Replication, ADeadFollowerCannotPinTheLogAndReturnsBySnapshot) {
+  Cluster cluster({.groups = 2});
+  ASSERT_TRUE(cluster.write("idle", 1));
+  cluster.machine(2).kill();
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(cluster.write(std::string(3000, 'x')));
+  cluster.world.run_for(1s);
+  EXPECT_LE(cluster.metric(0, "log_bytes"), 256 << 10);
+  cluster.start(2);
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_GE(cluster.metric(2, "raft_snapshots_installed_total"), 1);
+}
+
+TEST(Replication, AFollowerThatWasBrieflyAwayIsFedFromDisk) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.write("x"));
+  cluster.start(0);
+  ASSERT_TRUE(cluster.write("y"));
+  cluster.start(2);
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_EQ(cluster.metric(2, "raft_snapshots_installed_total"), 0);
+  EXPECT_GE(cluster.metric(0, "log_entries_reread_total"), 20);
+}
+
+TEST(Replication, AFollowerThatNeedsADamagedEntryGetsASnapshotInstead) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  ASSERT_TRUE(cluster.write("fragile"));
+  cluster.world.run_for(100ms);
+  for (const auto& [path, inode] : cluster.machine(0).volume().files()) {
+    if (const size_t at = inode->bytes().find("fragile"); at != std::string::npos) inode->flip_bit(at * 8);
+  }
+  cluster.start(2);
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_EQ(cluster.metric(0, "log_entries_damaged_total"), 1);
+}
+
+TEST(Replication, ASlowSnapshotConvergesWhileTheLogMovesOn) {
+  Cluster cluster(
+      {.host = {.log_bytes_max = 64 << 10, .segment_bytes = 16 << 10, .snapshot_bytes_per_second = 100'000}});
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(std::string(2000, 'x')));
+  cluster.world.run_for(1s);
+  cluster.machine(2).wipe_disk();
+  cluster.start(2);
+  for (int i = 0; i < 300 && cluster.metric(2, "raft_snapshots_installed_total") == 0; ++i) {
+    ASSERT_TRUE(cluster.write("more"));
+    cluster.world.run_for(70ms);
+  }
+  EXPECT_GE(cluster.metric(2, "raft_snapshots_installed_total"), 1);
+  EXPECT_GE(cluster.metric(2, "raft_snapshot_rounds_repeated_total"), 1);
+}
+
+TEST(Replication, ADeadReplicaIsReplacedOnASpareNode) {
+  Cluster cluster({.nodes = 4});
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(0).kill();
+  cluster.set_voters(0, {3, 1, 2});
+  ASSERT_TRUE(cluster.converge()) << cluster.describe();
+  cluster.machine(1).kill();
+  EXPECT_TRUE(cluster.write("b"));
+}
+
+TEST(Replication, AGroupMovesWholeToOtherNodes) {
+  Cluster cluster({.nodes = 6});
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.set_voters(0, {3, 4, 5});
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_THAT(cluster.history().violations, IsEmpty());
+}
+
+TEST(Replication, ADamagedMachineStopsLeadingAndIsRebuilt) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.ledger(0).persist_through(cluster.group(0).applied());
+  cluster.group(0).rebuild("a block is bad");
+  EXPECT_THAT(cluster.group(0).status().waiting, HasSubstr("a block is bad"));
+  cluster.world.run_for(1ms);
+  EXPECT_FALSE(cluster.group(0).leading());
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_EQ(cluster.metric(0, "raft_snapshots_installed_total"), 1);
+}
+
+TEST(Replication, AFailedSyncHaltsTheNode) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(1).disk_faults.write_failure_chance = 1;
+  ASSERT_TRUE(cluster.write("b"));
+  cluster.world.run_for(10ms);
+  EXPECT_THAT(cluster.machine(1).halt_reason(), HasSubstr("cannot write the log"));
+}
+
+}  // namespace
+}  // namespace millrace::consensus
