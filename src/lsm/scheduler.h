@@ -2,23 +2,14 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "base/runtime.h"
+#include "lsm/tuning.h"
 
 namespace millrace::lsm {
 
-// Thresholds. The defaults suit real tables; tests shrink them to reach every path with few rows.
-struct Tuning {
-  size_t slice_rows_min = 8192;         // A period of event time gets its own slice from this many rows.
-  size_t stray_rows_max = 256 << 10;    // Rows outside those slices are flushed at this many.
-  size_t carried_rows_max = 16 << 10;   // Up to this many of them are saved in the manifest instead.
-  size_t block_rows = 4096;             // The unit of encoding, checksums and pruning.
-  size_t merge_inputs_max = 64;         // The widest merge.
-  size_t settled_rows_min = 4 << 20;    // A component this large is not worth merging again.
-  uint64_t free_bytes_min = 256 << 20;  // With less free disk than this, there is no room.
-
-  static Tuning tiny() { return {8, 64, 8, 16, 4, 1024, 0}; }
-};
+class Storage;
 
 // One per node. It must outlive its trees.
 class Scheduler {
@@ -30,14 +21,54 @@ class Scheduler {
   // hold or refuse writes. Cheap.
   bool has_room() const;
 
-  // While held, no merge takes a step. For measuring what a backlog costs.
+  // While held, no merge starts. For measuring what a backlog costs.
   void hold_merges(bool held);
 
- private:
-  friend class Tree;
-  class Impl;
+  // The rest is for trees.
 
-  std::unique_ptr<Impl> impl_;
+  // Held for as long as a flush or a merge runs.
+  using Turn = std::shared_ptr<void>;
+
+  class Member {
+   public:
+    virtual ~Member() = default;
+
+    // Work that is due starts in the same turn of the loop as these are asked.
+    virtual bool flush_due() = 0;
+    // What flushing could free. Zero while it cannot start.
+    virtual size_t flushable_bytes() const = 0;
+    virtual void flush(Turn turn, bool to_free_memory) = 0;
+    // The size of the smallest merge that could start, or zero.
+    virtual uint64_t next_merge_bytes() = 0;
+    virtual void merge(Turn turn) = 0;
+  };
+
+  const std::shared_ptr<Storage>& storage() const { return storage_; }
+  // Until the returned handle is destroyed.
+  [[nodiscard]] std::shared_ptr<void> enrol(Member& member);
+  // Has the members asked again soon, rather than at the next tick.
+  void poke();
+  void account_memory(size_t bytes_before, size_t bytes_now);
+
+ private:
+  bool short_of_memory() const;
+  Turn take_turn(size_t& running);
+  void tick();
+  void start_flushes();
+  void start_merges();
+  void delete_discarded();
+
+  Runtime& runtime_;
+  std::shared_ptr<Storage> storage_;
+  std::vector<Member*> members_;
+  size_t next_member_ = 0;
+  MemoryCharge slices_memory_;
+  uint64_t free_disk_bytes_ = UINT64_MAX;
+  size_t flushes_running_ = 0;
+  size_t merges_running_ = 0;
+  bool merges_held_ = false;
+  Timer poke_;
+  Timer tick_;
 };
 
 }  // namespace millrace::lsm

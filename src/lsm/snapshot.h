@@ -41,7 +41,7 @@ class Cursor {
   virtual TimeRange extent() const = 0;
 
   // One short step, which may read the disk. Nothing at the end; before that, a batch may have no rows. Rows
-  // come in no promised order. Throws kDamaged or kIo, and the tree's owner is told.
+  // come in no promised order. Throws kIo, or kDamaged, of which the tree's owner is told too.
   virtual std::optional<Batch> next() = 0;
 };
 

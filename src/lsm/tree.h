@@ -93,7 +93,8 @@ class Tree {
 
   Export export_durable() const;
   // Replaces all contents by an export, durably and atomically. `paths` are synced copies of its files, in
-  // order; they are moved into the tree. Make no other change meanwhile. Throws kDamaged if they don't match.
+  // order; they are moved into the tree. Make no other change meanwhile, and end the task before the tree.
+  // Throws kDamaged if they don't match.
   Task<> install(Bytes meta, std::vector<std::string> paths);
   // Deletes the tree's directory, in the background. Only the destructor may follow.
   void destroy();

@@ -1,0 +1,49 @@
+// Decoded parts of components that lookups are likely to need again.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "base/memory.h"
+
+namespace millrace::lsm {
+
+// Forgets the least recently used. Thread-safe.
+class Cache {
+ public:
+  // A component's number, and an offset in its file.
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  Cache(MemoryBudget& budget, size_t bytes_max) : bytes_max_(bytes_max), charge_(budget) {}
+
+  // Calls `load` on a miss. T has memory_bytes().
+  template <class T, class Load>
+  std::shared_ptr<const T> get(Key key, Load load) {
+    if (auto found = find(key)) return std::static_pointer_cast<const T>(std::move(found));
+    auto loaded = std::make_shared<const T>(load());
+    insert({key, loaded, loaded->memory_bytes() + kEntryBytes});
+    return loaded;
+  }
+
+ private:
+  static constexpr size_t kEntryBytes = 512;
+
+  struct Entry {
+    Key key;
+    std::shared_ptr<const void> value;
+    size_t bytes;
+  };
+
+  std::shared_ptr<const void> find(Key key);
+  void insert(Entry entry);
+
+  const size_t bytes_max_;
+  std::mutex mutex_;
+  MemoryCharge charge_;
+  std::list<Entry> entries_;  // The most recent first.
+  boost::unordered_flat_map<Key, std::list<Entry>::iterator> places_;
+};
+
+}  // namespace millrace::lsm

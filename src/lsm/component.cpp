@@ -1,0 +1,149 @@
+#include "lsm/component.h"
+
+#include <algorithm>
+
+#include "column/encoding.h"
+
+namespace millrace::lsm {
+namespace {
+
+// Copying this many unwanted bytes costs about as much as another read.
+constexpr size_t kGapBytesMax = 8 << 10;
+
+std::shared_ptr<File> open_file(const Component& component) {
+  try {
+    return component.folder->open(component.info.file);
+  } catch (const Error& error) {
+    if (error.is(sqlstate::kDamaged)) component.fail_check(error);
+    throw;
+  }
+}
+
+Location location_of(const Index& page, size_t block, uint32_t column) {
+  return page.locations[block * page.zones.columns.size() + column];
+}
+
+// Holds no descriptor between reads, since an export may have thousands of files.
+class ExportedFile final : public File {
+ public:
+  explicit ExportedFile(ComponentPtr component) : component_(std::move(component)) {}
+
+  uint64_t size() const override { return component_->info.bytes; }
+
+  // A file that is read from end to end is checked, so that a sender learns of its own damage.
+  Bytes read(uint64_t offset, size_t size) const override {
+    Bytes bytes = open_file(*component_)->read(offset, size);
+    const std::scoped_lock lock(mutex_);
+    if (offset == 0) checked_bytes_ = checksum_ = 0;
+    if (offset != checked_bytes_) return bytes;
+    checked_bytes_ += bytes.size();
+    checksum_ = checksum(bytes.view(), checksum_);
+    if ((bytes.size() < size || checked_bytes_ == this->size()) && checksum_ != component_->info.checksum) {
+      component_->fail_check(Error(sqlstate::kDamaged, "the file fails its checksum"));
+    }
+    return bytes;
+  }
+
+  void write(uint64_t /*offset*/, std::string_view /*bytes*/) override { panic("a component is immutable"); }
+  void sync() override {}
+
+ private:
+  ComponentPtr component_;
+  mutable std::mutex mutex_;
+  mutable uint64_t checked_bytes_ = 0;
+  mutable uint32_t checksum_ = 0;
+};
+
+}  // namespace
+
+void Component::fail_check(const Error& cause) const {
+  const Error error(sqlstate::kDamaged, "{} is damaged: {}", Folder::name_of(info.file), cause.message());
+  folder->report(info.file, error);
+  throw Error(error);
+}
+
+Bytes ComponentReader::read_bytes(uint64_t offset, size_t size) {
+  if (!file_) file_ = open_file(*component_);
+  Bytes bytes = file_->read(offset, size);
+  if (bytes.size() < size) component_->fail_check(Error(sqlstate::kDamaged, "the file is cut short"));
+  return bytes;
+}
+
+template <class Decode>
+auto ComponentReader::checked(const Bytes& bytes, Location location, Decode decode) const {
+  try {
+    if (checksum(bytes.view()) != location.checksum) {
+      throw Error(sqlstate::kDamaged, "the block at byte {} fails its checksum", location.offset);
+    }
+    Reader in(bytes);
+    return decode(in);
+  } catch (const Error& error) {
+    component_->fail_check(error);
+  }
+}
+
+std::shared_ptr<const Index> ComponentReader::index_at(Location location) {
+  return component_->folder->storage().cache.get<Index>({info().file, location.offset}, [&] {
+    return checked(read_bytes(location.offset, location.size), location,
+                   [](Reader& in) { return decode<Index>(in); });
+  });
+}
+
+std::shared_ptr<const Index> ComponentReader::root() { return index_at(info().root); }
+
+std::shared_ptr<const Index> ComponentReader::page(const Index& root, size_t entry) {
+  return index_at(root.locations[entry]);
+}
+
+Column ComponentReader::decode_column(const Bytes& bytes, const Index& page, size_t block,
+                                      uint32_t column) const {
+  return checked(bytes, location_of(page, block, column), [&](Reader& in) {
+    return decode_values(page.zones.columns[column].type, page.rows[block], in);
+  });
+}
+
+Batch ComponentReader::read(const Index& page, size_t block, std::span<const uint32_t> columns,
+                            std::span<const Type> types) {
+  const size_t stored_columns = page.zones.columns.size();
+  std::vector<std::pair<uint32_t, size_t>> wanted;  // In file order, each with its place in the result.
+  wanted.reserve(columns.size());
+  for (size_t place = 0; place < columns.size(); ++place) wanted.emplace_back(columns[place], place);
+  std::ranges::sort(wanted);
+
+  Batch batch{std::vector<Column>(columns.size()), page.rows[block]};
+  Bytes span;
+  uint64_t span_offset = 0;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const auto [column, place] = wanted[i];
+    if (column >= stored_columns) {
+      batch.columns[place] = Column::all_null(types[column], batch.rows);
+      continue;
+    }
+    const Location location = location_of(page, block, column);
+    if (location.offset >= span_offset + span.size()) {
+      uint64_t end = span_offset = location.offset;
+      for (size_t j = i; j < wanted.size() && wanted[j].first < stored_columns; ++j) {
+        const Location next = location_of(page, block, wanted[j].first);
+        if (next.offset > end + kGapBytesMax) break;
+        end = next.offset + next.size;
+      }
+      span = read_bytes(span_offset, end - span_offset);
+    }
+    batch.columns[place] =
+        decode_column(span.slice(location.offset - span_offset, location.size), page, block, column);
+  }
+  return batch;
+}
+
+std::shared_ptr<const Column> ComponentReader::read_cached(const Index& page, size_t block, uint32_t column) {
+  const Location location = location_of(page, block, column);
+  return component_->folder->storage().cache.get<Column>({info().file, location.offset}, [&] {
+    return decode_column(read_bytes(location.offset, location.size), page, block, column);
+  });
+}
+
+std::shared_ptr<File> export_file(ComponentPtr component) {
+  return std::make_shared<ExportedFile>(std::move(component));
+}
+
+}  // namespace millrace::lsm

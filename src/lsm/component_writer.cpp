@@ -1,0 +1,151 @@
+#include "lsm/component_writer.h"
+
+#include <numeric>
+
+#include "column/encoding.h"
+#include "lsm/keys.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr std::string_view kMagic = "Millrace";
+constexpr size_t kWriteBytesMin = 256 << 10;
+constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
+
+// One column of several blocks.
+struct EncodedColumn {
+  Buffer bytes;
+  std::vector<size_t> ends;
+  Column zones;
+
+  std::string_view block(size_t i) const {
+    const size_t begin = i == 0 ? 0 : ends[i - 1];
+    return bytes.view().substr(begin, ends[i] - begin);
+  }
+};
+
+EncodedColumn encode_blocks(const Column& column, std::span<const RowSpan> blocks, bool sorted) {
+  EncodedColumn encoded;
+  ColumnBuilder zones(column.type);
+  for (const RowSpan rows : blocks) {
+    const Column values = column.take(rows);
+    encode_values(values, Effort::kThorough, encoded.bytes);
+    if (encoded.ends.empty())
+      encoded.bytes.reserve(encoded.bytes.size() * (blocks.size() + blocks.size() / 8));
+    encoded.ends.push_back(encoded.bytes.size());
+    add_zone(values, sorted, zones);
+  }
+  encoded.zones = zones.view();
+  return encoded;
+}
+
+std::vector<Type> order_types(const Shape& shape) {
+  std::vector<Type> types;
+  for (const uint32_t column : shape.order()) types.push_back(shape.types[column]);
+  return types;
+}
+
+}  // namespace
+
+ComponentWriter::IndexBuilder::IndexBuilder(const Shape& shape)
+    : first_keys(order_types(shape)), zones(shape.types) {}
+
+ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape shape)
+    : component_(std::move(component)),
+      shape_(std::move(shape)),
+      order_(shape_.order()),
+      root_(shape_),
+      page_(shape_) {
+  component_->info.extent = kNoTime;
+  pending_.append(kMagic);
+  pending_.put(kFormatVersion);
+}
+
+std::vector<RowSpan> ComponentWriter::cut_blocks(const Batch& batch, RowSpan rows) const {
+  size_t fixed_bytes = 0;
+  std::vector<const Column*> long_texts;
+  for (const Column& column : batch.columns) {
+    fixed_bytes += column.type.width();
+    if (column.strings.chars.size() > kBlockBytesMax / 4) long_texts.push_back(&column);
+  }
+  const size_t rows_max =
+      std::min(component_->folder->storage().tuning.block_rows, kBlockBytesMax / fixed_bytes + 1);
+
+  std::vector<RowSpan> blocks;
+  while (!rows.empty()) {
+    // A short last block joins the one before it.
+    size_t count = rows.size() < rows_max + rows_max / 2 ? rows.size() : rows_max;
+    for (size_t i = 0, chars = 0; i < count && !long_texts.empty(); ++i) {
+      for (const Column* column : long_texts) chars += column->string(rows[i]).size();
+      if (chars > kBlockBytesMax) count = i + 1;
+    }
+    blocks.push_back(rows.first(count));
+    rows = rows.subspan(count);
+  }
+  return blocks;
+}
+
+void ComponentWriter::add(const Batch& batch, RowSpan rows) {
+  if (rows.empty()) return;
+  const std::vector<RowSpan> blocks = cut_blocks(batch, rows);
+  // Column by column, so that the one being gathered from stays in cache.
+  std::vector<EncodedColumn> columns;
+  for (uint32_t i = 0; i < shape_.types.size(); ++i)
+    columns.push_back(encode_blocks(batch.columns[i], blocks, i == order_[0]));
+
+  const Batch keys = project(batch, order_);
+  for (size_t block = 0; block < blocks.size(); ++block) {
+    page_.rows.push_back(blocks[block].size());
+    page_.first_keys.append(keys, blocks[block].first(1));
+    for (size_t i = 0; i < columns.size(); ++i) {
+      page_.locations.push_back(put(columns[i].block(block)));
+      page_.zones[i].append(columns[i].zones, 2 * block, 2 * block + 2);
+    }
+    if (page_.rows.size() == component_->folder->storage().tuning.page_blocks) end_page();
+    if (pending_.size() >= kWriteBytesMin) write_pending();
+  }
+  last_key_ = keys.take(rows.last(1));
+  component_->info.rows += rows.size();
+  component_->info.extent = hull(component_->info.extent, extent_of(columns[shape_.time].zones));
+}
+
+Location ComponentWriter::put(std::string_view bytes) {
+  const Location location{component_->info.bytes + pending_.size(), static_cast<uint32_t>(bytes.size()),
+                          checksum(bytes)};
+  pending_.append(bytes);
+  return location;
+}
+
+void ComponentWriter::end_page() {
+  const Index page = std::exchange(page_, IndexBuilder(shape_)).view();
+  root_.rows.push_back(std::reduce(page.rows.begin(), page.rows.end()));
+  root_.locations.push_back(put(to_bytes(page).view()));
+  root_.first_keys.append(page.first_keys, 0, 1);
+  for (size_t i = 0; i < shape_.types.size(); ++i) add_hull_of_zones(page.zones.columns[i], root_.zones[i]);
+}
+
+void ComponentWriter::write_pending() {
+  ComponentInfo& info = component_->info;
+  if (!file_) file_ = component_->folder->create(info.file);
+  file_->write(info.bytes, pending_.view());
+  info.checksum = checksum(pending_.view(), info.checksum);
+  info.bytes += pending_.size();
+  pending_.truncate(0);
+}
+
+ComponentPtr ComponentWriter::finish() {
+  if (component_->info.rows == 0) return nullptr;
+  if (!page_.rows.empty()) end_page();
+  const Index root = root_.view();
+  component_->info.root = put(to_bytes(root).view());
+  write_pending();
+  file_->sync();
+
+  BatchBuilder key_range(order_types(shape_));
+  key_range.append(root.first_keys, Rows{0});
+  key_range.append(last_key_, Rows{0});
+  component_->info.key_range = key_range.view();
+  return component_;
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,46 @@
+// Writing a component, in steps that a worker takes one at a time.
+#pragma once
+
+#include "lsm/component.h"
+
+namespace millrace::lsm {
+
+// The file is deleted unless the component that finish() returns gets into the manifest. Throws kIo.
+class ComponentWriter {
+ public:
+  // `component` has its file number and origins. The writer fills in the rest.
+  ComponentWriter(std::shared_ptr<Component> component, Shape shape);
+
+  // Adds `rows` of `batch`, which continue the sort order.
+  void add(const Batch& batch, RowSpan rows);
+  // Syncs the file. Nothing if no row was added.
+  ComponentPtr finish();
+
+ private:
+  class IndexBuilder {
+   public:
+    explicit IndexBuilder(const Shape& shape);
+    Index view() const { return {rows, locations, first_keys.view(), zones.view()}; }
+
+    std::vector<uint32_t> rows;
+    std::vector<Location> locations;
+    BatchBuilder first_keys;
+    BatchBuilder zones;
+  };
+
+  std::vector<RowSpan> cut_blocks(const Batch& batch, RowSpan rows) const;
+  Location put(std::string_view bytes);
+  void end_page();
+  void write_pending();
+
+  std::shared_ptr<Component> component_;
+  Shape shape_;
+  std::vector<uint32_t> order_;
+  std::shared_ptr<File> file_;
+  Buffer pending_;
+  IndexBuilder root_;
+  IndexBuilder page_;
+  Batch last_key_;
+};
+
+}  // namespace millrace::lsm

@@ -1,0 +1,58 @@
+// What a tree stores about itself. See docs/formats/lsm.md.
+#pragma once
+
+#include "base/time.h"
+#include "column/column.h"
+#include "lsm/shape.h"
+
+namespace millrace::lsm {
+
+// Of manifests and components.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// A checked piece of a file.
+struct Location {
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+struct ComponentInfo {
+  uint64_t file = 0;
+  uint64_t bytes = 0;
+  uint32_t checksum = 0;  // Of the whole file.
+  Location root;
+  uint64_t rows = 0;
+  TimeRange extent;
+  Batch key_range;             // The sort columns of its first and its last row.
+  Position last_position = 0;  // No row in it was logged later.
+  bool merged = false;
+};
+
+struct Commit {
+  Position position = 0;
+  Bytes note;
+};
+
+// A slice that was left in memory: every row in `time` from position `first` on.
+struct UnsavedSlice {
+  TimeRange time;
+  Position first = 0;
+};
+
+// Every row logged up to `through` is in a component, in `carried`, or described by `unsaved`.
+struct Checkpoint {
+  Commit durable;  // The last before any unsaved row.
+  Position through = 0;
+  std::vector<UnsavedSlice> unsaved;
+  Bytes carried;  // An encoded Batch of stray rows, too few for a file.
+  std::vector<Type> types;
+};
+
+struct Manifest {
+  Checkpoint checkpoint;
+  Timestamp cutoff = kBeginningOfTime;
+  std::vector<ComponentInfo> components;
+};
+
+}  // namespace millrace::lsm

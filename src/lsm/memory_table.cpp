@@ -1,0 +1,297 @@
+#include "lsm/memory_table.h"
+
+#include <numeric>
+
+#include "lsm/keys.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr size_t kCountedPeriodsMax = 4096;
+
+Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().begin; }
+
+}  // namespace
+
+void FlushedTimes::add(TimeRange range) {
+  if (ranges_.empty() || range.begin > end_) ranges_.push_back(range);
+  ranges_.back().end = end_ = std::max(end_, range.end);
+}
+
+bool FlushedTimes::search(Timestamp time) const {
+  return std::ranges::upper_bound(ranges_, time, {}, &TimeRange::end)->contains(time);
+}
+
+MemoryTable::MemoryTable(Shape shape, const Tuning& tuning)
+    : shape_(std::move(shape)), tuning_(tuning), strays_({}, shape_.types) {}
+
+void MemoryTable::widen(std::span<const Type> types) {
+  for (size_t i = shape_.types.size(); i < types.size(); ++i) {
+    shape_.types.push_back(types[i]);
+    strays_.add_column(types[i]);
+    for (const auto& slice : slices_) slice->add_column(types[i]);
+  }
+}
+
+size_t MemoryTable::memory_bytes() const {
+  size_t bytes = strays_.memory_bytes();
+  for (const auto& slice : slices_) bytes += slice->memory_bytes();
+  return bytes;
+}
+
+size_t MemoryTable::committed_rows() const {
+  size_t rows = strays_.committed();
+  for (const auto& slice : slices_) rows += slice->committed();
+  return rows;
+}
+
+std::vector<SliceView> MemoryTable::views() const {
+  std::vector<SliceView> views;
+  views.reserve(slices_.size() + 1);
+  if (strays_.committed() > 0) views.push_back(strays_.view());
+  for (const auto& slice : slices_) {
+    if (slice->committed() > 0) views.push_back(slice->view());
+  }
+  return views;
+}
+
+Slice* MemoryTable::slice_at(Timestamp time) const {
+  const auto later = std::ranges::upper_bound(slices_, time, {}, begin_of);
+  return later != slices_.begin() && later[-1]->time().contains(time) ? later[-1].get() : nullptr;
+}
+
+// The strays' route comes first, even if it has no rows.
+std::vector<MemoryTable::Route> MemoryTable::split(std::span<const int64_t> times, RowSpan rows) {
+  std::vector<Route> routes;
+  routes.reserve(8);
+  routes.push_back({&strays_});
+  TimeRange known = kNoTime;
+  Rows* out = nullptr;
+  for (size_t i = 0; i < rows.size();) {
+    if (const Timestamp time = timestamp(times[rows[i]]); !known.contains(time)) {
+      Slice* slice = slice_at(time);
+      known = slice != nullptr
+                  ? slice->time()
+                  : TimeRange{floor_to(time, kSliceWidth), floor_to(time, kSliceWidth) + kSliceWidth};
+      auto found = std::ranges::find(routes, slice != nullptr ? slice : &strays_, &Route::slice);
+      if (found == routes.end()) found = routes.insert(found, {slice});
+      out = &found->rows;
+      if (out->empty()) out->reserve(std::min<size_t>(rows.size() - i, 1024));
+    }
+    const size_t first = i++;
+    while (i < rows.size() && known.contains(timestamp(times[rows[i]]))) ++i;
+    out->insert(out->end(), rows.begin() + first, rows.begin() + i);
+  }
+  return routes;
+}
+
+void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows, TimeRange insertable) {
+  // The period after a busy one will be busy too. Asking for a few rows keeps wrong clocks from opening it.
+  const size_t follower_rows_min = tuning_.slice_rows_min / 512 + 1;
+  for (const uint32_t row : rows) {
+    const Timestamp time = timestamp(times[row]);
+    if (!insertable.contains(time)) continue;
+    if (stray_counts_.size() == kCountedPeriodsMax) stray_counts_.clear();
+    const Timestamp period = floor_to(time, kSliceWidth);
+    const size_t count = ++stray_counts_[micros(period)];
+    const Slice* before = count % follower_rows_min == 0 ? slice_at(period - kSliceWidth) : nullptr;
+    if (count % tuning_.slice_rows_min == 0 ||
+        (before != nullptr && before->size() >= tuning_.slice_rows_min)) {
+      ripe_.push_back(period);
+    }
+  }
+}
+
+bool MemoryTable::open_ripe_slices() {
+  for (const Timestamp period : ripe_) {
+    if (slice_at(period) != nullptr) continue;
+    if (const Slice* before = slice_at(period - kSliceWidth))
+      expected_rows_ = before->size() + before->size() / 8;
+    slices_.insert(std::ranges::upper_bound(slices_, period, {}, begin_of),
+                   std::make_unique<Slice>(TimeRange{period, period + kSliceWidth}, shape_.types));
+  }
+  return !std::exchange(ripe_, {}).empty();
+}
+
+std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batch& batch, RowSpan rows,
+                                                   TimeRange insertable) {
+  const auto times = batch.columns[shape_.time].as<int64_t>();
+  std::vector<Route> routes = split(times, rows);
+  count_strays(times, routes.front().rows, insertable);
+  // A slice must get all of its period's rows at its first position, so none of them may be a stray already.
+  if (position > strays_.last_position() && open_ripe_slices()) return split(times, rows);
+  return routes;
+}
+
+// Decides the rows of one batch. Rows with one key have one time and so one route, where they are in order.
+class MemoryTable::Admission {
+ public:
+  Admission(MemoryTable& table, const Batch& batch, TimeRange insertable, const FlushedTimes& flushed,
+            std::span<Verdict> verdicts)
+      : table_(table),
+        key_(table.shape_.key),
+        batch_(batch),
+        times_(batch.columns[table.shape_.time].as<int64_t>()),
+        hashes_(hash_rows(batch, key_)),
+        insertable_(insertable),
+        flushed_(flushed),
+        verdicts_(verdicts) {}
+
+  IdentitySet& prepare(const Route& route) {
+    IdentitySet& set = route.slice->identity(key_, route.rows.size(), table_.expected_rows(*route.slice));
+    for (size_t i = 0; i < std::min(kPrefetchRows, route.rows.size()); ++i)
+      set.prefetch(tag_of(route.rows[i]));
+    return set;
+  }
+
+  // Leaves only the new rows in the route.
+  void decide(Route& route, IdentitySet& set) {
+    Held held{*route.slice, route.rows};
+    const Slice::StrayFilter* filter = route.slice == &table_.strays_ ? nullptr : &stray_filter(*route.slice);
+    const size_t size = route.slice->size();
+    const std::span<uint32_t> rows = route.rows;
+    size_t inserted = 0;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (i + kPrefetchRows < rows.size()) set.prefetch(tag_of(rows[i + kPrefetchRows]));
+      const uint32_t row = rows[i];
+      const IdentitySet::Tag tag = tag_of(row);
+      IdentitySet::Slot& slot = set.probe(tag, [&](uint32_t other) { return judge(row, held, other); });
+      if (slot.taken() || (filter != nullptr && (*filter)[bit_of(tag)] && judge_by_strays(row))) continue;
+      const Timestamp time = timestamp(times_[row]);
+      if (flushed_.contains(time)) {
+        verdicts_[row] = Verdict::kUnknown;
+      } else if (!insertable_.contains(time)) {
+        verdicts_[row] = Verdict::kAbsent;
+      } else {
+        verdicts_[row] = Verdict::kInserted;
+        slot = {tag, static_cast<uint32_t>(size + inserted)};
+        rows[inserted++] = row;
+      }
+    }
+    route.rows.resize(inserted);
+    route.slice->note_entered(inserted);
+  }
+
+ private:
+  static constexpr size_t kPrefetchRows = 24;
+
+  // A slice's rows, followed by those of this batch that are about to join them.
+  struct Held {
+    const Slice& slice;
+    RowSpan joining;
+    std::optional<Batch> rows;
+  };
+
+  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row]); }
+  static size_t bit_of(IdentitySet::Tag tag) { return (tag >> 1) % Slice::StrayFilter().size(); }
+
+  // If `row` has the key of the held row `other`, gives it its verdict.
+  [[gnu::noinline]] bool judge(uint32_t row, Held& held, size_t other) {
+    const bool stored = other < held.slice.size();
+    if (stored && !held.rows) held.rows = held.slice.all_rows();
+    const Batch& rows = stored ? *held.rows : batch_;
+    if (!stored) other = held.joining[other - held.slice.size()];
+    for (const uint32_t column : key_) {
+      if (compare_values(batch_.columns[column], row, rows.columns[column], other) != 0) return false;
+    }
+    verdicts_[row] = compare_records(batch_, row, rows, other);
+    return true;
+  }
+
+  [[gnu::noinline]] bool judge_by_strays(uint32_t row) {
+    Held held{table_.strays_};
+    return table_.strays_.identity(key_, 0, 0)
+        .probe(tag_of(row), [&](uint32_t other) { return judge(row, held, other); })
+        .taken();
+  }
+
+  // No stray joins a period that has a slice, so this is worked out once.
+  const Slice::StrayFilter& stray_filter(Slice& slice) const {
+    if (slice.stray_filter) return *slice.stray_filter;
+    const Batch strays = table_.strays_.all_rows();
+    Slice::StrayFilter& filter = slice.stray_filter.emplace();
+    for (const uint64_t hash :
+         hash_rows(strays.take(rows_within(strays.columns[table_.shape_.time], slice.time())), key_)) {
+      filter.set(bit_of(IdentitySet::tag_of(hash)));
+    }
+    return filter;
+  }
+
+  MemoryTable& table_;
+  std::span<const uint32_t> key_;
+  const Batch& batch_;
+  std::span<const int64_t> times_;
+  std::vector<uint64_t> hashes_;
+  TimeRange insertable_;
+  const FlushedTimes& flushed_;
+  std::span<Verdict> verdicts_;
+};
+
+void MemoryTable::admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
+                        const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now) {
+  invariant(!shape_.key.empty(), "only records with a key are admitted");
+  std::vector<Route> routes = route(position, batch, rows, insertable);
+  Admission admission(*this, batch, insertable, flushed, verdicts);
+  std::vector<IdentitySet*> sets;
+  sets.reserve(routes.size());
+  for (const Route& route : routes) sets.push_back(route.rows.empty() ? nullptr : &admission.prepare(route));
+  for (size_t i = 0; i < routes.size(); ++i) {
+    Route& route = routes[i];
+    if (route.rows.empty()) continue;
+    admission.decide(route, *sets[i]);
+    route.slice->append(position, batch, route.rows, expected_rows(*route.slice));
+    if (!route.rows.empty()) route.slice->touched = now;
+  }
+}
+
+void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, Instant now) {
+  for (const Route& route : route(position, batch, rows, {})) {
+    route.slice->append(position, batch, route.rows, expected_rows(*route.slice));
+    route.slice->touched = now;
+  }
+}
+
+Batch MemoryTable::staged(Position position) const {
+  BatchBuilder out(shape_.types);
+  size_t rows_max = strays_.size() - strays_.committed();
+  for (const auto& slice : slices_) rows_max += slice->size() - slice->committed();
+  out.reserve(std::min<size_t>(rows_max, 8192));
+  for (const auto& slice : slices_) slice->copy_staged(position, out);
+  strays_.copy_staged(position, out);
+  return out.view();
+}
+
+void MemoryTable::commit(Position position, const Commit& preceding) {
+  strays_.commit(position, preceding);
+  for (const auto& slice : slices_) slice->commit(position, preceding);
+}
+
+void MemoryTable::discard_staged() {
+  strays_.discard_staged();
+  for (const auto& slice : slices_) slice->discard_staged();
+}
+
+void MemoryTable::restore_strays(const Batch& batch) {
+  Rows all(batch.rows);
+  std::iota(all.begin(), all.end(), 0);
+  strays_.append(0, batch, all, 0);
+  strays_.commit(0, {});
+}
+
+void MemoryTable::release(TimeRange time, size_t rows, const Commit& flushed_at) {
+  const auto slice = std::ranges::lower_bound(slices_, time.begin, {}, begin_of);
+  if ((*slice)->size() == rows) {
+    slices_.erase(slice);
+  } else {
+    (*slice)->retain({}, rows, shape_.types, flushed_at);
+  }
+  stray_counts_.clear();
+}
+
+void MemoryTable::release_strays(size_t rows, Rows carried) {
+  if (carried.size() == rows) return;
+  strays_.retain(std::move(carried), rows, shape_.types, {});
+  stray_counts_.clear();
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,85 @@
+// The rows of a tree that are not yet in components.
+//
+// A busy period of event time has a slice to itself. All other rows (a sparse stream, a load of history, a
+// wrong clock) share one slice of strays. From the position of its first row on, a period's slice takes every
+// row of that period, so a Checkpoint can describe it by those two facts alone.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "lsm/slice.h"
+#include "lsm/tuning.h"
+
+namespace millrace::lsm {
+
+// The event times that have rows on disk which an admission has not searched.
+class FlushedTimes {
+ public:
+  // In the order of their beginnings.
+  void add(TimeRange range);
+  bool contains(Timestamp time) const { return time < end_ && search(time); }
+
+ private:
+  bool search(Timestamp time) const;
+
+  std::vector<TimeRange> ranges_;
+  Timestamp end_ = kBeginningOfTime;
+};
+
+class MemoryTable {
+ public:
+  using Slices = std::vector<std::unique_ptr<Slice>>;
+
+  MemoryTable(Shape shape, const Tuning& tuning);
+
+  const Shape& shape() const { return shape_; }
+  void widen(std::span<const Type> types);
+
+  // In order of time.
+  const Slices& slices() const { return slices_; }
+  const Slice& strays() const { return strays_; }
+  size_t memory_bytes() const;
+  size_t committed_rows() const;
+  std::vector<SliceView> views() const;
+
+  // As in Tree.
+  void admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
+             const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now);
+  void append(Position position, const Batch& batch, RowSpan rows, Instant now);
+  Batch staged(Position position) const;
+  void commit(Position position, const Commit& preceding);
+  void discard_staged();
+
+  // Adds rows that are committed, but whose positions are not known.
+  void restore_strays(const Batch& batch);
+  // After a flush as of `flushed_at`: drops the first `rows` rows of the slice for `time`.
+  void release(TimeRange time, size_t rows, const Commit& flushed_at);
+  // Likewise for the strays, except those in `carried`.
+  void release_strays(size_t rows, Rows carried);
+
+ private:
+  // The rows of one call that belong to one slice.
+  struct Route {
+    Slice* slice;
+    Rows rows;
+  };
+
+  class Admission;
+
+  Slice* slice_at(Timestamp time) const;
+  std::vector<Route> route(Position position, const Batch& batch, RowSpan rows, TimeRange insertable);
+  std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
+  void count_strays(std::span<const int64_t> times, RowSpan rows, TimeRange insertable);
+  bool open_ripe_slices();
+  size_t expected_rows(const Slice& slice) const { return &slice == &strays_ ? 0 : expected_rows_; }
+
+  Shape shape_;
+  const Tuning& tuning_;
+  Slices slices_;
+  Slice strays_;
+  boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
+  std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
+  size_t expected_rows_ = 0;                                   // In a slice, going by the last ones.
+};
+
+}  // namespace millrace::lsm

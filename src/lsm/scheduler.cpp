@@ -1,0 +1,122 @@
+#include "lsm/scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "base/handle.h"
+#include "lsm/folder.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr Duration kTick = 500ms;
+
+}  // namespace
+
+Scheduler::Scheduler(Runtime& runtime, Tuning tuning)
+    : runtime_(runtime),
+      storage_(std::make_shared<Storage>(runtime, tuning)),
+      slices_memory_(runtime.memory()) {
+  for (const std::string& name : runtime.disk().list(Storage::kTrash))
+    storage_->discard(fmt::format("{}/{}", Storage::kTrash, name));
+  tick();
+}
+
+Scheduler::~Scheduler() { invariant(members_.empty(), "the scheduler outlives its trees"); }
+
+bool Scheduler::has_room() const {
+  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() &&
+         free_disk_bytes_ >= storage_->tuning.free_bytes_min;
+}
+
+bool Scheduler::short_of_memory() const {
+  return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 8 * 7;
+}
+
+void Scheduler::hold_merges(bool held) {
+  merges_held_ = held;
+  poke();
+}
+
+std::shared_ptr<void> Scheduler::enrol(Member& member) {
+  members_.push_back(&member);
+  return on_release([this, &member] { std::erase(members_, &member); });
+}
+
+void Scheduler::account_memory(size_t bytes_before, size_t bytes_now) {
+  slices_memory_.set(slices_memory_.bytes() + bytes_now - bytes_before);
+  if (flushes_running_ == 0 && short_of_memory()) poke();
+}
+
+void Scheduler::poke() {
+  if (poke_) return;
+  poke_ = runtime_.after(0us, [this] {
+    poke_ = nullptr;
+    start_flushes();
+    start_merges();
+  });
+}
+
+void Scheduler::tick() {
+  tick_ = runtime_.after(kTick, [this] { tick(); });
+  try {
+    free_disk_bytes_ = runtime_.disk().free_bytes();
+  } catch (const Error& error) {
+    spdlog::warn("cannot tell how much disk is free: {}", error.message());
+  }
+  runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
+  start_flushes();
+  start_merges();
+  delete_discarded();
+}
+
+Scheduler::Turn Scheduler::take_turn(size_t& running) {
+  ++running;
+  return on_release([this, &running] {
+    --running;
+    poke();
+  });
+}
+
+// A flush spends much of its time in syncs, so one more runs than there are workers to keep busy.
+void Scheduler::start_flushes() {
+  const size_t flushes_max = runtime_.worker_count() / 2 + 1;
+  for (size_t asked = 0; asked < members_.size() && flushes_running_ < flushes_max; ++asked) {
+    Member& member = *members_[next_member_++ % members_.size()];
+    if (member.flush_due()) member.flush(take_turn(flushes_running_), false);
+  }
+  while (flushes_running_ < flushes_max && short_of_memory() && !members_.empty()) {
+    Member& largest = **std::ranges::max_element(members_, {}, &Member::flushable_bytes);
+    if (largest.flushable_bytes() == 0) return;
+    ++runtime_.metrics()["lsm_pressure_flushes_total"];
+    largest.flush(take_turn(flushes_running_), true);
+  }
+}
+
+void Scheduler::start_merges() {
+  while (!merges_held_ && merges_running_ < std::max<size_t>(1, runtime_.worker_count() / 2)) {
+    Member* smallest = nullptr;
+    uint64_t smallest_bytes = free_disk_bytes_ / 2;
+    for (Member* member : members_) {
+      const uint64_t bytes = member->next_merge_bytes();
+      if (bytes != 0 && bytes < smallest_bytes) std::tie(smallest, smallest_bytes) = std::pair(member, bytes);
+    }
+    if (smallest == nullptr) return;
+    smallest->merge(take_turn(merges_running_));
+  }
+}
+
+void Scheduler::delete_discarded() {
+  for (std::string& path : storage_->take_discarded()) {
+    const auto remove = [storage = storage_, path = std::move(path)] {
+      try {
+        storage->runtime.disk().remove(path);
+      } catch (const Error&) {
+        storage->discard(path);
+      }
+    };
+    runtime_.submit(Priority::kScan, remove, [] {});
+  }
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,233 @@
+#include "lsm/upkeep.h"
+
+#include <spdlog/spdlog.h>
+
+#include "lsm/flush.h"
+#include "lsm/merge.h"
+#include "lsm/merge_policy.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+// How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
+constexpr Duration kHintedQuietMin = 500ms;
+constexpr Duration kQuietMin = 40s;
+// After this long without a flush, all buckets count as closed.
+constexpr Duration kIdleMin = 2min;
+constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
+constexpr size_t kStrayBytesMax = size_t{64} << 20;
+constexpr size_t kFlushSlicesMax = 16;
+
+// Job is a SliceFlush or a Merge.
+template <class Job>
+Task<ComponentPtr> run_steps(Runtime& runtime, Priority priority, std::shared_ptr<Job> job) {
+  while (co_await offload(runtime, priority, [job] { return job->step(); })) {
+  }
+  co_return co_await offload(runtime, priority, [job] { return job->finish(); });
+}
+
+}  // namespace
+
+struct Upkeep::FlushPlan {
+  Commit at;
+  Shape shape;
+  std::vector<SliceView> slices;
+  SliceView strays;
+  size_t carried_rows_max;
+  Checkpoint checkpoint;
+};
+
+Upkeep::Upkeep(Scheduler& scheduler, Contents& contents, std::function<void()> on_flushed)
+    : scheduler_(scheduler),
+      runtime_(scheduler.storage()->runtime),
+      tuning_(scheduler.storage()->tuning),
+      contents_(contents),
+      on_flushed_(std::move(on_flushed)),
+      last_flush_(runtime_.now()),
+      enrolment_(scheduler.enrol(*this)) {}
+
+void Upkeep::persist_through(Position position) {
+  persist_through_ = std::max(persist_through_, std::min(position, contents_.committed.position));
+  if (flush_due()) scheduler_.poke();
+}
+
+void Upkeep::check_strays() {
+  if (strays_overflow() && can_flush()) scheduler_.poke();
+}
+
+// A checkpoint must not go back, so none is made while the log is replayed up to the last one.
+bool Upkeep::can_flush() const {
+  return !flushing_ && contents_.committed.position >= contents_.store.checkpoint().through;
+}
+
+bool Upkeep::is_due(const Slice& slice) const {
+  if (slice.committed() == 0 && slice.size() > 0) return false;
+  const bool hinted = slice.time().end <= std::max(flush_before_, contents_.cutoff);
+  return runtime_.now() - slice.touched >= (hinted ? kHintedQuietMin : kQuietMin) ||
+         slice.memory_bytes() > kSliceBytesMax ||
+         (slice.size() > 0 && slice.preceding().position < persist_through_);
+}
+
+bool Upkeep::strays_overflow() const {
+  const Slice& strays = contents_.memory.strays();
+  return strays.committed() >= tuning_.stray_rows_max ||
+         (strays.memory_bytes() > kStrayBytesMax && strays.committed() > strays.size() / 2);
+}
+
+bool Upkeep::flush_due() {
+  return can_flush() &&
+         (contents_.store.checkpoint().durable.position < persist_through_ || strays_overflow() ||
+          std::ranges::any_of(
+              contents_.memory.slices(), [this](const auto& slice) { return is_due(*slice); }));
+}
+
+size_t Upkeep::flushable_bytes() const {
+  return can_flush() && contents_.memory.committed_rows() > 0 ? contents_.memory.memory_bytes() : 0;
+}
+
+Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
+  const MemoryTable& memory = contents_.memory;
+  FlushPlan plan{contents_.committed, memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max};
+  plan.checkpoint = {.durable = plan.at, .through = plan.at.position, .types = plan.shape.types};
+
+  // The oldest slices are the least likely to get more rows.
+  const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
+  size_t bytes_freed =
+      plan.strays.batch.rows > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
+  for (const auto& slice : memory.slices()) {
+    const bool wanted = bytes_freed < bytes_wanted && slice->committed() > 0;
+    if ((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) {
+      plan.slices.push_back(slice->view());
+      bytes_freed += slice->memory_bytes();
+    } else if (slice->committed() > 0) {
+      plan.checkpoint.unsaved.push_back({slice->time(), slice->first_position()});
+      if (slice->preceding().position < plan.checkpoint.durable.position)
+        plan.checkpoint.durable = slice->preceding();
+    }
+  }
+  if (bytes_freed < bytes_wanted) plan.carried_rows_max = 0;
+  return plan;
+}
+
+void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
+  scope_.spawn(run_guarded(run_flush(plan_flush(to_free_memory)), std::move(turn), flushing_));
+}
+
+Task<> Upkeep::run_flush(FlushPlan plan) {
+  Store& store = contents_.store;
+  Store::Edit edit{.cutoff = contents_.cutoff};
+  const auto write = [&](Batch rows, Position last_position) -> Task<> {
+    auto job = std::make_shared<SliceFlush>(
+        std::move(rows), store.new_component(store.generation() + 1, last_position, false), plan.shape);
+    edit.added.push_back(co_await run_steps(runtime_, Priority::kFlush, std::move(job)));
+  };
+
+  StraySplit strays = co_await offload(
+      runtime_, Priority::kFlush,
+      [strays = plan.strays, shape = plan.shape, cutoff = edit.cutoff, rows_max = plan.carried_rows_max] {
+        return split_strays(strays, shape, cutoff, rows_max);
+      });
+  // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
+  if (strays.written.rows > 0)
+    co_await write(std::move(strays.written),
+                   strays.last_written > 0 ? strays.last_written : plan.at.position);
+  for (const SliceView& slice : plan.slices) {
+    if (slice.batch.rows > 0 && slice.time.end > edit.cutoff)
+      co_await write(slice.batch, slice.position_of(slice.batch.rows - 1));
+  }
+  plan.checkpoint.carried = strays.carried_bytes;
+  edit.checkpoint = plan.checkpoint;
+  co_await store.apply(edit);
+
+  contents_.memory.release_strays(plan.strays.batch.rows, std::move(strays.carried));
+  for (const SliceView& slice : plan.slices) contents_.memory.release(slice.time, slice.batch.rows, plan.at);
+  if (!edit.added.empty()) {
+    last_flush_ = runtime_.now();
+    // Strays reach far back, and say nothing of how far the slices have got.
+    if (!plan.slices.empty() || contents_.memory.slices().empty())
+      last_flush_begin_ = edit.added.back()->info.extent.begin;
+  }
+  ++runtime_.metrics()["lsm_flushes_total"];
+  runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(edit.added);
+  on_flushed_();
+}
+
+const std::vector<Components>& Upkeep::due_merges() {
+  const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : last_flush_begin_;
+  const auto& components = contents_.store.components();
+  if (planned_components_.lock() != components || planned_closed_through_ != closed_through) {
+    due_merges_ = plan_merges(*components, closed_through, tuning_);
+    std::ranges::sort(due_merges_, {}, bytes_of);
+    planned_components_ = components;
+    planned_closed_through_ = closed_through;
+  }
+  return due_merges_;
+}
+
+uint64_t Upkeep::merge_backlog_bytes() {
+  uint64_t bytes = 0;
+  for (const Components& inputs : due_merges()) bytes += bytes_of(inputs);
+  return bytes;
+}
+
+bool Upkeep::has_expired_component() const {
+  for (const ComponentPtr& component : *contents_.store.components()) {
+    if (component->info.extent.begin >= contents_.cutoff) break;
+    if (component->info.extent.end <= contents_.cutoff) return true;
+  }
+  return false;
+}
+
+// Dropping what has expired takes a merge's turn, as the smallest of merges.
+uint64_t Upkeep::next_merge_bytes() {
+  if (merging_) return 0;
+  if (has_expired_component()) return 1;
+  return due_merges().empty() ? 0 : bytes_of(due_merges().front());
+}
+
+void Upkeep::merge(Scheduler::Turn turn) {
+  Store::Edit drop{.cutoff = contents_.cutoff};
+  std::ranges::copy_if(
+      *contents_.store.components(), std::back_inserter(drop.removed),
+      [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
+  runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
+  Task<> work =
+      drop.removed.empty() ? run_merge(due_merges().front()) : contents_.store.apply(std::move(drop));
+  scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
+}
+
+Task<> Upkeep::run_merge(Components inputs) {
+  uint64_t generation = 0;
+  Position last_position = 0;
+  for (const ComponentPtr& input : inputs) {
+    generation = std::max(generation, input->generation);
+    last_position = std::max(last_position, input->info.last_position);
+  }
+  Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff};
+  auto job = std::make_shared<Merge>(inputs, contents_.store.new_component(generation, last_position, true),
+                                     contents_.memory.shape(), edit.cutoff);
+  if (ComponentPtr output = co_await run_steps(runtime_, Priority::kMerge, std::move(job)))
+    edit.added.push_back(std::move(output));
+  co_await contents_.store.apply(std::move(edit));
+  ++runtime_.metrics()["lsm_merges_total"];
+  runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);
+}
+
+// Failed work leaves nothing behind but a file that is then deleted, so it can simply be tried again.
+Task<> Upkeep::run_guarded(Task<> work, Scheduler::Turn turn, bool& running) {
+  running = true;
+  try {
+    co_await work;
+    running = false;
+    co_return;
+  } catch (const Error& error) {
+    spdlog::warn("a flush or merge failed, and will be tried again: {}", error.message());
+    ++runtime_.metrics()["lsm_failed_writes_total"];
+  }
+  turn = nullptr;
+  co_await sleep(runtime_, kRetryDelay);
+  running = false;
+}
+
+}  // namespace millrace::lsm
