@@ -1,0 +1,1 @@
+millrace_layer(feed USES millrace_partition TEST_USES millrace_sim)
