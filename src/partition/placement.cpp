@@ -9,7 +9,9 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
   const auto placed = moved.placed_at.find(self);
   if (placed == moved.placed_at.end()) return {moved.founders, table.created_at};
   // A founder that left and has come back is a newcomer like any other.
-  return {{}, placed->second};
+  Replicas others = moved.founders;
+  std::erase(others, self);
+  return {others, placed->second};
 }
 
 std::string directory_of(TableId table) { return fmt::format("tables/{}", table); }
