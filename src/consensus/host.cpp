@@ -28,12 +28,22 @@ class Host::Impl {
   Group& open(GroupId id, GroupOptions options, StateMachine& machine) {
     invariant(find(id) == nullptr, "a group is opened once");
     invariant(!options.first_members.empty(), "a group has members");
+    placed_at_[id] = options.placed_at;
     auto replica = std::make_unique<Replica>(services_, id, std::move(options), machine);
     return *replicas_.emplace(id, std::move(replica)).first->second;
   }
 
   void close(GroupId id) {
     if (replicas_.erase(id) > 0) tasks_.spawn(snapshots_.discard(id));
+  }
+
+  // Dropping is forgetting too: opened again from a stale catalog, the replica must not pass for new.
+  void drop(GroupId id) {
+    close(id);
+    const auto placed_at = placed_at_.extract(id);
+    if (placed_at && log.horizon() && placed_at.mapped() > *log.horizon())
+      log.set_horizon(placed_at.mapped());
+    log.drop(id);
   }
 
   Replica* find(GroupId id) const {
@@ -153,6 +163,7 @@ class Host::Impl {
   Snapshots snapshots_;
   Services services_;
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  std::map<GroupId, uint64_t> placed_at_;
   std::vector<GroupId> woken_;
   Instant oldest_since_;
   Metrics::Value& log_bytes_;
@@ -181,10 +192,7 @@ Group& Host::open(GroupId id, GroupOptions options, StateMachine& machine) {
 
 void Host::close(GroupId id) { impl_->close(id); }
 
-void Host::drop(GroupId id) {
-  close(id);
-  impl_->log.drop(id);
-}
+void Host::drop(GroupId id) { impl_->drop(id); }
 
 Group* Host::find(GroupId id) const { return impl_->find(id); }
 

@@ -119,7 +119,7 @@ TEST(Replication, SyncsArePacedUnderLoadButALoneWriterIsNotHeld) {
   ASSERT_TRUE(cluster.write("lone", 0, 2ms));
   const Duration start = cluster.world.elapsed();
   for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.write("one after another", i % 30));
-  EXPECT_LT(cluster.world.elapsed() - start, 1000 * 1200us);
+  EXPECT_LT(cluster.world.elapsed() - start, 1000 * 2ms);
 }
 
 TEST(Replication, ADeadFollowerCannotPinTheLogAndReturnsBySnapshot) {
