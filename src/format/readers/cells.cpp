@@ -2,7 +2,8 @@
 
 #include <simdjson.h>
 
-#include "format/parse.h"
+#include <functional>
+
 #include "format/pg_binary.h"
 #include "format/print.h"
 
@@ -21,6 +22,11 @@ std::string printable(std::string_view raw, size_t bytes_max) {
     }
   }
   return text;
+}
+
+Cells::Cells(const ReadOptions& options)
+    : options_(options), width_(options.schema.size()), builder_(types_of(options.schema)) {
+  for (const Field& field : options.schema) parsers_.emplace_back(field.type, options.values);
 }
 
 void Cells::add_undeclared(std::string_view name, std::string_view json) {
@@ -60,6 +66,7 @@ void Cells::end_record(uint64_t line, std::string_view raw) {
     faults_.emplace(rows(), Fault{std::move(*fault_), std::nullopt});
   }
   origins_.push_back({line, raw});
+  if (rows() == kBlockRows) convert_block();
 }
 
 template <class Append>
@@ -69,8 +76,6 @@ void Cells::convert_column(size_t column, ColumnBuilder& out, Append append) {
     faults_.try_emplace(row, Fault{std::move(cause), column});
   };
   for (size_t row = 0; row < rows(); ++row) {
-    // Only the first fault is reported, so what follows one is not worth parsing.
-    if (!faults_.empty() && !options_.keep_invalid && row >= faults_.begin()->first) return;
     const std::string_view cell = cells_[row * width_ + column];
     if (cell.data() == nullptr) {
       if (not_null) add_fault(row, Error("23502", "the value is missing, and the column is NOT NULL"));
@@ -93,40 +98,41 @@ Error Cells::located(size_t row, const Fault& fault) const {
                printable(fault.cause.message()));
 }
 
-Records Cells::convert() {
-  BatchBuilder builder(types_of(options_.schema));
-  builder.reserve(rows());
+void Cells::convert_block() {
   for (size_t column = 0; column < width_; ++column) {
     if (options_.syntax == Syntax::kCopyBinary) {
-      convert_column(column, builder[column], parse_binary);
+      convert_column(column, builder_[column], parse_binary);
     } else {
-      const ValueParser parser(options_.schema[column].type, options_.values);
-      convert_column(column, builder[column],
-                     [&](std::string_view text, ColumnBuilder& out) { parser.append(text, out); });
+      convert_column(column, builder_[column], std::bind_front(&ValueParser::append, &parsers_[column]));
     }
   }
-
-  Records records{.first_row = rows_before_ + 1};
   for (const auto& [row, fault] : faults_) {
     if (!options_.keep_invalid) throw located(row, fault);
-    records.invalid.push_back(
-        {records.first_row + row, printable(origins_[row].raw, kRecordBytesMax), located(row, fault)});
+    records_.invalid.push_back({records_.first_row + converted_rows_ + row,
+                                printable(origins_[row].raw, kRecordBytesMax), located(row, fault)});
   }
-  records.batch = builder.view();
-  if (!faults_.empty()) {
-    Rows valid;
-    for (uint32_t row = 0; row < rows(); ++row) {
-      if (!faults_.contains(row)) valid.push_back(row);
-    }
-    records.batch = records.batch.take(valid);
-  }
-
-  rows_before_ += rows();
-  cells_.clear();
+  converted_rows_ += rows();
   origins_.clear();
   faults_.clear();
   kept_.clear();
-  return records;
+}
+
+Records Cells::take() {
+  convert_block();
+  records_.batch = std::exchange(builder_, BatchBuilder(types_of(options_.schema))).view();
+  if (!records_.invalid.empty()) {
+    Rows valid;
+    auto invalid = records_.invalid.begin();
+    for (uint32_t row = 0; row < converted_rows_; ++row) {
+      if (invalid != records_.invalid.end() && invalid->row == records_.first_row + row) {
+        ++invalid;
+      } else {
+        valid.push_back(row);
+      }
+    }
+    records_.batch = records_.batch.take(valid);
+  }
+  return std::exchange(records_, {.first_row = records_.first_row + std::exchange(converted_rows_, 0)});
 }
 
 }  // namespace millrace::format

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "column/builder.h"
+#include "format/parse.h"
 #include "format/readers/record_reader.h"
 #include "format/scan.h"
 
@@ -19,11 +20,10 @@ std::string printable(std::string_view raw, size_t bytes_max = 400);
 
 class Cells {
  public:
-  explicit Cells(const ReadOptions& options) : options_(options), width_(options.schema.size()) {}
+  explicit Cells(const ReadOptions& options);
 
-  size_t rows() const { return origins_.size(); }
   // Bounds the memory of a step, however short the records and however wide the table.
-  bool full() const { return cells_.size() >= kCellsMax; }
+  bool full() const { return (converted_rows_ + rows()) * width_ >= kStepCellsMax; }
 
   // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null.
   std::span<std::string_view> begin_record() {
@@ -44,11 +44,13 @@ class Cells {
   // A lasting copy of text that is not in the input as it stands, such as an unescaped string.
   std::string_view keep(std::string_view text) { return kept_.emplace_back(text); }
 
-  // Parses the records, and forgets them. Throws at the first invalid one, unless they are to be kept.
-  Records convert();
+  // The records since the last call. This and end_record() throw at an invalid one, unless those are kept.
+  Records take();
 
  private:
-  static constexpr size_t kCellsMax = 200'000;
+  static constexpr size_t kStepCellsMax = 200'000;
+  // Records are parsed this many at a time, while they are still in the nearest cache.
+  static constexpr size_t kBlockRows = 64;
 
   struct Origin {
     uint64_t line;
@@ -60,14 +62,23 @@ class Cells {
     std::optional<size_t> column;
   };
 
+  size_t rows() const { return origins_.size(); }
   void fill_open_column();
+  void convert_block();
   template <class Append>
   void convert_column(size_t column, ColumnBuilder& out, Append append);
   Error located(size_t row, const Fault& fault) const;
 
   const ReadOptions& options_;
   size_t width_;
-  uint64_t rows_before_ = 0;
+  std::vector<ValueParser> parsers_;
+
+  // Of the step.
+  Records records_;
+  BatchBuilder builder_;
+  size_t converted_rows_ = 0;
+
+  // Of the block.
   std::vector<std::string_view> cells_;
   std::vector<Origin> origins_;
   std::map<size_t, Fault> faults_;  // By row.

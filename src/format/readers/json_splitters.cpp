@@ -24,7 +24,14 @@ Extent measure(std::string_view text) {
   Extent extent;
   size_t depth = 0;
   bool in_string = false;
-  for (size_t at = 0; (at = find_any(text, at, '"', '\\', '{', '}', '[', ']')) < text.size(); ++at) {
+  for (size_t at = 0; at < text.size(); ++at) {
+    // Most blocks have only quotes, and all that matters of those is whether their count is odd.
+    while (at + kBlockBytes < text.size() && match_block(&text[at], '\\', '{', '}', '[', ']') == 0) {
+      in_string ^= __builtin_parity(match_block(&text[at], '"')) != 0;
+      at += kBlockBytes;
+    }
+    at = find_any(text, at, '"', '\\', '{', '}', '[', ']');
+    if (at == text.size()) break;
     const char c = text[at];
     if (c == '\\') {
       ++at;
@@ -43,17 +50,15 @@ Extent measure(std::string_view text) {
 // simdjson's on-demand interface tells a number by its first character, and leaves the rest to us.
 bool is_json_number(std::string_view token) {
   size_t at = token.starts_with('-') ? 1 : 0;
-  const auto skip = [&](std::string_view any) {
-    return at < token.size() && any.contains(token[at]) && ++at;
-  };
+  const auto skip = [&](auto... any) { return at < token.size() && ((token[at] == any) || ...) && ++at; };
   const auto skip_digits = [&] {
     const size_t begin = at;
     while (at < token.size() && is_digit(token[at])) ++at;
     return at > begin;
   };
-  if (!skip("0") && !skip_digits()) return false;
-  if (skip(".") && !skip_digits()) return false;
-  if (skip("eE") && !(skip("+-"), skip_digits())) return false;
+  if (!skip('0') && !skip_digits()) return false;
+  if (skip('.') && !skip_digits()) return false;
+  if (skip('e', 'E') && !(skip('+', '-'), skip_digits())) return false;
   return at == token.size();
 }
 

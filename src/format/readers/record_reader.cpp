@@ -57,7 +57,7 @@ class RecordReader::Impl {
   std::optional<Records> next() {
     if (starved_ && !refill()) return std::nullopt;
     if (splitter_ || start()) split();
-    return cells_.convert();
+    return cells_.take();
   }
 
   bool has_much_to_do() const {

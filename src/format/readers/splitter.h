@@ -43,15 +43,21 @@ std::unique_ptr<Splitter> make_json_splitter(const ReadOptions& options, Cells& 
 // case, in surrounding spaces, or in having underscores for spaces and hyphens.
 std::optional<size_t> find_column(const Schema& schema, std::string_view name);
 
+inline constexpr size_t kBlockBytes = 16;
+
+// One bit for each byte of the block at `bytes` that is among `wanted`.
+inline uint16_t match_block(const char* bytes, std::same_as<char> auto... wanted) {
+  using Block = char __attribute__((ext_vector_type(kBlockBytes)));
+  using Flags = bool __attribute__((ext_vector_type(kBlockBytes)));
+  Block block;
+  std::memcpy(&block, bytes, sizeof(block));
+  return __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == wanted) | ...), Flags));
+}
+
 // The position of the first of `wanted` from `from` on, or the size of `text`, which is padded like a Buffer.
 inline size_t find_any(std::string_view text, size_t from, std::same_as<char> auto... wanted) {
-  using Block = char __attribute__((ext_vector_type(16)));
-  using Flags = bool __attribute__((ext_vector_type(16)));
-  for (; from < text.size(); from += sizeof(Block)) {
-    Block block;
-    std::memcpy(&block, text.data() + from, sizeof(block));
-    const auto found =
-        __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == wanted) | ...), Flags));
+  for (; from < text.size(); from += kBlockBytes) {
+    const uint16_t found = match_block(text.data() + from, wanted...);
     if (found != 0) return std::min(from + std::countr_zero(found), text.size());
   }
   return text.size();
