@@ -5,6 +5,8 @@ namespace millrace::consensus {
 void Recovery::on_report(const Address& from, const Report& report) {
   if (report.nonce != nonce_) return;
   reports_[from] = report;
+  // What only a learner holds is not committed, and a learner can never stand to make good on it.
+  if (std::ranges::count(report.voters, from) == 0) reports_[from].last = {};
   // A follower in the leader's term holds nothing better than the leader's last entry.
   for (const Address& follower : report.confirmed_by) {
     if (follower != self_) reports_[follower] = report;

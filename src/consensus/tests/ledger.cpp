@@ -105,6 +105,7 @@ Task<> Ledger::install(ReceivedSnapshot snapshot) {
   flush_.reset();
   co_await sleep(host_.runtime(), 3ms);
   Commands commands = read_files(snapshot.directory, snapshot.names);
+  disk().make_directory(directory_);
   Manifest next{.index = snapshot.index};
   for (const std::string& name : snapshot.names) {
     next.files.push_back(new_name());

@@ -32,6 +32,9 @@ class Trial {
     }
     cluster.world.conditions.break_chance = 0;
     mend();
+    // A write that failed before the mending halts its node only when the job ends.
+    cluster.world.run_for(5s);
+    mend();
   }
 
   Cluster cluster;

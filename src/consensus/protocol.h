@@ -1,0 +1,27 @@
+// What an operator can ask of a node's groups.
+#pragma once
+
+#include "base/access.h"
+#include "consensus/group.h"
+
+namespace millrace::consensus {
+
+struct ListReplicas {
+  static constexpr std::string_view kName = "consensus.list_replicas";
+  using Reply = std::vector<std::pair<GroupId, GroupStatus>>;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+// Group::accept_loss(), if the node has the group open.
+struct AcceptLoss {
+  static constexpr std::string_view kName = "consensus.accept_loss";
+  using Reply = std::monostate;
+
+  GroupId group;
+  std::vector<Address> gone;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+}  // namespace millrace::consensus
