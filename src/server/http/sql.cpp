@@ -6,6 +6,7 @@
 #include "server/encode_rows.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
+#include "server/parse_sql.h"
 #include "server/running.h"
 
 namespace millrace::server::http {
@@ -108,9 +109,9 @@ class SqlCall {
 }  // namespace
 
 Task<> post_sql(const Call& call) {
-  const std::string sql = co_await read_sql(call.connection);
+  std::string sql = co_await read_sql(call.connection);
   SqlCall statements(call);
-  co_await statements.run(query::Statement::parse(sql));
+  co_await statements.run(co_await parse_sql(call.services.runtime, std::move(sql)));
 }
 
 }  // namespace millrace::server::http

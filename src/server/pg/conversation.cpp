@@ -1,5 +1,7 @@
 #include "server/pg/conversation.h"
 
+#include "server/parse_sql.h"
+#include "server/pg/catalog_dialect.h"
 #include "server/pg/types.h"
 
 namespace millrace::server::pg {
@@ -42,7 +44,10 @@ bool names_statement(Message& message) {
 }  // namespace
 
 Conversation::Conversation(const Services& services, Wire& wire, std::string user)
-    : wire_(wire), session_(services.queries, std::move(user)), runner_(services.runtime, wire, session_) {}
+    : runtime_(services.runtime),
+      wire_(wire),
+      session_(services.queries, std::move(user)),
+      runner_(services.runtime, wire, session_) {}
 
 Task<> Conversation::run() {
   using namespace from_client;
@@ -92,8 +97,12 @@ Task<> Conversation::handle(Message message) {
   }
 }
 
+Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view sql) {
+  return parse_sql(runtime_, reword_catalog_query(sql).value_or(std::string(sql)));
+}
+
 Task<> Conversation::run_simple(std::string_view sql) {
-  const std::vector<query::Statement> statements = query::Statement::parse(sql);
+  const std::vector<query::Statement> statements = co_await statements_of(sql);
   if (statements.empty()) wire_.send('I');
   for (const query::Statement& statement : statements) {
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
@@ -106,7 +115,7 @@ Task<> Conversation::run_simple(std::string_view sql) {
 
 Task<> Conversation::parse(Message message) {
   const std::string name(message.text());
-  const std::vector<query::Statement> statements = query::Statement::parse(message.text());
+  const std::vector<query::Statement> statements = co_await statements_of(message.text());
   std::vector<uint32_t> oids = read_list<uint32_t>(message);
   auto& named = session_.prepared_statements();
   if (statements.size() > 1)

@@ -21,6 +21,7 @@ class Conversation {
   static constexpr size_t kNamesMax = 10'000;  // Of statements, and of portals.
 
   Task<> handle(Message message);
+  Task<std::vector<query::Statement>> statements_of(std::string_view sql);
   Task<> run_simple(std::string_view sql);
   Task<> parse(Message message);
   void bind(Message& message);
@@ -32,6 +33,7 @@ class Conversation {
   const query::Prepared& statement(const std::string& name);
   Portal& portal(const std::string& name);
 
+  Runtime& runtime_;
   Wire& wire_;
   query::Session session_;
   Runner runner_;

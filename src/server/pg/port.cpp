@@ -6,6 +6,7 @@
 
 #include "catalog/service.h"
 #include "server/access.h"
+#include "server/pg/catalog_tables.h"
 #include "server/pg/conversation.h"
 
 namespace millrace::server::pg {
@@ -71,7 +72,9 @@ Task<Message> read_sasl(Wire& wire, Instant deadline) {
 
 }  // namespace
 
-Port::Port(const Services& services, TlsContext tls) : services_(services), tls_(std::move(tls)) {}
+Port::Port(const Services& services, TlsContext tls) : services_(services), tls_(std::move(tls)) {
+  add_catalog_tables(services.catalog, services.queries);
+}
 
 Task<> Port::serve(Socket& socket) {
   Wire wire(socket);

@@ -26,7 +26,8 @@ void Runner::throw_if_cancelled() const {
 }
 
 void Runner::send_warnings() {
-  for (const Error& warning : session_.take_warnings()) wire_.send_error(warning, "WARNING");
+  for (const Error& warning : session_.take_warnings())
+    wire_.send_error(warning, warning.is("00000") ? "NOTICE" : "WARNING");
 }
 
 format::Options Runner::format_options() {

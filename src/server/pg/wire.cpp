@@ -52,7 +52,7 @@ Task<Message> Wire::read(Instant deadline, bool typed) {
 }
 
 void Wire::send_error(const Error& error, std::string_view severity) {
-  Reply reply = send(severity == "WARNING" ? 'N' : 'E');
+  Reply reply = send(severity == "NOTICE" || severity == "WARNING" ? 'N' : 'E');
   reply.number('S').text(severity).number('V').text(severity);
   reply.number('C').text(error.code()).number('M').text(error.message()).number('\0');
 }

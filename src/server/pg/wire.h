@@ -88,7 +88,7 @@ class Wire {
 
   Buffer& out() { return output_; }
   Reply send(char type) { return {output_, type}; }
-  // `severity` is "WARNING", "ERROR" or "FATAL".
+  // `severity` is "NOTICE", "WARNING", "ERROR" or "FATAL".
   void send_error(const Error& error, std::string_view severity);
   Task<> flush();
   bool should_flush() const { return output_.size() >= kFlushBytes; }

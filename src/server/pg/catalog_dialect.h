@@ -1,0 +1,16 @@
+// Lets clients' own catalog queries run on an engine that has no arrays, no OID types and no catalog
+// functions.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace millrace::server::pg {
+
+// Rewords the phrases that psql, the JDBC driver and Grafana use, such as `format_type(a.atttypid,
+// a.atttypmod)`, into plain SQL over the tables of catalog_tables.h. The query's filters, joins and order
+// stay the client's. Nothing if `sql` is not a catalog query.
+std::optional<std::string> reword_catalog_query(std::string_view sql);
+
+}  // namespace millrace::server::pg

@@ -1,0 +1,388 @@
+#include "server/pg/catalog_tables.h"
+
+#include <algorithm>
+
+#include "catalog/service.h"
+#include "format/parse.h"
+#include "server/pg/relations.h"
+#include "server/pg/types.h"
+
+namespace millrace::server::pg {
+namespace {
+
+constexpr Type kBool{TypeId::kBoolean};
+constexpr Type kSmall{TypeId::kSmallint};
+constexpr Type kInt{TypeId::kInteger};
+constexpr Type kOid{TypeId::kBigint};
+constexpr Type kText{TypeId::kText};
+
+constexpr int64_t kOwnerOid = 10;
+constexpr int64_t kIndexMethodOid = 403;
+constexpr int64_t kTablespaceOid = 1663;
+const std::map<std::string, int64_t> kSchemas = {
+    {"pg_catalog", 11}, {"public", 2200}, {"information_schema", 2201}, {"millrace", 2202}};
+
+// As text, or NULL.
+struct Value {
+  Value() = default;
+  template <class T>
+  Value(const T& value) : text(fmt::format("{}", value)) {}
+  template <class T>
+  Value(const std::optional<T>& value) : Value(value ? Value(*value) : Value()) {}
+
+  std::optional<std::string> text;
+};
+
+using Table = std::vector<std::vector<Value>>;
+
+// A column that is the same in every row.
+struct Constant {
+  Field field;
+  Value value;
+};
+
+// What a user's query sees.
+struct Sight {
+  const catalog::State& state;
+  std::vector<Relation> relations;
+};
+
+struct Definition {
+  std::string schema;
+  std::string name;
+  Schema columns;
+  std::vector<Constant> constants;
+  Table (*rows)(const Sight&) = [](const Sight&) { return Table(); };
+};
+
+Definition pg_class() {
+  return {
+      "pg_catalog",
+      "pg_class",
+      {{"oid", kOid},
+       {"relname", kText},
+       {"relnamespace", kOid},
+       {"relkind", kText},
+       {"relam", kOid},
+       {"relhasindex", kBool},
+       {"relvisible", kBool},
+       {"reloptions", kText},
+       {"reldefinition", kText}},
+      {{{"relowner", kOid}, kOwnerOid},
+       {{"relchecks", kSmall}, 0},
+       {{"relhasrules", kBool}, false},
+       {{"relhastriggers", kBool}, false},
+       {{"relrowsecurity", kBool}, false},
+       {{"relforcerowsecurity", kBool}, false},
+       {{"relispartition", kBool}, false},
+       {{"reltablespace", kOid}, 0},
+       {{"reloftype", kOid}, 0},
+       {{"reltoastrelid", kOid}, 0},
+       {{"relpersistence", kText}, "p"},
+       {{"relreplident", kText}, "d"},
+       {{"reltuples", {TypeId::kReal}}, -1},
+       {{"relpages", kInt}, 0}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const Relation& one : sight.relations) {
+          const int64_t schema = kSchemas.at(one.schema);
+          rows.push_back({one.oid, one.name, schema, static_cast<char>(one.kind), 0, !one.key.empty(),
+                          one.schema == "public" || one.schema == "pg_catalog", one.options, one.definition});
+          if (!one.key.empty())
+            rows.push_back(
+                {one.key_oid(), one.key_name(), schema, 'i', kIndexMethodOid, false, true, "", ""});
+        }
+        return rows;
+      }};
+}
+
+// One row for each column of each relation.
+template <std::vector<Value> (*kRow)(const Relation&, size_t column)>
+Table by_column(const Sight& sight) {
+  Table rows;
+  for (const Relation& one : sight.relations) {
+    for (size_t column = 0; column < one.columns.size(); ++column) rows.push_back(kRow(one, column));
+  }
+  return rows;
+}
+
+// One row for each relation that has a primary key.
+template <std::vector<Value> (*kRow)(const Relation&)>
+Table by_key(const Sight& sight) {
+  Table rows;
+  for (const Relation& one : sight.relations) {
+    if (!one.key.empty()) rows.push_back(kRow(one));
+  }
+  return rows;
+}
+
+template <Relation::Kind kKind>
+Table names_of_kind(const Sight& sight) {
+  Table rows;
+  for (const Relation& one : sight.relations) {
+    if (one.kind == kKind) rows.push_back({one.schema, one.name, one.definition});
+  }
+  return rows;
+}
+
+Table schemas(const Sight&) {
+  Table rows;
+  for (const auto& [name, oid] : kSchemas) rows.push_back({name, oid});
+  return rows;
+}
+
+bool is_required(const Relation& one, size_t column) {
+  return one.columns[column].not_null || one.key_position(column);
+}
+
+Definition pg_attribute() {
+  return {"pg_catalog",
+          "pg_attribute",
+          {{"attrelid", kOid},
+           {"attname", kText},
+           {"attnum", kSmall},
+           {"atttypid", kOid},
+           {"atttypmod", kInt},
+           {"attlen", kSmall},
+           {"attnotnull", kBool},
+           {"atttypname", kText},
+           {"attkeyposition", kInt}},
+          {{{"attisdropped", kBool}, false},
+           {{"atthasdef", kBool}, false},
+           {{"attidentity", kText}, ""},
+           {{"attgenerated", kText}, ""},
+           {{"attstorage", kText}, "p"},
+           {{"attcompression", kText}, ""},
+           {{"attstattarget", kInt}, -1}},
+          by_column<[](const Relation& one, size_t column) -> std::vector<Value> {
+            const auto& [name, type, not_null] = one.columns[column];
+            return {one.oid,
+                    name,
+                    column + 1,
+                    wire_type_of(type).oid,
+                    modifier_of(type),
+                    wire_type_of(type).size,
+                    is_required(one, column),
+                    type.name(),
+                    one.key_position(column)};
+          }>};
+}
+
+Definition pg_index() {
+  return {"pg_catalog",
+          "pg_index",
+          {{"indrelid", kOid}, {"indexrelid", kOid}, {"inddefinition", kText}},
+          {{{"indisprimary", kBool}, true},
+           {{"indisunique", kBool}, true},
+           {{"indisvalid", kBool}, true},
+           {{"indisclustered", kBool}, false},
+           {{"indisreplident", kBool}, false}},
+          by_key<[](const Relation& one) -> std::vector<Value> {
+            return {one.oid, one.key_oid(),
+                    fmt::format("CREATE UNIQUE INDEX {} ON {} USING lsm {}", one.key_name(), one.name,
+                                one.key_columns())};
+          }>};
+}
+
+Definition pg_constraint() {
+  return {
+      "pg_catalog",
+      "pg_constraint",
+      {{"oid", kOid}, {"conname", kText}, {"conrelid", kOid}, {"conindid", kOid}, {"condefinition", kText}},
+      {{{"contype", kText}, "p"}, {{"condeferrable", kBool}, false}, {{"condeferred", kBool}, false}},
+      by_key<[](const Relation& one) -> std::vector<Value> {
+        return {one.key_oid(), one.key_name(), one.oid, one.key_oid(), "PRIMARY KEY " + one.key_columns()};
+      }>};
+}
+
+Definition pg_type() {
+  return {"pg_catalog",
+          "pg_type",
+          {{"oid", kOid}, {"typname", kText}, {"typlen", kSmall}},
+          {{{"typnamespace", kOid}, kSchemas.at("pg_catalog")},
+           {{"typtype", kText}, "b"},
+           {{"typnotnull", kBool}, false},
+           {{"typtypmod", kInt}, -1},
+           {{"typbasetype", kOid}, 0},
+           {{"typelem", kOid}, 0},
+           {{"typarray", kOid}, 0},
+           {{"typrelid", kOid}, 0},
+           {{"typdelim", kText}, ","}},
+          [](const Sight&) {
+            Table rows;
+            for (const WireType& type : wire_types()) rows.push_back({type.oid, type.name, type.size});
+            return rows;
+          }};
+}
+
+Definition pg_roles() {
+  return {"pg_catalog",
+          "pg_roles",
+          {{"rolname", kText}, {"rolsuper", kBool}, {"rolcreaterole", kBool}},
+          {{{"rolinherit", kBool}, true},
+           {{"rolcreatedb", kBool}, false},
+           {{"rolcanlogin", kBool}, true},
+           {{"rolconnlimit", kInt}, -1},
+           {{"rolvaliduntil", {TypeId::kTimestamp}}},
+           {{"rolreplication", kBool}, false},
+           {{"rolbypassrls", kBool}, false}},
+          [](const Sight& sight) {
+            Table rows;
+            for (const auto& [name, user] : sight.state.users) {
+              const bool admin = sight.state.allows(name, Right::kAdmin);
+              rows.push_back({name, admin, admin});
+            }
+            return rows;
+          }};
+}
+
+Definition pg_database() {
+  return {"pg_catalog",
+          "pg_database",
+          {{"datname", kText}},
+          {{{"oid", kOid}, 1},
+           {{"datcollate", kText}, "C"},
+           {{"datctype", kText}, "C"},
+           {{"daticulocale", kText}},
+           {{"datlocprovider", kText}, "c"},
+           {{"datallowconn", kBool}, true},
+           {{"datistemplate", kBool}, false},
+           {{"dattablespace", kOid}, kTablespaceOid}},
+          [](const Sight&) { return Table{{"millrace"}}; }};
+}
+
+Definition information_tables() {
+  return {
+      "information_schema",
+      "tables",
+      {{"table_schema", kText}, {"table_name", kText}, {"table_type", kText}},
+      {{{"table_catalog", kText}, "millrace"}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const Relation& one : sight.relations) {
+          rows.push_back({one.schema, one.name, one.kind == Relation::Kind::kTable ? "BASE TABLE" : "VIEW"});
+        }
+        return rows;
+      }};
+}
+
+Definition information_columns() {
+  return {"information_schema",
+          "columns",
+          {{"table_schema", kText},
+           {"table_name", kText},
+           {"column_name", kText},
+           {"ordinal_position", kInt},
+           {"is_nullable", kText},
+           {"data_type", kText},
+           {"udt_name", kText},
+           {"numeric_precision", kInt},
+           {"numeric_scale", kInt}},
+          {{{"table_catalog", kText}, "millrace"},
+           {{"column_default", kText}},
+           {{"character_maximum_length", kInt}}},
+          by_column<[](const Relation& one, size_t column) -> std::vector<Value> {
+            const auto& [name, type, not_null] = one.columns[column];
+            const auto if_bounded = [&](int digits) { return type.precision > 0 ? Value(digits) : Value(); };
+            return {one.schema,
+                    one.name,
+                    name,
+                    column + 1,
+                    is_required(one, column) ? "NO" : "YES",
+                    Type{type.id}.name(),
+                    wire_type_of(type).name,
+                    if_bounded(type.precision),
+                    if_bounded(type.scale)};
+          }>};
+}
+
+std::vector<Definition> definitions() {
+  using enum Relation::Kind;
+  return {
+      pg_class(),
+      pg_attribute(),
+      pg_index(),
+      pg_constraint(),
+      pg_type(),
+      pg_roles(),
+      pg_database(),
+      information_tables(),
+      information_columns(),
+      {"information_schema",
+       "schemata",
+       {{"schema_name", kText}},
+       {{{"catalog_name", kText}, "millrace"}},
+       schemas},
+      {"pg_catalog", "pg_namespace", {{"nspname", kText}, {"oid", kOid}}, {}, schemas},
+      {"pg_catalog", "pg_tables", {{"schemaname", kText}, {"tablename", kText}}, {}, names_of_kind<kTable>},
+      {"pg_catalog", "pg_views", {{"schemaname", kText}, {"viewname", kText}}, {}, names_of_kind<kView>},
+      {"pg_catalog",
+       "pg_matviews",
+       {{"schemaname", kText}, {"matviewname", kText}, {"definition", kText}},
+       {},
+       names_of_kind<kMaterializedView>},
+      {"pg_catalog",
+       "pg_am",
+       {{"oid", kOid}, {"amname", kText}},
+       {},
+       [](const Sight&) { return Table{{kIndexMethodOid, "lsm"}}; }},
+      {"pg_catalog",
+       "pg_tablespace",
+       {{"oid", kOid}, {"spcname", kText}},
+       {},
+       [](const Sight&) { return Table{{kTablespaceOid, "pg_default"}}; }},
+      // The JDBC driver asks for this one setting here, and for the rest with SHOW.
+      {"pg_catalog",
+       "pg_settings",
+       {{"name", kText}, {"setting", kText}},
+       {},
+       [](const Sight&) { return Table{{"max_index_keys", 32}}; }},
+      {"pg_catalog", "pg_attrdef", {{"adrelid", kOid}, {"adnum", kSmall}}},
+      {"pg_catalog",
+       "pg_description",
+       {{"objoid", kOid}, {"classoid", kOid}, {"objsubid", kInt}, {"description", kText}}},
+      {"pg_catalog", "pg_extension", {{"extname", kText}, {"extversion", kText}}},
+  };
+}
+
+// A row may have more values than the table has columns.
+Batch batch_of(const Definition& definition, const Table& rows) {
+  Batch batch{.rows = rows.size()};
+  const auto add_column = [&](Type type, const auto& value_in) {
+    ColumnBuilder column(type);
+    const format::ValueParser parser(type);
+    for (const std::vector<Value>& row : rows) {
+      const Value& value = value_in(row);
+      value.text ? parser.append(*value.text, column) : column.add_null();
+    }
+    batch.columns.push_back(column.view());
+  };
+  for (size_t index = 0; index < definition.columns.size(); ++index) {
+    add_column(definition.columns[index].type, [&](const std::vector<Value>& row) { return row[index]; });
+  }
+  for (const Constant& constant : definition.constants) {
+    add_column(constant.field.type, [&](const std::vector<Value>&) { return constant.value; });
+  }
+  return batch;
+}
+
+Task<Batch> read(Definition definition, catalog::Service& catalog, const query::Service& queries,
+                 std::string user) {
+  const std::shared_ptr<const catalog::State> state = catalog.state();
+  co_return batch_of(definition, definition.rows({*state, relations_of(*state, queries, user)}));
+}
+
+}  // namespace
+
+void add_catalog_tables(catalog::Service& catalog, query::Service& queries) {
+  for (const Definition& definition : definitions()) {
+    Schema columns = definition.columns;
+    for (const Constant& constant : definition.constants) columns.push_back(constant.field);
+    queries.add_table({definition.schema, definition.name, std::move(columns),
+                       [definition, &catalog, &queries](const std::string& user) {
+                         return read(definition, catalog, queries, user);
+                       }});
+  }
+}
+
+}  // namespace millrace::server::pg

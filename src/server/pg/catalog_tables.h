@@ -1,0 +1,12 @@
+// The part of pg_catalog and information_schema that clients read to list tables, columns, types and users.
+#pragma once
+
+#include "server/server.h"
+
+namespace millrace::server::pg {
+
+// Each user sees the relations that they have a right on. A few columns are not PostgreSQL's: they hold what
+// it computes with functions (see catalog_dialect.h).
+void add_catalog_tables(catalog::Service& catalog, query::Service& queries);
+
+}  // namespace millrace::server::pg

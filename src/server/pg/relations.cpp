@@ -1,0 +1,76 @@
+#include "server/pg/relations.h"
+
+#include <algorithm>
+
+#include "format/print.h"
+
+namespace millrace::server::pg {
+namespace {
+
+// PostgreSQL keeps the numbers below the second for itself.
+constexpr int64_t kFirstSystemOid = 10'000;
+constexpr int64_t kFirstUserOid = 16'384;
+
+// Leaves room for a table's key and its aside table.
+int64_t oid_of(uint32_t id) { return kFirstUserOid + 4 * int64_t{id}; }
+
+std::string options_of(const partition::TableDef& table) {
+  std::string text = fmt::format("event_time={}, partitions={}", table.schema[table.event_time].name,
+                                 table.partitions.size());
+  const auto add = [&](std::string_view name, std::optional<Duration> value) {
+    if (!value) return;
+    Buffer interval;
+    format::print_interval(interval, {.micros = value->count()});
+    text += fmt::format(", {}={}", name, interval.view());
+  };
+  add("lateness", table.options.lateness);
+  add("max_ahead", table.options.max_ahead);
+  add("retention", table.options.retention);
+  add("feed_timeout", table.options.feed_timeout);
+  add("idle_advance", table.options.idle_advance);
+  if (table.options.open_column) text += ", open_column=" + table.schema[*table.options.open_column].name;
+  return text;
+}
+
+}  // namespace
+
+std::string Relation::key_columns() const {
+  std::string text;
+  for (const uint32_t column : key) text += (text.empty() ? "(" : ", ") + columns[column].name;
+  return text + ")";
+}
+
+std::optional<int64_t> Relation::key_position(size_t column) const {
+  const auto found = std::ranges::find(key, column);
+  return found == key.end() ? std::nullopt : std::optional(found - key.begin() + 1);
+}
+
+std::vector<Relation> relations_of(const catalog::State& state, const query::Service& queries,
+                                   const std::string& user) {
+  using enum Relation::Kind;
+  const auto visible = [&](uint32_t id) {
+    return state.allows(user, Right::kRead, id) || state.allows(user, Right::kWrite, id);
+  };
+  std::vector<Relation> all;
+  for (const auto& [name, table] : state.tables) {
+    if (!visible(table->id)) continue;
+    all.push_back({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(*table)});
+    all.push_back(
+        {oid_of(table->id) + 2, "public", name + "_aside", kTable, partition::aside_schema(*table)});
+  }
+  for (const auto& [name, table] : state.reference_tables) {
+    if (visible(table->id))
+      all.push_back({oid_of(table->id), "public", name, kTable, table->columns, table->key});
+  }
+  for (const auto& [name, view] : state.views) {
+    if (!visible(view->id)) continue;
+    all.push_back({oid_of(view->id), "public", name, kMaterializedView, view->columns, {}, "", view->sql});
+    all.back().columns.push_back({"window_status", {TypeId::kText}});
+  }
+  for (int64_t oid = kFirstSystemOid; const query::VirtualTable& table : queries.tables()) {
+    all.push_back({oid++, table.schema, table.name, kView, table.columns});
+  }
+  return all;
+}
+
+}  // namespace millrace::server::pg

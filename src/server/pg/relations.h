@@ -1,0 +1,33 @@
+// Everything that can be selected from, described as PostgreSQL's catalog would.
+#pragma once
+
+#include "catalog/state.h"
+#include "query/service.h"
+
+namespace millrace::server::pg {
+
+struct Relation {
+  enum class Kind : char { kTable = 'r', kView = 'v', kMaterializedView = 'm' };
+
+  int64_t oid;  // The next one is its primary key's.
+  std::string schema;
+  std::string name;
+  Kind kind;
+  Schema columns;
+  std::vector<uint32_t> key;
+  std::string options;
+  std::string definition;
+
+  int64_t key_oid() const { return oid + 1; }
+  std::string key_name() const { return name + "_pkey"; }
+  // Such as "(meter_id, ts)".
+  std::string key_columns() const;
+  // From 1.
+  std::optional<int64_t> key_position(size_t column) const;
+};
+
+// Those that `user` has a right on.
+std::vector<Relation> relations_of(const catalog::State& state, const query::Service& queries,
+                                   const std::string& user);
+
+}  // namespace millrace::server::pg
