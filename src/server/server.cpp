@@ -38,11 +38,11 @@ class Server::Impl {
   }
 
   template <class Port>
-  Task<> serve(Port& port, Socket socket, Metrics::Value& open) {
+  Task<> serve(Port& port, std::unique_ptr<Socket> socket, Metrics::Value& open) {
     ++open;
     try {
-      co_await failure_of(port.serve(socket));
-      co_await socket.close_gently();
+      co_await failure_of(port.serve(*socket));
+      co_await socket->close_gently();
     } catch (const Disconnected&) {  // NOLINT(bugprone-empty-catch): how most connections end.
     }
     --open;

@@ -32,25 +32,68 @@ Task<bool> wait_until_ready(Runtime& runtime, Waitable& socket, tcp::socket::wai
   co_return false;
 }
 
-}  // namespace
-
-class Socket::Impl {
+class TcpSocket final : public Socket {
  public:
-  Impl(Runtime& runtime, tcp::socket connected) : runtime(runtime), socket(std::move(connected)) {
+  TcpSocket(Runtime& runtime, tcp::socket socket) : runtime_(runtime), socket_(std::move(socket)) {
     boost::system::error_code error;  // The peer may be gone already, which the first read will find.
-    std::ignore = socket.non_blocking(true, error);
-    std::ignore = socket.set_option(tcp::no_delay(true), error);
-    std::ignore = socket.set_option(tcp::socket::keep_alive(true), error);
-    asio::ip::address peer = socket.remote_endpoint(error).address();
+    std::ignore = socket_.non_blocking(true, error);
+    std::ignore = socket_.set_option(tcp::no_delay(true), error);
+    std::ignore = socket_.set_option(tcp::socket::keep_alive(true), error);
+    asio::ip::address peer = socket_.remote_endpoint(error).address();
     if (peer.is_v6() && peer.to_v6().is_v4_mapped())
       peer = make_address_v4(asio::ip::v4_mapped, peer.to_v6());
-    from_loopback = peer.is_loopback();
+    from_loopback_ = peer.is_loopback();
   }
 
-  int descriptor() { return socket.native_handle(); }
+  bool from_loopback() const override { return from_loopback_; }
+  bool encrypted() const override { return tls_ != nullptr; }
+
+  bool hung_up() override {
+    pollfd watch{.fd = descriptor(), .events = POLLRDHUP};
+    return ::poll(&watch, 1, 0) > 0;
+  }
+
+  Task<bool> starts_with_tls(Instant deadline) override {
+    constexpr char kHandshakeRecord = 0x16;
+    char first = 0;
+    while (::recv(descriptor(), &first, 1, MSG_PEEK) < 0 && errno == EAGAIN) {
+      if (!co_await wait(tcp::socket::wait_read, deadline)) throw Disconnected();
+    }
+    co_return first == kHandshakeRecord;
+  }
+
+  Task<> accept_tls(TlsContext context, Instant deadline) override {
+    tls_.reset(SSL_new(context->native_handle()));
+    SSL_set_options(tls_.get(), SSL_OP_NO_RENEGOTIATION);
+    SSL_set_fd(tls_.get(), descriptor());
+    if (co_await drive_tls([this] { return SSL_accept(tls_.get()); }, deadline) == 0) throw Disconnected();
+  }
+
+  Task<bool> read(Buffer& out, Instant deadline) override {
+    return encrypted() ? read_tls(out, deadline) : read_plain(out, deadline);
+  }
+
+  Task<> write(std::vector<std::string_view> pieces) override {
+    co_await (encrypted() ? write_tls(pieces) : write_plain(pieces));
+  }
+
+  Task<> close_gently() override {
+    if (encrypted()) SSL_shutdown(tls_.get());
+    ::shutdown(descriptor(), SHUT_WR);
+    Buffer discarded;
+    const Instant end = runtime_.now() + 30s;
+    while (runtime_.now() < end && co_await read_plain(discarded, runtime_.now() + 2s)) discarded.truncate(0);
+  }
+
+ private:
+  static constexpr size_t kReadBytesMin = size_t{4} << 10;
+  static constexpr size_t kReadBytesMax = size_t{256} << 10;
+  static constexpr int kTlsRecordBytes = 16 << 10;
+
+  int descriptor() { return socket_.native_handle(); }
 
   Task<bool> wait(tcp::socket::wait_type what, Instant deadline) {
-    return wait_until_ready(runtime, socket, what, deadline);
+    return wait_until_ready(runtime_, socket_, what, deadline);
   }
 
   // Repeats an OpenSSL call until it succeeds, and returns its result: zero at the deadline.
@@ -60,7 +103,7 @@ class Socket::Impl {
       ERR_clear_error();
       const int result = call();
       if (result > 0) co_return result;
-      const int error = SSL_get_error(tls.get(), result);
+      const int error = SSL_get_error(tls_.get(), result);
       if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) throw Disconnected();
       const auto what = error == SSL_ERROR_WANT_READ ? tcp::socket::wait_read : tcp::socket::wait_write;
       if (!co_await wait(what, deadline)) co_return 0;
@@ -71,21 +114,21 @@ class Socket::Impl {
     // Waiting first, even for a fast sender, gives the loop's other work its turn.
     while (co_await wait(tcp::socket::wait_read, deadline)) {
       const size_t size = out.size();
-      const ssize_t got = ::recv(descriptor(), out.extend(read_bytes), read_bytes, 0);
+      const ssize_t got = ::recv(descriptor(), out.extend(read_bytes_), read_bytes_, 0);
       out.truncate(size + std::max<ssize_t>(got, 0));
       if (got == 0 || (got < 0 && errno != EAGAIN && errno != EINTR)) throw Disconnected();
       if (got < 0) continue;
-      read_bytes = std::clamp<size_t>(4 * got, kReadBytesMin, kReadBytesMax);
+      read_bytes_ = std::clamp<size_t>(4 * got, kReadBytesMin, kReadBytesMax);
       co_return true;
     }
     co_return false;
   }
 
   Task<bool> read_tls(Buffer& out, Instant deadline) {
-    if (SSL_has_pending(tls.get()) == 0 && !co_await wait(tcp::socket::wait_read, deadline)) co_return false;
+    if (SSL_has_pending(tls_.get()) == 0 && !co_await wait(tcp::socket::wait_read, deadline)) co_return false;
     const auto read_record = [&] {
       const size_t size = out.size();
-      const int got = SSL_read(tls.get(), out.extend(kTlsRecordBytes), kTlsRecordBytes);
+      const int got = SSL_read(tls_.get(), out.extend(kTlsRecordBytes), kTlsRecordBytes);
       out.truncate(size + std::max(got, 0));
       return got;
     };
@@ -118,7 +161,7 @@ class Socket::Impl {
   // OpenSSL cannot gather, and each call costs a record and a system call, so small pieces are joined.
   Task<> write_tls(std::span<const std::string_view> pieces) {
     std::string record;
-    const auto send = [&] { return SSL_write(tls.get(), record.data(), static_cast<int>(record.size())); };
+    const auto send = [&] { return SSL_write(tls_.get(), record.data(), static_cast<int>(record.size())); };
     for (std::string_view piece : pieces) {
       while (record.size() + piece.size() >= kTlsRecordBytes) {
         const size_t room = kTlsRecordBytes - record.size();
@@ -132,63 +175,14 @@ class Socket::Impl {
     if (!record.empty()) co_await drive_tls(send, kNoDeadline);
   }
 
-  static constexpr size_t kReadBytesMin = size_t{4} << 10;
-  static constexpr size_t kReadBytesMax = size_t{256} << 10;
-  static constexpr int kTlsRecordBytes = 16 << 10;
-
-  Runtime& runtime;
-  tcp::socket socket;
-  std::unique_ptr<SSL, decltype(&SSL_free)> tls{nullptr, SSL_free};
-  bool from_loopback = false;
-  size_t read_bytes = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
+  Runtime& runtime_;
+  tcp::socket socket_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  bool from_loopback_ = false;
+  size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };
 
-Socket::Socket(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
-Socket::Socket(Socket&&) noexcept = default;
-Socket::~Socket() = default;
-
-bool Socket::from_loopback() const { return impl_->from_loopback; }
-bool Socket::encrypted() const { return impl_->tls != nullptr; }
-
-bool Socket::hung_up() const {
-  pollfd watch{.fd = impl_->descriptor(), .events = POLLRDHUP};
-  return ::poll(&watch, 1, 0) > 0;
-}
-
-Task<bool> Socket::starts_with_tls(Instant deadline) {
-  constexpr char kHandshakeRecord = 0x16;
-  char first = 0;
-  while (::recv(impl_->descriptor(), &first, 1, MSG_PEEK) < 0 && errno == EAGAIN) {
-    if (!co_await impl_->wait(tcp::socket::wait_read, deadline)) throw Disconnected();
-  }
-  co_return first == kHandshakeRecord;
-}
-
-Task<> Socket::accept_tls(TlsContext context, Instant deadline) {
-  impl_->tls.reset(SSL_new(context->native_handle()));
-  SSL* tls = impl_->tls.get();
-  SSL_set_options(tls, SSL_OP_NO_RENEGOTIATION);
-  SSL_set_fd(tls, impl_->descriptor());
-  if (co_await impl_->drive_tls([tls] { return SSL_accept(tls); }, deadline) == 0) throw Disconnected();
-}
-
-Task<bool> Socket::read(Buffer& out, Instant deadline) {
-  return encrypted() ? impl_->read_tls(out, deadline) : impl_->read_plain(out, deadline);
-}
-
-Task<> Socket::write(std::vector<std::string_view> pieces) {
-  co_await (encrypted() ? impl_->write_tls(pieces) : impl_->write_plain(pieces));
-}
-
-Task<> Socket::close_gently() {
-  if (encrypted()) SSL_shutdown(impl_->tls.get());
-  ::shutdown(impl_->descriptor(), SHUT_WR);
-  Buffer discarded;
-  Runtime& runtime = impl_->runtime;
-  const Instant end = runtime.now() + 30s;
-  while (runtime.now() < end && co_await impl_->read_plain(discarded, runtime.now() + 2s))
-    discarded.truncate(0);
-}
+}  // namespace
 
 class Listener::Impl {
  public:
@@ -203,12 +197,12 @@ Listener::Listener(asio::io_context& io, Runtime& runtime, const Address& addres
 
 Listener::~Listener() = default;
 
-Task<Socket> Listener::accept() {
+Task<std::unique_ptr<Socket>> Listener::accept() {
   while (true) {
     co_await wait_until_ready(impl_->runtime, impl_->acceptor, tcp::socket::wait_read, kNoDeadline);
     boost::system::error_code error;
     tcp::socket socket = impl_->acceptor.accept(error);
-    if (!error) co_return Socket(std::make_unique<Socket::Impl>(impl_->runtime, std::move(socket)));
+    if (!error) co_return std::make_unique<TcpSocket>(impl_->runtime, std::move(socket));
     if (error == asio::error::would_block || error == asio::error::connection_aborted) continue;
     spdlog::warn("cannot accept a client: {}", error.message());
     co_await sleep(impl_->runtime, 1s);

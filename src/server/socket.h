@@ -16,33 +16,25 @@ inline constexpr Instant kNoDeadline = Instant::max();
 
 class Socket {
  public:
-  class Impl;
+  virtual ~Socket() = default;
 
-  explicit Socket(std::unique_ptr<Impl> impl);
-  Socket(Socket&&) noexcept;
-  ~Socket();
-
-  bool from_loopback() const;
-  bool encrypted() const;
+  virtual bool from_loopback() const = 0;
+  virtual bool encrypted() const = 0;
   // Whether the peer has closed its end. Does not wait.
-  bool hung_up() const;
+  virtual bool hung_up() = 0;
 
   // Waits for the first byte, and leaves it unread.
-  Task<bool> starts_with_tls(Instant deadline);
-  Task<> accept_tls(TlsContext context, Instant deadline);
+  virtual Task<bool> starts_with_tls(Instant deadline) = 0;
+  virtual Task<> accept_tls(TlsContext context, Instant deadline) = 0;
 
   // Appends at least one byte to `out`, or returns false at the deadline.
-  Task<bool> read(Buffer& out, Instant deadline);
+  virtual Task<bool> read(Buffer& out, Instant deadline) = 0;
   // Sends the pieces in order, with as few system calls as it can.
-  Task<> write(std::vector<std::string_view> pieces);
-  Task<> write(std::string_view bytes) { return write(std::vector{bytes}); }
+  virtual Task<> write(std::vector<std::string_view> pieces) = 0;
 
   // Ends our side, and discards what the peer still sends. Closing at once would reset the connection, and
   // the peer could lose our last words.
-  Task<> close_gently();
-
- private:
-  std::unique_ptr<Impl> impl_;
+  virtual Task<> close_gently() = 0;
 };
 
 class Listener {
@@ -51,7 +43,7 @@ class Listener {
   Listener(boost::asio::io_context& io, Runtime& runtime, const Address& address);
   ~Listener();
 
-  Task<Socket> accept();
+  Task<std::unique_ptr<Socket>> accept();
 
  private:
   class Impl;

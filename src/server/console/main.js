@@ -44,9 +44,13 @@ const noteIn = (selector) => (error) => {
 const forTable = (show) => async () => chosenTable() && show($('#table').value);
 
 async function refreshTables() {
-  [tables, {views}] = await Promise.all([select('SELECT now(), * FROM millrace.tables ORDER BY table_name'), get('v1/views')]);
+  tables = await select('SELECT now(), * FROM millrace.tables ORDER BY table_name');
   setChoices($('#table'), tables.map(({table_name: name}) => name));
   if (chosenTable()) showFigures(chosenTable());
+}
+
+async function refreshViews() {
+  ({views} = await get('v1/views'));
   showChoice();
 }
 
@@ -55,6 +59,7 @@ $('#view').onchange = showChoice;
 
 await refreshTables().catch(showTrouble);
 poll(1000, refreshTables, showTrouble);
+poll(3000, refreshViews, noteIn('#progress'));
 poll(1000, async () => { nodes = await showNodes($('#table').value); }, noteIn('#partitions'));
 poll(1000, forTable(showFeeds), noteIn('#holding'));
 poll(5000, forTable(showAside), noteIn('#reasons'));

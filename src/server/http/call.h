@@ -23,6 +23,7 @@ struct Call {
 Task<> post_sql(const Call& call);
 Task<> post_records(const Call& call, std::string table);
 Task<> get_subscribe(const Call& call);
+Task<> get_views(const Call& call);
 Task<> get_metrics(const Call& call);
 // The console's file at the request's path. False if there is none.
 Task<bool> get_console(const Call& call);

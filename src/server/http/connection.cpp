@@ -108,7 +108,7 @@ Task<Request> Connection::read_request() {
 }
 
 Task<Bytes> Connection::read_body() {
-  if (std::exchange(owes_continue_, false)) co_await socket_.write("HTTP/1.1 100 Continue\r\n\r\n");
+  if (std::exchange(owes_continue_, false)) co_await socket_.write({"HTTP/1.1 100 Continue\r\n\r\n"});
   Buffer& body = parser_->body;
   if (const auto left = parser_->content_length_remaining(); left && !parser_->is_done()) {
     body.reserve(std::min(*left, kGatherBytes + kGatherBytes / 4));
@@ -145,7 +145,7 @@ void Connection::begin_stream(const Response& response) {
 Task<> Connection::stream(std::vector<std::string_view> pieces) {
   std::string prefix = std::exchange(unsent_head_, {});
   if (parser_->head_only) {
-    co_await socket_.write(prefix);
+    co_await socket_.write({prefix});
     throw Disconnected();
   }
   const size_t size =
@@ -160,7 +160,7 @@ Task<> Connection::stream(std::vector<std::string_view> pieces) {
 
 Task<> Connection::end_stream() {
   state_ = State::kDone;
-  if (parser_->understands_chunks) co_await socket_.write("0\r\n\r\n");
+  if (parser_->understands_chunks) co_await socket_.write({"0\r\n\r\n"});
 }
 
 }  // namespace millrace::server::http

@@ -91,6 +91,7 @@ Task<> route(const Call& call) {
   if (auto table = records_table(path)) return only("POST", call, post_records(call, std::move(*table)));
   if (path == "/v1/sql") return only("POST", call, post_sql(call));
   if (path == "/v1/subscribe") return only("GET", call, get_subscribe(call));
+  if (path == "/v1/views") return only("GET", call, get_views(call));
   if (path == "/v1/tokens") return only("POST", call, post_token(call));
   if (path == "/metrics") return only("GET", call, get_metrics(call));
   return get_other(call);

@@ -131,7 +131,7 @@ Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant dea
     if (encrypts && wire.has_unread_input()) {
       throw Error(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
     }
-    co_await wire.socket().write(encrypts ? "S" : "N");
+    co_await wire.socket().write({encrypts ? "S" : "N"});
     if (encrypts) co_await wire.socket().accept_tls(tls_, deadline);
   }
 }

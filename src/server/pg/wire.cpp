@@ -59,7 +59,7 @@ void Wire::send_error(const Error& error, std::string_view severity) {
 
 Task<> Wire::flush() {
   if (output_.empty()) co_return;
-  co_await socket_.write(output_.view());
+  co_await socket_.write({output_.view()});
   output_.truncate(0);
   if (output_.capacity() > kKeptBytesMax) output_ = {};
 }

@@ -1,0 +1,45 @@
+// GET /v1/views
+
+#include "expr/rewrite.h"
+#include "format/print.h"
+#include "server/http/call.h"
+#include "window/plan.h"
+
+namespace millrace::server::http {
+namespace {
+
+// A column that uses no aggregate stays the same from one revision of a row to the next.
+std::string describe_columns(const catalog::ViewDef& view, const window::ViewPlan& plan) {
+  const size_t first_state = window::ViewPlan::kFirstKey + plan.keys.size();
+  std::string json;
+  for (size_t index = 0; const Field& column : view.columns) {
+    const std::set<uint32_t> used = expr::columns_used(plan.outputs[index++]);
+    json += fmt::format(R"({}{{"name":{},"type":"{}","identifies_group":{}}})", json.empty() ? "" : ",",
+                        format::to_json_string(column.name), column.type.name(),
+                        used.lower_bound(first_state) == used.end());
+  }
+  return json;
+}
+
+std::string describe(const catalog::ViewDef& view, const partition::TableDef& table) {
+  using Seconds = std::chrono::duration<double>;
+  const auto plan = from_bytes<window::ViewPlan>(view.plan);
+  return fmt::format(R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"columns":[{}]}})",
+                     format::to_json_string(view.name), format::to_json_string(table.name),
+                     Seconds(plan.window.size).count(), Seconds(plan.window.slide).count(),
+                     describe_columns(view, plan));
+}
+
+}  // namespace
+
+Task<> get_views(const Call& call) {
+  const std::shared_ptr<const catalog::State> state = call.services.catalog.state();
+  std::string json;
+  for (const auto& [name, view] : state->views) {
+    if (!state->allows(call.user, Right::kRead, view->id)) continue;
+    json += (json.empty() ? "" : ",") + describe(*view, *catalog::find(state->tables, view->table));
+  }
+  co_await call.connection.respond({}, fmt::format("{{\"views\":[{}]}}\n", json));
+}
+
+}  // namespace millrace::server::http
