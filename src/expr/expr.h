@@ -20,6 +20,7 @@ inline constexpr Type kReal{TypeId::kReal};
 inline constexpr Type kDouble{TypeId::kDouble};
 inline constexpr Type kText{TypeId::kText};
 inline constexpr Type kTimestamp{TypeId::kTimestamp};
+inline constexpr Type kLocalTimestamp{TypeId::kLocalTimestamp};
 inline constexpr Type kJsonb{TypeId::kJsonb};
 inline constexpr Type kDate{TypeId::kDate};
 inline constexpr Type kInterval{TypeId::kInterval};

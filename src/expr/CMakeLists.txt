@@ -1,0 +1,1 @@
+millrace_layer(expr USES millrace_format re2 crypto)

@@ -1,0 +1,125 @@
+#include "expr/accumulator.h"
+
+#include "column/flags.h"
+#include "expr/states/cells.h"
+
+namespace millrace::expr {
+namespace {
+
+Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
+  invariant(groups.size() == (from_groups ? from_groups->size() : from_size),
+            "each merged group has a target");
+  return {groups.size(), groups.data(), from_groups ? from_groups->data() : nullptr};
+}
+
+}  // namespace
+
+std::unique_ptr<Cells> make_cells(const State& state) {
+  if (state.distinct) return make_distinct(state);
+  switch (state.kind) {
+    using enum State::Kind;
+    case kCount:
+      return make_counts();
+    case kSum:
+      return is_float(state.type()) ? make_float_sums(state) : make_exact_sums(state);
+    case kMin:
+    case kMax:
+      return state.type().layout() == Layout::kString || state.type() == kInterval ? make_champions(state)
+                                                                                   : make_extremes(state);
+    case kFirst:
+    case kLast:
+      return make_champions(state);
+    case kSquaredDeviations:
+      return make_squared_deviations();
+    case kDistinctSketch:
+      return make_distinct_sketches();
+    case kQuantileSketch:
+      return make_quantile_sketches();
+    case kPercentileCont:
+    case kPercentileDisc:
+      return make_percentiles(state);
+  }
+  throw Error(sqlstate::kUnsupported, "this release has no aggregate state {}", static_cast<int>(state.kind));
+}
+
+struct Accumulator::Plan {
+  State state;
+  Projection inputs;
+  std::optional<Evaluator> filter;
+};
+
+Accumulator::Accumulator(const State& state)
+    : Accumulator(
+          std::make_shared<Plan>(state, Projection(state.inputs), std::optional<Evaluator>(state.filter))) {}
+Accumulator::Accumulator(std::shared_ptr<const Plan> plan)
+    : plan_(std::move(plan)), cells_(make_cells(state())) {}
+Accumulator::Accumulator(const Accumulator& other) : Accumulator(other.plan_) { merge(other); }
+Accumulator::Accumulator(Accumulator&&) noexcept = default;
+Accumulator& Accumulator::operator=(Accumulator other) noexcept {
+  plan_ = std::move(other.plan_);
+  cells_ = std::move(other.cells_);
+  return *this;
+}
+Accumulator::~Accumulator() = default;
+
+const State& Accumulator::state() const { return plan_->state; }
+size_t Accumulator::size() const { return cells_->size(); }
+size_t Accumulator::memory_bytes() const { return cells_->memory_bytes(); }
+void Accumulator::clear() { cells_ = make_cells(state()); }
+
+void Accumulator::grow(size_t groups) {
+  if (groups > size()) cells_->grow(groups);
+}
+
+void Accumulator::update(const Batch& batch, RowSpan groups, Selection rows) {
+  invariant(groups.size() == (rows ? rows->size() : batch.rows), "each row has a group");
+  if (groups.empty()) return;
+  if (!plan_->filter) return cells_->update(plan_->inputs.evaluate(batch, rows), groups);
+
+  const Rows passed =
+      rows ? flagged_rows(plan_->filter->evaluate(batch, rows).values) : plan_->filter->filter(batch);
+  if (passed.empty()) return;
+  const Batch inputs = plan_->inputs.evaluate(batch, rows ? gather(*rows, passed) : passed);
+  cells_->update(inputs, gather(groups, passed));
+}
+
+void Accumulator::merge(const Accumulator& from, RowSpan groups, Selection from_groups) {
+  cells_->merge(*from.cells_, mapping_of(groups, from_groups, from.size()), Direction::kAdd);
+}
+
+void Accumulator::subtract(const Accumulator& from, RowSpan groups, Selection from_groups) {
+  invariant(state().invertible(), "the state is invertible");
+  cells_->merge(*from.cells_, mapping_of(groups, from_groups, from.size()), Direction::kSubtract);
+}
+
+void Accumulator::merge(const Accumulator& from) {
+  grow(from.size());
+  cells_->merge(*from.cells_, {from.size()}, Direction::kAdd);
+}
+
+void Accumulator::subtract(const Accumulator& from) {
+  invariant(state().invertible(), "the state is invertible");
+  grow(from.size());
+  cells_->merge(*from.cells_, {from.size()}, Direction::kSubtract);
+}
+
+Accumulator Accumulator::take(RowSpan groups) const {
+  Accumulator taken(plan_);
+  taken.grow(groups.size());
+  taken.cells_->merge(*cells_, {.count = groups.size(), .from = groups.data()}, Direction::kAdd);
+  return taken;
+}
+
+Column Accumulator::finish(Selection groups) const {
+  return groups ? take(*groups).finish() : cells_->finish();
+}
+
+void Accumulator::save(Buffer& out) const { cells_->save(out); }
+
+void Accumulator::load(Reader& in) {
+  auto loaded = make_cells(state());
+  loaded->load(in);
+  cells_ = std::move(loaded);
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,78 @@
+#include "expr/aggregation.h"
+
+#include <algorithm>
+
+#include "column/kernels.h"
+#include "expr/states/cells.h"
+
+namespace millrace::expr {
+namespace {
+
+std::vector<Type> types_of(std::span<const Expr> exprs) {
+  std::vector<Type> types;
+  for (const Expr& expr : exprs) types.push_back(expr.type);
+  return types;
+}
+
+}  // namespace
+
+Aggregation::Aggregation(std::span<const Expr> keys, std::span<const State> states)
+    : keys_(keys), groups_(types_of(keys)), accumulators_(states.begin(), states.end()) {}
+
+void Aggregation::assign_groups(const Batch& keys) {
+  groups_.assign(keys, assigned_);
+  for (Accumulator& accumulator : accumulators_) accumulator.grow(size());
+}
+
+void Aggregation::add(const Batch& batch, Selection rows) {
+  assign_groups(keys_.evaluate(batch, rows));
+  for (Accumulator& accumulator : accumulators_) accumulator.update(batch, assigned_, rows);
+}
+
+void Aggregation::add_empty_group() { assign_groups({.rows = 1}); }
+
+void Aggregation::merge(const Aggregation& from) {
+  assign_groups(from.groups_.keys());
+  for (size_t i = 0; i < accumulators_.size(); ++i) accumulators_[i].merge(from.accumulators_[i], assigned_);
+}
+
+void Aggregation::save(Buffer& out, Selection groups) const {
+  (groups ? groups_.keys().take(*groups) : groups_.keys()).encode(out);
+  for (const Accumulator& accumulator : accumulators_)
+    groups ? accumulator.take(*groups).save(out) : accumulator.save(out);
+}
+
+void Aggregation::merge_saved(Reader& in) {
+  const Batch keys = Batch::decode(in);
+  check_saved(std::ranges::equal(keys.columns, groups_.keys().columns, {}, &Column::type, &Column::type));
+  assign_groups(keys);
+  for (Accumulator& accumulator : accumulators_) {
+    Accumulator saved = accumulator.take({});
+    saved.load(in);
+    check_saved(saved.size() == keys.rows);
+    accumulator.merge(saved, assigned_);
+  }
+}
+
+std::vector<Rows> Aggregation::split(size_t parts) const {
+  const Batch keys = groups_.keys();
+  const std::vector<uint64_t> hashes = hash_rows(keys, all_rows(keys.columns.size()));
+  std::vector<Rows> shards(parts);
+  for (uint32_t group = 0; group < hashes.size(); ++group)
+    shards[UInt128{hashes[group]} * parts >> 64].push_back(group);
+  return shards;
+}
+
+Batch Aggregation::finish(Selection groups) const {
+  Batch result = groups ? groups_.keys().take(*groups) : groups_.keys();
+  for (const Accumulator& accumulator : accumulators_) result.columns.push_back(accumulator.finish(groups));
+  return result;
+}
+
+size_t Aggregation::memory_bytes() const {
+  size_t bytes = groups_.memory_bytes() + assigned_.capacity() * sizeof(uint32_t);
+  for (const Accumulator& accumulator : accumulators_) bytes += accumulator.memory_bytes();
+  return bytes;
+}
+
+}  // namespace millrace::expr

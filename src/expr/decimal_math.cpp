@@ -1,0 +1,151 @@
+// Roots, logarithms and powers of numerics. Each picks the scale that PostgreSQL 15 would, computes in fixed
+// point with spare digits, and rounds.
+#include <numbers>
+
+#include "expr/decimal.h"
+#include "expr/errors.h"
+
+namespace millrace::expr {
+namespace {
+
+constexpr int kSignificantDigits = 16;
+constexpr int kResultScaleMax = 1000;
+constexpr int kSpareDigits = 24;
+// The greatest argument of exp() that PostgreSQL computes.
+constexpr double kExponentMax = 6000;
+
+const Decimal kOne{1};
+
+int result_scale(int weight, int scale_min) {
+  return std::min(std::max(kSignificantDigits - weight, scale_min), kResultScaleMax);
+}
+
+[[noreturn]] void overflow() { throw Error(sqlstate::kOutOfRange, "value overflows numeric format"); }
+
+double approximate(const Decimal& value) { return std::strtod(value.to_string().c_str(), nullptr); }
+
+// Good for values beyond a double's range too.
+double approximate_ln(const Decimal& value) {
+  const int exponent = value.exponent();
+  const BigInt leading = abs(value.rounded(17 - exponent).digits);
+  return std::log(approximate({leading, std::max(17 - exponent, 0) + exponent})) +
+         exponent * std::numbers::ln10;
+}
+
+// About the power of ten of ln(value)'s leading digit.
+int logarithm_weight(const Decimal& value) {
+  if (value.sign() == 0) throw Error(errors::kBadLogarithm, "cannot take logarithm of zero");
+  if (value.sign() < 0) throw Error(errors::kBadLogarithm, "cannot take logarithm of a negative number");
+  if (compare(value, {9, 1}) >= 0 && compare(value, {11, 1}) <= 0) return (value - kOne).exponent();
+  return static_cast<int>(std::log10(std::abs(approximate_ln(value))));
+}
+
+// ln(a / b) in units of 1 / one, by the series for 2 atanh((a - b) / (a + b)).
+BigInt ln_ratio(const BigInt& a, const BigInt& b, const BigInt& one) {
+  BigInt term = (a - b) * one / (a + b);
+  const BigInt square = term * term / one;
+  BigInt sum;
+  for (int n = 1; !term.is_zero(); n += 2) {
+    sum += term / n;
+    term = term * square / one;
+  }
+  return sum * 2;
+}
+
+Decimal ln_to(const Decimal& value, int scale) {
+  const BigInt one = power_of_ten(scale);
+  const BigInt unit = power_of_ten(value.scale);
+  const int doublings = static_cast<int>(msb(value.digits)) - static_cast<int>(msb(unit));
+  const BigInt reduced =
+      ln_ratio(value.digits << std::max(-doublings, 0), unit << std::max(doublings, 0), one);
+  return {reduced + ln_ratio(2, 1, one) * doublings, scale};
+}
+
+Decimal exp_to(const Decimal& value, int scale) {
+  const double size = approximate(value);
+  if (size >= kExponentMax) overflow();
+  if (size <= -kExponentMax) return {0, scale};
+  const int working = scale + std::max(static_cast<int>(size * std::numbers::log10e), 0) + kSpareDigits;
+  const BigInt one = power_of_ten(working);
+  const int halvings = std::bit_width(static_cast<unsigned>(std::abs(size))) + 4;
+  const BigInt small = value.rounded(working).digits / (1 << halvings);
+  BigInt sum;
+  BigInt term = one;
+  for (int n = 1; !term.is_zero(); ++n) {
+    sum += term;
+    term = term * small / one / n;
+  }
+  for (int i = 0; i < halvings; ++i) sum = sum * sum / one;
+  return Decimal{sum, working}.rounded(scale);
+}
+
+// |base|^exponent, for a base that is not zero.
+Decimal power_by_logarithm(const Decimal& base, const Decimal& exponent, double weight, int scale) {
+  if (weight * std::numbers::ln10 >= kExponentMax) overflow();
+  if (weight * std::numbers::ln10 <= -kExponentMax) return {0, scale};
+  const int working = scale + std::max(static_cast<int>(weight), 0) + std::max(exponent.exponent(), 0);
+  return exp_to(ln_to({abs(base.digits), base.scale}, working + kSpareDigits) * exponent, scale);
+}
+
+}  // namespace
+
+Decimal sqrt(const Decimal& value, int scale) {
+  if (value.sign() < 0) throw Error(errors::kBadPower, "cannot take square root of a negative number");
+  return Decimal{boost::multiprecision::sqrt(value.truncated(2 * scale + 2).digits), scale + 1}.rounded(
+      scale);
+}
+
+Decimal sqrt(const Decimal& value) {
+  return sqrt(value, result_scale(((value.exponent() >> 2) + 1) * 2 - 1, value.scale));
+}
+
+Decimal exp(const Decimal& value) {
+  const double weight = std::clamp(approximate(value) * std::numbers::log10e, -2000.0, 2000.0);
+  return exp_to(value, result_scale(static_cast<int>(weight), value.scale));
+}
+
+Decimal ln(const Decimal& value) {
+  const int scale = result_scale(logarithm_weight(value), value.scale);
+  return ln_to(value, scale + kSpareDigits).rounded(scale);
+}
+
+Decimal log(const Decimal& base, const Decimal& value) {
+  const int base_weight = logarithm_weight(base);
+  const int weight = logarithm_weight(value) - base_weight;
+  if (compare(base, kOne) == 0) errors::division_by_zero();
+  const int scale = result_scale(weight, std::max(base.scale, value.scale));
+  const int working = scale + std::max(weight, 0) + std::max(-base_weight, 0) + kSpareDigits;
+  return {divide_rounding(ln_to(value, working).digits * power_of_ten(scale), ln_to(base, working).digits),
+          scale};
+}
+
+Decimal power(const Decimal& base, const Decimal& exponent) {
+  const Decimal whole = exponent.truncated(0);
+  const bool is_whole = compare(whole, exponent) == 0;
+  if (base.sign() == 0 && exponent.sign() < 0) {
+    throw Error(errors::kBadPower, "zero raised to a negative power is undefined");
+  }
+  if (base.sign() < 0 && !is_whole) {
+    throw Error(errors::kBadPower, "a negative number raised to a non-integer power yields a complex result");
+  }
+  const bool is_int32 = is_whole && abs(whole.digits) <= INT32_MAX;
+  int scale = result_scale(0, is_int32 ? base.scale : 0);
+  if (exponent.sign() == 0) return kOne.rounded(scale);
+  if (base.sign() == 0) return {0, scale};
+
+  if (is_int32 && abs(whole.digits) * (msb(abs(base.digits)) + base.scale + 1) < 100'000) {
+    const auto times = static_cast<int>(abs(whole.digits));
+    const Decimal exact{pow(base.digits, times), base.scale * times};
+    if (exponent.sign() > 0) return exact.rounded(scale);
+    return {divide_rounding(power_of_ten(exact.scale + scale), exact.digits), scale};
+  }
+
+  const Decimal logarithm =
+      ln_to({abs(base.digits), base.scale}, std::max(exponent.exponent(), 0) + kSpareDigits);
+  const double weight = std::clamp(approximate(logarithm * exponent) * std::numbers::log10e, -1e6, 1e6);
+  if (!is_int32) scale = result_scale(static_cast<int>(weight), std::max(base.scale, exponent.scale));
+  const Decimal size = power_by_logarithm(base, exponent, weight, scale);
+  return base.sign() < 0 && whole.digits % 2 != 0 ? -size : size;
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,193 @@
+// The operators on numbers.
+#include "expr/functions/define.h"
+#include "expr/resolve.h"
+#include "format/print.h"
+
+namespace millrace::expr {
+namespace {
+
+template <class T>
+T checked(bool overflowed, const T& result) {
+  if (overflowed) [[unlikely]]
+    errors::out_of_range(Type{Sql<T>::kId}.name());
+  return result;
+}
+
+template <class T>
+T negative(T value) {
+  return checked(__builtin_sub_overflow(T{0}, value, &value), value);
+}
+
+template <class T>
+void add_integer_operators(Registry& registry) {
+  define(registry, "+", [](T a, T b) { return checked(__builtin_add_overflow(a, b, &a), a); });
+  define(registry, "-", [](T a, T b) { return checked(__builtin_sub_overflow(a, b, &a), a); });
+  define(registry, "*", [](T a, T b) { return checked(__builtin_mul_overflow(a, b, &a), a); });
+  const auto by_variable = [](const Expr& call) {
+    const Expr& divisor = call.args[1];
+    return !divisor.is_constant() || divisor.is_null() || divisor.as<typename Sql<T>::Slot>() <= 0;
+  };
+  define(registry, "/", [](T a, T b) {
+    if (b == 0) errors::division_by_zero();
+    return b == -1 ? negative(a) : static_cast<T>(a / b);
+  }).can_fail = by_variable;
+  define(registry, "%", [](T a, T b) {
+    if (b == 0) errors::division_by_zero();
+    return static_cast<T>(b == -1 ? 0 : a % b);
+  }).can_fail = by_variable;
+  define(registry, "-", [](T a) { return negative(a); });
+  define(registry, "+", [](T a) { return a; }).never_fails();
+  define(registry, "abs", [](T a) { return a < 0 ? negative(a) : a; });
+
+  constexpr int kShiftMask = sizeof(T) == 8 ? 63 : 31;
+  define(registry, "&", [](T a, T b) { return static_cast<T>(a & b); }).never_fails();
+  define(registry, "|", [](T a, T b) { return static_cast<T>(a | b); }).never_fails();
+  define(registry, "#", [](T a, T b) { return static_cast<T>(a ^ b); }).never_fails();
+  define(registry, "~", [](T a) { return static_cast<T>(~a); }).never_fails();
+  define(registry, "<<", [](T a, int32_t b) { return static_cast<T>(a << (b & kShiftMask)); }).never_fails();
+  define(registry, ">>", [](T a, int32_t b) { return static_cast<T>(a >> (b & kShiftMask)); }).never_fails();
+}
+
+// Finite arguments may not give an infinity.
+template <class T>
+T finite_from(T result, double a, double b) {
+  if (std::isinf(result) && !std::isinf(a) && !std::isinf(b)) [[unlikely]]
+    errors::float_overflow();
+  return result;
+}
+
+template <class A, class B>
+void add_float_operators(Registry& registry) {
+  define(registry, "+", [](A a, B b) { return finite_from(a + b, a, b); });
+  define(registry, "-", [](A a, B b) { return finite_from(a - b, a, b); });
+  define(registry, "*", [](A a, B b) {
+    if (a * b == 0 && a != 0 && b != 0) errors::float_underflow();
+    return finite_from(a * b, a, b);
+  });
+  define(registry, "/", [](A a, B b) {
+    if (b == 0 && a == a) errors::division_by_zero();
+    if (a / b == 0 && a != 0 && !std::isinf(b)) errors::float_underflow();
+    return finite_from(a / b, a, b);
+  });
+  if constexpr (std::is_same_v<A, B>) {
+    define(registry, "-", [](A a) { return -a; }).never_fails();
+    define(registry, "+", [](A a) { return a; }).never_fails();
+    define(registry, "abs", [](A a) { return std::abs(a); }).never_fails();
+  }
+}
+
+bool all_fixed(const Expr& call) {
+  return is_fixed(call.args.front().type) && is_fixed(call.args.back().type);
+}
+
+// Where a result surely fits 38 digits, it is computed on slots of the result's width, with no checks.
+Expr refine_sum(Expr call, const Context&) {
+  if (!all_fixed(call)) return call;
+  const Type a = call.args[0].type;
+  const Type b = call.args[1].type;
+  call.type = numeric_type(std::max(whole_digits(a), whole_digits(b)) + 1, std::max(a.scale, b.scale));
+  if (call.type == kNumeric) return call;
+  for (Expr& arg : call.args) arg = convert(std::move(arg), call.type);
+  return call;
+}
+
+Expr refine_product(Expr call, const Context&) {
+  if (!all_fixed(call)) return call;
+  const Type a = call.args[0].type;
+  const Type b = call.args[1].type;
+  call.type = numeric_type(whole_digits(a) + whole_digits(b), a.scale + b.scale);
+  if (call.type == kNumeric) return call;
+  for (Expr& arg : call.args) {
+    const Type widened{TypeId::kNumeric, call.type.precision, arg.type.scale};
+    if (arg.type.layout() != widened.layout()) arg = convert(std::move(arg), widened);
+  }
+  return call;
+}
+
+Expr keep_type(Expr call, const Context&) {
+  call.type = call.args[0].type;
+  return call;
+}
+
+// `operation` is generic: it works on slots and on Decimals.
+template <class Operation>
+void add_numeric_operator(Registry& registry, const std::string& name, Operation operation,
+                          Expr (*refine)(Expr, const Context&)) {
+  const auto prepare = [operation](const Expr& call) -> Kernel {
+    if (call.type == kNumeric)
+      return row_kernel(call, [operation](const Decimal& a, const Decimal& b) { return operation(a, b); });
+    return [operation, type = call.type](Operands operands, size_t rows) {
+      return type.layout() == Layout::kInt64
+                 ? vector_binary<int64_t, int64_t>(type, operands, rows, operation)
+                 : vector_binary<Int128, Int128>(type, operands, rows, operation);
+    };
+  };
+  registry.add(
+      name, {{TypeId::kNumeric, TypeId::kNumeric}, TypeId::kNumeric, prepare, refine, [](const Expr& call) {
+               return call.type == kNumeric;
+             }});
+}
+
+template <class Operation>
+void add_numeric_sign_operator(Registry& registry, const std::string& name, Operation operation) {
+  const auto prepare = [operation](const Expr& call) {
+    if (call.type.layout() == Layout::kInt64)
+      return row_kernel(call, [operation](int64_t a) { return operation(a); });
+    if (call.type.layout() == Layout::kInt128)
+      return row_kernel(call, [operation](Int128 a) { return operation(a); });
+    return row_kernel(call, [operation](const Decimal& a) { return Decimal{operation(a.digits), a.scale}; });
+  };
+  registry.add(name, {{TypeId::kNumeric}, TypeId::kNumeric, prepare, keep_type}).never_fails();
+}
+
+// avg() comes here, so a quotient of fixed numerics is printed without a Decimal where it can be.
+struct Quotient {
+  static constexpr TypeId kId = TypeId::kNumeric;
+
+  SmallDecimal dividend;
+  SmallDecimal divisor;
+
+  void print(Buffer& out) const {
+    if (const auto small = try_divide(dividend, divisor))
+      return format::print_numeric(out, small->digits, small->scale);
+    (Decimal{dividend.digits, dividend.scale} / Decimal{divisor.digits, divisor.scale}).print(out);
+  }
+};
+
+Kernel prepare_quotient(const Expr& call) {
+  if (!all_fixed(call)) return row_kernel(call, [](const Decimal& a, const Decimal& b) { return a / b; });
+  return with_fixed_slot(call.args[0].type, [&]<class A>(A) {
+    return with_fixed_slot(call.args[1].type, [&]<class B>(B) {
+      return row_kernel(
+          call, [a_scale = int{call.args[0].type.scale}, b_scale = int{call.args[1].type.scale}](A a, B b) {
+            return Quotient{{a, a_scale}, {b, b_scale}};
+          });
+    });
+  });
+}
+
+}  // namespace
+
+void add_arithmetic(Registry& registry) {
+  add_integer_operators<int16_t>(registry);
+  add_integer_operators<int32_t>(registry);
+  add_integer_operators<int64_t>(registry);
+  add_float_operators<float, float>(registry);
+  add_float_operators<float, double>(registry);
+  add_float_operators<double, float>(registry);
+  add_float_operators<double, double>(registry);
+
+  add_numeric_operator(registry, "+", std::plus(), refine_sum);
+  add_numeric_operator(registry, "-", std::minus(), refine_sum);
+  add_numeric_operator(registry, "*", std::multiplies(), refine_product);
+  registry.add("/", {{TypeId::kNumeric, TypeId::kNumeric}, TypeId::kNumeric, prepare_quotient});
+  define(registry, "%", [](const Decimal& a, const Decimal& b) { return a % b; });
+  add_numeric_sign_operator(registry, "-", std::negate());
+  add_numeric_sign_operator(registry, "+", [](auto a) { return a; });
+  add_numeric_sign_operator(registry, "abs", [](auto a) { return a < 0 ? -a : a; });
+
+  registry.add_alias("mod", "%");
+  registry.add_alias("@", "abs");
+}
+
+}  // namespace millrace::expr

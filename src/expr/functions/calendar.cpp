@@ -1,0 +1,68 @@
+#include "expr/functions/calendar.h"
+
+#include "format/options.h"
+
+namespace millrace::expr {
+namespace {
+
+// From 4714 BC, as in PostgreSQL, to the year 294235, which leaves room to add any zone's offset.
+constexpr int64_t kMicrosMin = -kEpochJulianDay * kMicrosPerDay;
+constexpr int64_t kMicrosMax = 9'223'000'000'000'000'000;
+constexpr int64_t kJulianDayMax = 2'147'483'493;
+
+[[noreturn]] void overflow(std::string_view type) {
+  throw Error(errors::kDatetimeOverflow, "{} out of range", type);
+}
+
+int64_t offset_at(const absl::TimeZone& rules, int64_t seconds) {
+  return rules.At(absl::FromUnixSeconds(seconds)).offset * kMicrosPerSecond;
+}
+
+}  // namespace
+
+int64_t checked_micros(Int128 micros) {
+  if (micros < kMicrosMin || micros > kMicrosMax) overflow("timestamp");
+  return static_cast<int64_t>(micros);
+}
+
+Date checked_date(int64_t days) {
+  if (days < -kEpochJulianDay || days > kJulianDayMax - kEpochJulianDay) overflow("date");
+  return {static_cast<int32_t>(days)};
+}
+
+Interval checked_interval(int64_t months, int64_t days, Int128 micros) {
+  const Interval value{static_cast<int64_t>(micros), static_cast<int32_t>(days),
+                       static_cast<int32_t>(months)};
+  if (value.months != months || value.days != days || value.micros != micros) overflow("interval");
+  return value;
+}
+
+int days_in_month(absl::CivilMonth month) { return (absl::CivilDay(month + 1) - 1).day(); }
+
+Zone::Zone(std::string_view name) : rules_(format::find_zone(name)) {}
+
+std::optional<int64_t> Zone::steady_offset(int64_t micros) const {
+  const int64_t day = floor_divide(micros, kMicrosPerDay);
+  if (day != known_day_) {
+    const int64_t before = offset_at(rules_, (day - 1) * 86400);
+    known_day_ = day;
+    known_offset_ = before == offset_at(rules_, (day + 2) * 86400) ? std::optional(before) : std::nullopt;
+  }
+  return known_offset_;
+}
+
+int64_t Zone::offset_micros(Timestamp time) const {
+  if (const auto offset = steady_offset(micros(time))) return *offset;
+  return offset_at(rules_, floor_divide(micros(time), kMicrosPerSecond));
+}
+
+Timestamp Zone::instant(LocalTimestamp time) const {
+  if (const auto offset = steady_offset(micros(time)))
+    return timestamp(checked_micros(Int128{micros(time)} - *offset));
+  const auto found = rules_.At(absl::CivilSecond(kEpochDay) + floor_divide(micros(time), kMicrosPerSecond));
+  const absl::Time second = found.kind == absl::TimeZone::TimeInfo::REPEATED ? found.post : found.pre;
+  return timestamp(
+      checked_micros(Int128{absl::ToUnixMicros(second)} + floor_modulo(micros(time), kMicrosPerSecond)));
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,68 @@
+// Time zones, calendar fields, and the ranges of the time types.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include "expr/functions/define.h"
+
+namespace millrace::expr {
+
+inline constexpr absl::CivilDay kEpochDay(1970, 1, 1);
+inline constexpr int64_t kEpochJulianDay = 2'440'588;
+
+inline constexpr int64_t micros(LocalTimestamp time) { return time.time_since_epoch().count(); }
+using millrace::micros;
+
+// These throw PostgreSQL's errors for a value outside the type's range.
+int64_t checked_micros(Int128 micros);
+Date checked_date(int64_t days);
+Interval checked_interval(int64_t months, int64_t days, Int128 micros);
+
+inline LocalTimestamp checked_local(Int128 micros) {
+  return LocalTimestamp(Duration(checked_micros(micros)));
+}
+inline LocalTimestamp midnight(Date date) { return checked_local(Int128{date.days} * kMicrosPerDay); }
+inline Date date_of(LocalTimestamp time) {
+  return {static_cast<int32_t>(floor_divide(micros(time), kMicrosPerDay))};
+}
+inline int64_t time_of_day(LocalTimestamp time) { return floor_modulo(micros(time), kMicrosPerDay); }
+inline absl::CivilDay civil(Date date) { return kEpochDay + date.days; }
+inline Date date_of(absl::CivilDay day) { return checked_date(day - kEpochDay); }
+
+// 1 for Monday to 7 for Sunday.
+inline int iso_weekday(Date date) { return floor_modulo(date.days + 3, 7) + 1; }
+// The day that decides which year an ISO week is in.
+inline absl::CivilDay thursday_of_week(Date date) { return civil(date) + (4 - iso_weekday(date)); }
+inline int iso_week(Date date) { return (absl::GetYearDay(thursday_of_week(date)) - 1) / 7 + 1; }
+int days_in_month(absl::CivilMonth month);
+
+// Converts between instants and local times. It remembers the offset of the last day asked about, so each
+// thread needs its own copy.
+class Zone {
+ public:
+  explicit Zone(std::string_view name);
+
+  const absl::TimeZone& rules() const { return rules_; }
+  int64_t offset_micros(Timestamp time) const;
+  LocalTimestamp local(Timestamp time) const {
+    return LocalTimestamp(Duration(micros(time) + offset_micros(time)));
+  }
+  // A skipped time takes the offset before the change, and a repeated one the offset after it.
+  Timestamp instant(LocalTimestamp time) const;
+
+ private:
+  // The offset, if it does not change within a day of the day that holds `micros`.
+  std::optional<int64_t> steady_offset(int64_t micros) const;
+
+  absl::TimeZone rules_;
+  mutable int64_t known_day_ = INT64_MIN;
+  mutable std::optional<int64_t> known_offset_;
+};
+
+// As a function's last parameter, the session's zone.
+struct SessionZone : Zone {
+  static constexpr bool kFromSession = true;
+  using Zone::Zone;
+};
+
+}  // namespace millrace::expr

@@ -1,0 +1,224 @@
+// The kernels of casts. One to or from timestamptz has the session's zone as a second argument.
+#include "expr/functions/calendar.h"
+#include "expr/functions/define.h"
+#include "expr/json.h"
+#include "expr/resolve.h"
+#include "format/parse.h"
+#include "format/writer.h"
+
+namespace millrace::expr {
+namespace {
+
+format::Options options_of(const Expr& call) {
+  return call.args.size() > 1 ? format::Options{format::find_zone(*call.args[1].value)} : format::Options{};
+}
+
+// The values as strings of the given type.
+Column printed(const Column& column, Type type, const format::Options& options = {}) {
+  const format::ValueWriter writer(column.type, format::Style::kText, options);
+  StringsWriter out(column.size());
+  for (size_t row = 0; row < column.size(); ++row) {
+    writer.write(out.chars(), column, row);
+    out.end_value();
+  }
+  return out.finish(type, column.nulls);
+}
+
+// `text_of(string)` gives what to parse, or nothing for NULL.
+template <class TextOf>
+Kernel parsing(const Expr& call, TextOf text_of) {
+  return [type = call.type, text_of, parser = format::ValueParser(call.type, options_of(call))](
+             Operands operands, size_t rows) {
+    const Column& column = operands[0].column;
+    ColumnBuilder out(type);
+    out.reserve(rows);
+    for (size_t row = 0; row < rows; ++row) {
+      const std::optional<std::string_view> text =
+          column.is_null(row) ? std::nullopt : text_of(column.string(row));
+      text ? parser.append(*text, out) : out.add_null();
+    }
+    return out.view();
+  };
+}
+
+Kernel parsing(const Expr& call) {
+  return parsing(call, [](std::string_view text) { return std::optional(text); });
+}
+
+template <class From, class To, class Convert>
+Kernel each_slot(Type type, Convert convert) {
+  return [=](Operands operands, size_t rows) {
+    const Column& column = operands[0].column;
+    const auto converted = [convert, slots = column.as<From>().data()](size_t row) {
+      return convert(slots[row]);
+    };
+    return Column{type, generate<To>(rows, converted), column.nulls};
+  };
+}
+
+Kernel relabelling(Type type) {
+  return [type](Operands operands, size_t) {
+    Column column = operands[0].column;
+    column.type = type;
+    return column;
+  };
+}
+
+// Through Decimal, which takes any integer or numeric.
+template <class Slot>
+Kernel rounding_to(const Expr& call) {
+  return row_kernel(
+      call, [type = call.type](const Decimal& value) { return static_cast<Slot>(value.to_slot(type)); });
+}
+
+template <class From, class To>
+Kernel fixed_to_fixed(const Expr& call) {
+  const Type from = call.args[0].type;
+  const Type to = call.type;
+  if (widens(from, to)) {
+    if (std::is_same_v<From, To> && from.scale == to.scale) return relabelling(to);
+    const auto factor = static_cast<To>(kPowersOfTen[to.scale - from.scale]);
+    return each_slot<From, To>(to, [factor](From value) { return static_cast<To>(value) * factor; });
+  }
+  if (to.scale > from.scale) return rounding_to<To>(call);
+  const auto divisor = static_cast<From>(kPowersOfTen[from.scale - to.scale]);
+  const Int128 surely_fits =
+      to == kSmallint ? INT16_MAX : kPowersOfTen[is_integer(to) ? whole_digits(to) - 1 : to.precision];
+  return row_kernel(call, [=](From value) {
+    const From half = divisor / 2;
+    const From rounded = (value < 0 ? value - half : value + half) / divisor;
+    if (rounded < surely_fits && rounded > -surely_fits) return static_cast<To>(rounded);
+    return static_cast<To>(Decimal{value, from.scale}.to_slot(to));
+  });
+}
+
+template <class From>
+Kernel fixed_to_float(const Expr& call) {
+  const Type from = call.args[0].type;
+  if (from.scale == 0 && call.type == kReal)
+    return each_slot<From, double>(kReal, [](From value) { return static_cast<float>(value); });
+  // A quotient of two exact doubles is correctly rounded.
+  const auto divisor = static_cast<double>(kPowersOfTen[from.scale]);
+  if (call.type == kDouble && (from.scale == 0 || widens(from, kDouble))) {
+    return each_slot<From, double>(kDouble,
+                                   [divisor](From value) { return static_cast<double>(value) / divisor; });
+  }
+  return row_kernel(call, [divisor, scale = from.scale, to_real = call.type == kReal](From value) {
+    constexpr Int128 kExactMax = Int128{1} << 53;
+    if (!to_real && scale <= 22 && value < kExactMax && value > -kExactMax)
+      return static_cast<int64_t>(value) / divisor;
+    const std::string text = Decimal{value, scale}.to_string();
+    return to_real ? double{format::parse_real(text)} : format::parse_double(text);
+  });
+}
+
+template <class To>
+Kernel float_to_integer(const Expr& call) {
+  return row_kernel(call, [](double value) {
+    const double whole = std::rint(value);
+    constexpr auto kLeast = static_cast<double>(std::numeric_limits<To>::min());
+    if (!(whole >= kLeast && whole < -kLeast)) errors::out_of_range(Type{Sql<To>::kId}.name());
+    return static_cast<To>(whole);
+  });
+}
+
+Kernel from_float(const Expr& call) {
+  const Type to = call.type;
+  if (to == kDouble) return relabelling(to);
+  if (to == kSmallint) return float_to_integer<int16_t>(call);
+  if (to == kInteger) return float_to_integer<int32_t>(call);
+  if (to == kBigint) return float_to_integer<int64_t>(call);
+  if (to == kReal) {
+    return row_kernel(call, [](double value) {
+      const auto narrowed = static_cast<float>(value);
+      if (std::isinf(narrowed) && !std::isinf(value)) errors::float_overflow();
+      if (narrowed == 0 && value != 0) errors::float_underflow();
+      return narrowed;
+    });
+  }
+  const int digits = call.args[0].type == kReal ? 6 : 15;
+  if (to == kNumeric)
+    return row_kernel(call, [digits](double value) { return Decimal::from_double(value, digits); });
+  return with_fixed_slot(to, [&]<class To>(To) {
+    return row_kernel(
+        call, [=](double value) { return static_cast<To>(Decimal::from_double(value, digits).to_slot(to)); });
+  });
+}
+
+Kernel between_numbers(const Expr& call) {
+  const Type from = call.args[0].type;
+  const Type to = call.type;
+  if (is_float(from)) return from_float(call);
+  if (to == kNumeric) return [](Operands operands, size_t) { return printed(operands[0].column, kNumeric); };
+  if (from == kNumeric) {
+    return is_float(to) ? parsing(call)
+                        : with_fixed_slot(to, [&]<class To>(To) { return rounding_to<To>(call); });
+  }
+  return with_fixed_slot(from, [&]<class From>(From) {
+    if (is_float(to)) return fixed_to_float<From>(call);
+    return with_fixed_slot(to, [&]<class To>(To) { return fixed_to_fixed<From, To>(call); });
+  });
+}
+
+Kernel between_times(const Expr& call) {
+  const Type to = call.type;
+  if (call.args[0].type == kTimestamp) {
+    if (to == kDate)
+      return row_kernel(call, [](Timestamp time, const Zone& zone) { return date_of(zone.local(time)); });
+    return row_kernel(call, [](Timestamp time, const Zone& zone) { return zone.local(time); });
+  }
+  if (call.args[0].type == kDate) {
+    if (to == kLocalTimestamp) return row_kernel(call, midnight);
+    return row_kernel(call, [](Date date, const Zone& zone) { return zone.instant(midnight(date)); });
+  }
+  if (to == kDate) return row_kernel(call, [](LocalTimestamp time) { return date_of(time); });
+  return row_kernel(call, [](LocalTimestamp time, const Zone& zone) { return zone.instant(time); });
+}
+
+Kernel from_jsonb(const Expr& call) {
+  const std::string_view wanted = call.type == kBoolean ? "boolean" : "number";
+  const auto scalar = [wanted, type = call.type](std::string_view value) {
+    const std::string_view kind = json::type_of(value);
+    if (kind != wanted) {
+      throw Error(sqlstate::kInvalidParameter, "cannot cast jsonb {} to type {}",
+                  kind == "number" ? "numeric" : kind, Type{type.id}.name());
+    }
+    return value;
+  };
+  if (!is_integer(call.type))
+    return parsing(call, [scalar](std::string_view value) { return std::optional(scalar(value)); });
+  return with_fixed_slot(call.type, [&]<class To>(To) {
+    return row_kernel(call, [scalar, type = call.type](std::string_view value) {
+      return static_cast<To>(Decimal::parse(scalar(value)).to_slot(type));
+    });
+  });
+}
+
+Kernel prepare_cast(const Expr& call) {
+  const Type from = call.args[0].type;
+  const Type to = call.type;
+  if (from == kText) return parsing(call);
+  if (from == kBoolean && to == kText)
+    return row_kernel(call, [](bool value) { return std::string_view(value ? "true" : "false"); });
+  if (to == kText) {
+    if (from.layout() == Layout::kString) return relabelling(to);
+    return [options = options_of(call)](Operands operands, size_t) {
+      return printed(operands[0].column, kText, options);
+    };
+  }
+  if (from == kJsonb) return from_jsonb(call);
+  if (from == kBoolean) return each_slot<uint8_t, int32_t>(to, [](uint8_t value) { return value; });
+  if (to == kBoolean) return each_slot<int32_t, uint8_t>(to, [](int32_t value) { return value != 0; });
+  return is_time(from) ? between_times(call) : between_numbers(call);
+}
+
+}  // namespace
+
+void add_conversions(Registry& registry) {
+  registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
+    const Type from = call.args[0].type;
+    return !widens(from, call.type) && call.type != kText && !(is_fixed(from) && is_float(call.type));
+  };
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,200 @@
+// Operators and functions on jsonb.
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
+#include "expr/functions/define.h"
+#include "expr/json.h"
+#include "expr/resolve.h"
+#include "format/parse.h"
+#include "format/print.h"
+
+namespace millrace::expr {
+namespace {
+
+using Text = std::string_view;
+
+struct Json {
+  static constexpr TypeId kId = TypeId::kJsonb;
+  Text text;
+
+  explicit operator Text() const { return text; }
+};
+
+struct BuiltJson {
+  static constexpr TypeId kId = TypeId::kJsonb;
+  std::string text;
+
+  explicit operator Text() const { return text; }
+};
+
+// A value as ->> gives it.
+struct JsonText {
+  Text value;
+
+  void print(Buffer& out) const {
+    if (!value.starts_with('"')) return out.append(value);
+    if (!value.contains('\\')) return out.append(value.substr(1, value.size() - 2));
+    std::string unescaped;
+    json::append_text(unescaped, value);
+    out.append(unescaped);
+  }
+};
+
+std::optional<Json> as_json(std::optional<Text> value) {
+  return value ? std::optional(Json{*value}) : std::nullopt;
+}
+std::optional<JsonText> as_text(std::optional<Text> value) {
+  return value && *value != "null" ? std::optional(JsonText{*value}) : std::nullopt;
+}
+
+struct Key {
+  explicit Key(Text name) : quoted(format::to_json_string(name)) {}
+  std::string quoted;
+};
+
+// A list of text, written as PostgreSQL writes arrays: {a,"b c",0}.
+class TextList {
+ public:
+  explicit TextList(Text literal) {
+    Text rest = trim(literal);
+    if (!rest.starts_with('{') || !rest.ends_with('}')) malformed(literal);
+    rest = trim(rest.substr(1, rest.size() - 2));
+    while (!rest.empty()) {
+      std::string item;
+      const bool quoted = rest.starts_with('"');
+      size_t at = quoted ? 1 : 0;
+      for (; at < rest.size() && rest[at] != (quoted ? '"' : ','); ++at) {
+        if (!quoted && Text("{}\"").contains(rest[at])) malformed(literal);
+        item += rest[rest[at] == '\\' && at + 1 < rest.size() ? ++at : at];
+      }
+      if (quoted && at++ == rest.size()) malformed(literal);
+      rest = trim(rest.substr(at));
+      if ((!quoted && item.empty()) || rest == "," || (!rest.empty() && rest[0] != ',')) malformed(literal);
+      if (!rest.empty()) rest = trim(rest.substr(1));
+      add(quoted ? item : trim(item), quoted);
+    }
+  }
+
+  std::optional<Text> follow(Text value) const {
+    std::optional<Text> found = has_null_ ? std::nullopt : std::optional(value);
+    for (const Item& step : items_) {
+      if (!found) break;
+      found = found->starts_with('[') && step.index ? json::element(*found, *step.index)
+                                                    : json::member(*found, step.key.quoted);
+    }
+    return found;
+  }
+
+  size_t size() const { return items_.size(); }
+  size_t count_in(Text value) const;
+
+ private:
+  struct Item {
+    Key key;
+    std::optional<int32_t> index;
+  };
+
+  static Text trim(Text text) {
+    const auto trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
+    return {trimmed.data(), trimmed.size()};
+  }
+  [[noreturn]] static void malformed(Text literal) {
+    throw Error(sqlstate::kInvalidText, "malformed array literal: \"{}\"", literal);
+  }
+
+  void add(Text item, bool quoted) {
+    if (!quoted && absl::AsciiStrToLower({item.data(), item.size()}) == "null") {
+      has_null_ = true;
+      return;
+    }
+    int32_t index = 0;
+    const auto [end, error] = std::from_chars(item.begin(), item.end(), index);
+    items_.push_back(
+        {Key(item), error == std::errc() && end == item.end() ? std::optional(index) : std::nullopt});
+  }
+
+  std::vector<Item> items_;
+  bool has_null_ = false;
+};
+
+// As a key, as an element, or as the value itself.
+bool has_string(Text value, const Key& key) {
+  for (json::Items items(value); items.next();) {
+    if ((items.key().empty() ? items.value() : items.key()) == key.quoted) return true;
+  }
+  return value == key.quoted;
+}
+
+size_t TextList::count_in(Text value) const {
+  return std::ranges::count_if(items_, [&](const Item& item) { return has_string(value, item.key); });
+}
+
+// A scalar acts as an array of one here.
+std::optional<Text> subscript(Text value, int32_t index) {
+  if (value.starts_with('[') || value.starts_with('{')) return json::element(value, index);
+  return index == 0 || index == -1 ? std::optional(value) : std::nullopt;
+}
+
+BuiltJson concatenate(Json a, Json b) {
+  const bool objects = a.text.starts_with('{') && b.text.starts_with('{');
+  const auto inside = [&](Text value) {
+    return objects || value.starts_with('[') ? value.substr(1, value.size() - 2) : value;
+  };
+  const Text comma = inside(a.text).empty() || inside(b.text).empty() ? "" : ",";
+  return {format::normalize_jsonb(fmt::format("{}{}{}{}{}", objects ? '{' : '[', inside(a.text), comma,
+                                              inside(b.text), objects ? '}' : ']'))};
+}
+
+BuiltJson without(Json value, const Key& key) {
+  if (!value.text.starts_with('{') && !value.text.starts_with('['))
+    throw Error(sqlstate::kInvalidParameter, "cannot delete from scalar");
+  std::string kept;
+  for (json::Items items(value.text); items.next();) {
+    if ((items.key().empty() ? items.value() : items.key()) == key.quoted) continue;
+    kept += fmt::format("{}{}{}{}", kept.empty() ? "" : ", ", items.key(), items.key().empty() ? "" : ": ",
+                        items.value());
+  }
+  return {value.text.front() + kept + value.text.back()};
+}
+
+int32_t array_length(Json value) {
+  if (!value.text.starts_with('['))
+    throw Error(sqlstate::kInvalidParameter, "cannot get array length of a non-array");
+  return static_cast<int32_t>(json::count_items(value.text));
+}
+
+}  // namespace
+
+void add_jsonb(Registry& registry) {
+  define(registry, "->", [](Json value, const Key& key) {
+    return as_json(json::member(value.text, key.quoted));
+  }).never_fails();
+  define(registry, "->>", [](Json value, const Key& key) {
+    return as_text(json::member(value.text, key.quoted));
+  }).never_fails();
+  define(registry, "->", [](Json value, int32_t index) {
+    return as_json(subscript(value.text, index));
+  }).never_fails();
+  define(registry, "->>", [](Json value, int32_t index) {
+    return as_text(subscript(value.text, index));
+  }).never_fails();
+  define(registry, "#>", [](Json value, const TextList& path) { return as_json(path.follow(value.text)); });
+  define(registry, "#>>", [](Json value, const TextList& path) { return as_text(path.follow(value.text)); });
+  define(registry, "?", [](Json value, const Key& key) { return has_string(value.text, key); }).never_fails();
+  define(registry, "?|", [](Json value, const TextList& keys) { return keys.count_in(value.text) > 0; });
+  define(registry, "?&",
+         [](Json value, const TextList& keys) { return keys.count_in(value.text) == keys.size(); });
+  define(registry, "@>", [](Json value, Json part) {
+    return json::contains(value.text, part.text);
+  }).never_fails();
+  define(registry, "<@", [](Json part, Json value) {
+    return json::contains(value.text, part.text);
+  }).never_fails();
+  define(registry, "||", concatenate);
+  define(registry, "-", without);
+  define(registry, "jsonb_typeof", [](Json value) { return json::type_of(value.text); }).never_fails();
+  define(registry, "jsonb_array_length", array_length);
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,254 @@
+// LIKE and regular expressions.
+#include <absl/strings/ascii.h>
+#include <re2/re2.h>
+
+#include "expr/functions/define.h"
+#include "expr/functions/utf8.h"
+#include "expr/resolve.h"
+
+namespace millrace::expr {
+namespace {
+
+using Text = std::string_view;
+
+template <bool kIgnoreCase>
+class LikePattern {
+ public:
+  explicit LikePattern(Text pattern) : pieces_(1) {
+    for (size_t at = 0; at < pattern.size(); ++at) {
+      if (pattern[at] == '%') {
+        pieces_.emplace_back();
+      } else if (pattern[at] == '_') {
+        pieces_.back().push_back(kAnyCharacter);
+      } else if (pattern[at] == '\\' && ++at == pattern.size()) {
+        throw Error(errors::kBadEscape, "LIKE pattern must not end with escape character");
+      } else {
+        pieces_.back().push_back(folded(pattern[at]));
+      }
+    }
+  }
+
+  // Taking the first place where each middle piece fits is never wrong, so nothing is tried twice.
+  bool matches(Text text) const {
+    if (!consume(text, pieces_.front())) return false;
+    if (pieces_.size() == 1) return text.empty();
+    for (size_t i = 1; i + 1 < pieces_.size(); ++i) {
+      while (!consume(text, pieces_[i])) {
+        if (text.empty()) return false;
+        text.remove_prefix(utf8::offset(text, 1));
+      }
+    }
+    text.remove_prefix(utf8::offset(text, utf8::length(text) - utf8::length(pieces_.back())));
+    return consume(text, pieces_.back());
+  }
+
+ private:
+  // Text has no zero byte.
+  static constexpr char kAnyCharacter = '\0';
+
+  static char folded(char c) { return kIgnoreCase ? absl::ascii_tolower(c) : c; }
+
+  static bool consume(Text& text, Text piece) {
+    Text rest = text;
+    for (const char wanted : piece) {
+      if (rest.empty() || (wanted != kAnyCharacter && wanted != folded(rest[0]))) return false;
+      rest.remove_prefix(wanted == kAnyCharacter ? utf8::offset(rest, 1) : 1);
+    }
+    text = rest;
+    return true;
+  }
+
+  // What lies between the percent signs.
+  std::vector<std::string> pieces_;
+};
+
+// Rewrites `LIKE pattern ESCAPE escape` to use a backslash.
+std::string like_escape(Text pattern, Text escape) {
+  if (utf8::length(escape) > 1) throw Error(errors::kBadEscape, "invalid escape string");
+  std::string out;
+  for (bool escaped = false; !pattern.empty();) {
+    const Text character = pattern.substr(0, utf8::offset(pattern, 1));
+    pattern.remove_prefix(character.size());
+    const bool escapes = !escaped && character == escape;
+    out += escapes ? "\\" : character == "\\" && !escaped ? "\\\\" : character;
+    escaped = escapes;
+  }
+  return out;
+}
+
+// PostgreSQL's escapes, in RE2's syntax. Those that RE2 lacks, or reads otherwise, are refused.
+std::string translate_regex(Text pattern) {
+  std::string out;
+  for (size_t at = 0; at < pattern.size(); ++at) {
+    const Text rest = pattern.substr(at);
+    if (rest.starts_with("(?=") || rest.starts_with("(?!") || rest.starts_with("(?<")) {
+      throw Error(sqlstate::kUnsupported, "lookaround in regular expressions is not supported");
+    }
+    if (rest[0] != '\\' || rest.size() == 1) {
+      out += rest[0];
+      continue;
+    }
+    const char escape = pattern[++at];
+    if (escape == 'y' || escape == 'Y' || escape == 'Z') {
+      out += escape == 'y' ? "\\b" : escape == 'Y' ? "\\B" : "\\z";
+    } else if (!absl::ascii_isalnum(escape) || Text("AdDsSwWafnrtv").contains(escape)) {
+      out += rest.substr(0, 2);
+    } else {
+      throw Error(sqlstate::kUnsupported, "\\{} in regular expressions is not supported", escape);
+    }
+  }
+  return out;
+}
+
+bool has_lazy_quantifier(Text pattern) {
+  for (size_t at = 0; at + 1 < pattern.size(); at += pattern[at] == '\\' ? 2 : 1) {
+    if (Text("*+?}").contains(pattern[at]) && pattern[at + 1] == '?') return true;
+  }
+  return false;
+}
+
+class Regex {
+ public:
+  explicit Regex(Text pattern) {
+    RE2::Options options(RE2::Quiet);
+    options.set_dot_nl(true);
+    options.set_longest_match(!has_lazy_quantifier(pattern));
+    compiled_ = std::make_shared<RE2>(translate_regex(pattern), options);
+    if (!compiled_->ok())
+      throw Error(errors::kBadRegex, "invalid regular expression: {}", compiled_->error());
+  }
+
+  bool matches(Text text) const { return RE2::PartialMatch(text, *compiled_); }
+
+  // The first group, if the pattern has one, or else the whole match.
+  std::optional<Text> extract(Text text) const {
+    Groups groups;
+    if (!find(text, 0, groups)) return std::nullopt;
+    const re2::StringPiece found = groups[compiled_->NumberOfCapturingGroups() > 0 ? 1 : 0];
+    return found.data() == nullptr ? std::nullopt : std::optional(Text(found.data(), found.size()));
+  }
+
+  std::string replace(Text text, Text replacement, bool all) const {
+    std::string out;
+    size_t copied = 0;
+    for_each_match(text, [&](const Groups& groups) {
+      const auto start = static_cast<size_t>(groups[0].data() - text.data());
+      substitute(out.append(text.substr(copied, start - copied)), replacement, groups);
+      copied = start + groups[0].size();
+      return all;
+    });
+    return out.append(text.substr(copied));
+  }
+
+  int32_t count(Text text) const {
+    int32_t found = 0;
+    for_each_match(text, [&](const Groups&) { return ++found > 0; });
+    return found;
+  }
+
+ private:
+  using Groups = std::array<re2::StringPiece, 10>;
+
+  bool find(Text text, size_t from, Groups& groups) const {
+    const int wanted = std::min<int>(compiled_->NumberOfCapturingGroups() + 1, groups.size());
+    return compiled_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), wanted);
+  }
+
+  // Goes on while `visit` returns true.
+  template <class Visit>
+  void for_each_match(Text text, Visit visit) const {
+    Groups groups;
+    for (size_t from = 0; from <= text.size() && find(text, from, groups) && visit(groups);) {
+      from = groups[0].end() - text.data();
+      if (groups[0].empty()) from += std::max<size_t>(utf8::offset(text.substr(from), 1), 1);
+    }
+  }
+
+  static void substitute(std::string& out, Text replacement, const Groups& groups) {
+    for (size_t at = 0; at < replacement.size(); ++at) {
+      const char next = replacement[at] == '\\' && at + 1 < replacement.size() ? replacement[at + 1] : '\0';
+      if (next == '&' || (next >= '1' && next <= '9')) {
+        const re2::StringPiece group = groups[next == '&' ? 0 : next - '0'];
+        out.append(group.begin(), group.end());
+        ++at;
+      } else {
+        out += replacement[next == '\\' ? at++ : at];
+      }
+      if (out.size() > StringsWriter::kBytesMax)
+        throw Error(sqlstate::kLimitExceeded, "the replaced text is too long");
+    }
+  }
+
+  std::shared_ptr<const RE2> compiled_;
+};
+
+// RE2 would also fold letters beyond ASCII, which the C collation does not; see docs/functions.md.
+Expr ignoring_case(Expr pattern) { return call("||", moved(text("(?i)"), pattern)); }
+
+struct RegexFlags {
+  bool global = false;
+  bool ignore_case = false;
+};
+
+RegexFlags parse_flags(const Expr& flags) {
+  if (!flags.is_constant())
+    throw Error(sqlstate::kUnsupported, "a regular expression's flags must be constant");
+  RegexFlags parsed;
+  for (const char flag : flags.value.value_or("")) {
+    if (flag == 'g') {
+      parsed.global = true;
+    } else if (flag == 'i' || flag == 'c') {
+      parsed.ignore_case = flag == 'i';
+    } else {
+      throw Error(sqlstate::kUnsupported, "regular expression option \"{}\" is not supported", flag);
+    }
+  }
+  return parsed;
+}
+
+void add_regex_functions(Registry& registry) {
+  using Args = std::vector<Expr>;
+  constexpr TypeId kTextId = TypeId::kText;
+  define(registry, "~", [](Text text, const Regex& regex) { return regex.matches(text); });
+  define(registry, "regexp_like", [](Text text, const Regex& regex) { return regex.matches(text); });
+  define(registry, "regexp_count", [](Text text, const Regex& regex) { return regex.count(text); });
+  define(registry, "substring", [](Text text, const Regex& regex) { return regex.extract(text); });
+  define(registry, "regexp_replace",
+         [](Text text, const Regex& regex, Text with) { return regex.replace(text, with, false); });
+  define(registry, "regexp_replace all",
+         [](Text text, const Regex& regex, Text with) { return regex.replace(text, with, true); });
+  define_rewrite(registry, "~*", {kTextId, kTextId}, [](Args args, const Context&) {
+    return call("~", moved(args[0], ignoring_case(std::move(args[1]))));
+  });
+  for (const auto& [name, flags_at] : {std::pair{"regexp_like", 2}, std::pair{"regexp_replace", 3}}) {
+    define_rewrite(registry, name, std::vector(flags_at + 1, kTextId), [name](Args args, const Context&) {
+      const RegexFlags flags = parse_flags(args.back());
+      if (args.back().is_null()) args[0] = null(kText);
+      args.pop_back();
+      if (flags.ignore_case) args[1] = ignoring_case(std::move(args[1]));
+      return call(std::string(name) + (flags.global ? " all" : ""), std::move(args));
+    });
+  }
+}
+
+}  // namespace
+
+void add_patterns(Registry& registry) {
+  const auto by_variable = [](const Expr& call) { return !call.args[1].is_constant(); };
+  define(registry, "~~", [](Text text, const LikePattern<false>& pattern) {
+    return pattern.matches(text);
+  }).can_fail = by_variable;
+  define(registry, "~~*", [](Text text, const LikePattern<true>& pattern) {
+    return pattern.matches(text);
+  }).can_fail = by_variable;
+  define(registry, "like_escape", like_escape);
+  add_regex_functions(registry);
+  for (const std::string name : {"~~", "~~*", "~", "~*"}) {
+    define_rewrite(registry, "!" + name, {TypeId::kText, TypeId::kText},
+                   [name](std::vector<Expr> args, const Context&) {
+                     return call("not", moved(call(name, std::move(args))));
+                   });
+  }
+}
+
+}  // namespace millrace::expr

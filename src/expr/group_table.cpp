@@ -1,0 +1,325 @@
+// Each key column is first reduced to 64-bit words that are equal exactly when the values are. While the
+// words' ranges are narrow enough, a row's words are packed into one integer, which indexes an array or else
+// a hash table. Otherwise rows are hashed, and compared word by word.
+#include "expr/group_table.h"
+
+#include "expr/columns.h"
+#include "expr/key_words.h"
+#include "expr/types.h"
+
+namespace millrace::expr {
+namespace {
+
+// Rows are taken this many at a time, so that the intermediate arrays stay in the first-level cache.
+constexpr size_t kChunkRows = 1024;
+constexpr size_t kPrefetchDistance = 16;
+// Tables smaller than this are in cache anyway.
+constexpr size_t kPrefetchSlotsMin = size_t{1} << 15;
+
+// An array is used while it has at most this many slots for each group, or this many in all.
+constexpr size_t kArraySlotsPerGroup = 32;
+constexpr size_t kArraySlotsFree = size_t{1} << 15;
+
+constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+
+uint64_t scramble(uint64_t value) {
+  value *= kGoldenRatio;
+  return (value ^ (value >> 32)) * 0xd6e8feb86659fd93;
+}
+
+// Where one word goes in a packed key. Its values, less `base`, take `bits` bits; NULL is all ones.
+struct Packing {
+  int64_t base = 0;
+  int bits = 0;
+  int shift = 0;
+
+  uint64_t null_code() const { return (uint64_t{1} << bits) - 1; }
+};
+
+// Adds one word to packed keys. False if some value is outside the packing's range.
+template <class T>
+bool pack_word(const T* values, const char* nulls, Packing packing, size_t rows, uint64_t* keys) {
+  return vectorized([=] {
+    uint64_t* __restrict const out = keys;
+    const uint64_t null_code = packing.null_code();
+    uint64_t greatest = 0;
+    for (size_t row = 0; row < rows; ++row) {
+      const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packing.base);
+      const bool is_null = nulls != nullptr && nulls[row] != 0;
+      greatest = std::max(greatest, is_null ? 0 : code);
+      out[row] |= (is_null ? null_code : std::min(code, null_code)) << packing.shift;
+    }
+    return greatest < null_code;
+  });
+}
+
+}  // namespace
+
+class GroupTable::Impl {
+ public:
+  explicit Impl(std::vector<Type> types) : types_(std::move(types)), keys_(types_) {}
+
+  const std::vector<Type>& types() const { return types_; }
+  size_t size() const { return size_; }
+  Batch keys() const { return keys_.view(size_); }
+
+  size_t memory_bytes() const {
+    return keys_.memory_bytes() + array_.capacity() * sizeof(uint32_t) + slots_.capacity() * sizeof(Slot) +
+           wide_keys_.capacity() * sizeof(uint64_t);
+  }
+
+  void assign(const Batch& keys, Rows& groups) {
+    groups.resize(keys.rows);
+    if (keys.rows == 0) return;
+    const Words words = keys_.learn_words(keys);
+    Rows added;
+    for (size_t begin = 0; begin < keys.rows; begin += kChunkRows) {
+      const size_t rows = std::min(kChunkRows, keys.rows - begin);
+      Chunk chunk;
+      if (mode_ == Mode::kNone || !prepare(words, begin, rows, chunk) || is_outgrown(rows)) {
+        keys_.append(keys, words, added);
+        added.clear();
+        reorganize(words, rows);
+        prepare(words, begin, rows, chunk);
+      }
+      probe(chunk, rows, &groups[begin], [&](size_t row, Place place) {
+        added.push_back(static_cast<uint32_t>(begin + row));
+        return insert(chunk, row, place);
+      });
+    }
+    keys_.append(keys, words, added);
+    keys_.choose_spellings(keys, groups);
+  }
+
+  void find(const Batch& keys, Rows& groups) const {
+    groups.assign(keys.rows, kNoGroup);
+    if (size_ == 0) return;
+    const Words words = keys_.known_words(keys);
+    for (size_t begin = 0; begin < keys.rows; begin += kChunkRows) {
+      const size_t rows = std::min(kChunkRows, keys.rows - begin);
+      Chunk chunk;
+      const bool all_in_range = prepare(words, begin, rows, chunk);
+      probe(chunk, rows, &groups[begin], [](size_t, Place) { return kNoGroup; });
+      if (!all_in_range) forget_out_of_range(words, begin, rows, groups);
+    }
+  }
+
+ private:
+  enum class Mode : uint8_t { kNone, kArray, kPacked, kWide };
+
+  // `key` is the packed key, or in kWide its hash.
+  struct [[gnu::packed]] Slot {
+    uint64_t key = 0;
+    uint32_t group = kNoGroup;
+  };
+
+  struct Chunk {
+    std::array<uint64_t, kChunkRows> keys;
+    // In kWide: each row's words, and then its NULLs as bits.
+    std::vector<uint64_t> wide;
+  };
+
+  // The index of a free element of array_ or slots_.
+  using Place = size_t;
+
+  // False if some word is outside its range.
+  bool prepare(const Words& words, size_t begin, size_t rows, Chunk& chunk) const {
+    std::fill_n(chunk.keys.begin(), rows, 0);
+    if (mode_ == Mode::kWide) {
+      prepare_wide(words, begin, rows, chunk);
+      return true;
+    }
+    bool in_range = true;
+    for (size_t i = 0; i < words.size(); ++i) {
+      in_range &= words[i].visit(begin, [&](const auto* values, const char* nulls) {
+        return pack_word(values, nulls, packings_[i], rows, chunk.keys.data());
+      });
+    }
+    return in_range;
+  }
+
+  void prepare_wide(const Words& words, size_t begin, size_t rows, Chunk& chunk) const {
+    chunk.wide.assign(rows * width_, 0);
+    for (size_t i = 0; i < words.size(); ++i) {
+      words[i].visit(begin, [&](const auto* values, const char* nulls) {
+        for (size_t row = 0; row < rows; ++row) {
+          chunk.keys[row] = scramble(std::rotl(chunk.keys[row], 32) + static_cast<uint64_t>(values[row]));
+          chunk.wide[row * width_ + i] = values[row];
+        }
+        for (size_t row = 0; nulls != nullptr && row < rows; ++row) {
+          chunk.wide[row * width_ + words.size() + i / 64] |= static_cast<uint64_t>(nulls[row]) << (i % 64);
+        }
+      });
+    }
+  }
+
+  void forget_out_of_range(const Words& words, size_t begin, size_t rows, Rows& groups) const {
+    for (size_t i = 0; i < words.size(); ++i) {
+      words[i].visit(begin, [&](const auto* values, const char* nulls) {
+        for (size_t row = 0; row < rows; ++row) {
+          const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packings_[i].base);
+          if (code >= packings_[i].null_code() && (nulls == nullptr || nulls[row] == 0))
+            groups[begin + row] = kNoGroup;
+        }
+      });
+    }
+  }
+
+  // Looks up each row. `on_missing(row, place)` gives the group of one that is not there.
+  template <class OnMissing>
+  void probe(const Chunk& chunk, size_t rows, uint32_t* groups, OnMissing on_missing) const {
+    if (mode_ == Mode::kArray) {
+      const uint32_t* const array = array_.data();
+      for (size_t row = 0; row < rows; ++row) {
+        const uint32_t group = array[chunk.keys[row]];
+        groups[row] = group;
+        if (group == kNoGroup) [[unlikely]]
+          groups[row] = on_missing(row, chunk.keys[row]);
+      }
+    } else if (mode_ == Mode::kPacked) {
+      probe_slots(chunk, rows, groups, on_missing, [](size_t, uint32_t) { return true; });
+    } else {
+      probe_slots(chunk, rows, groups, on_missing, [&](size_t row, uint32_t group) {
+        uint64_t difference = 0;
+        for (size_t i = 0; i < width_; ++i)
+          difference |= chunk.wide[row * width_ + i] ^ wide_keys_[group * width_ + i];
+        return difference == 0;
+      });
+    }
+  }
+
+  template <class OnMissing, class Confirm>
+  void probe_slots(const Chunk& chunk, size_t rows, uint32_t* groups, OnMissing on_missing,
+                   Confirm confirm) const {
+    const Slot* const slots = slots_.data();
+    const size_t mask = slots_.size() - 1;
+    std::array<uint32_t, kChunkRows + kPrefetchDistance> homes;
+    vectorized([rows, out = homes.data(), keys = chunk.keys.data(), shift = std::countl_zero(mask)] {
+      for (size_t row = 0; row < rows; ++row) out[row] = static_cast<uint32_t>(scramble(keys[row]) >> shift);
+    });
+    std::fill_n(&homes[rows], kPrefetchDistance, 0);
+    const bool prefetch = mask >= kPrefetchSlotsMin;
+    for (size_t row = 0; row < rows; ++row) {
+      if (prefetch) __builtin_prefetch(&slots[homes[row + kPrefetchDistance]]);
+      for (size_t at = homes[row];; at = (at + 1) & mask) {
+        const Slot slot = slots[at];
+        if (slot.group == kNoGroup) {
+          groups[row] = on_missing(row, at);
+          break;
+        }
+        if (slot.key == chunk.keys[row] && confirm(row, slot.group)) {
+          groups[row] = slot.group;
+          break;
+        }
+      }
+    }
+  }
+
+  uint32_t insert(const Chunk& chunk, size_t row, Place place) {
+    if (size_ == kGroupsMax)
+      throw Error(sqlstate::kLimitExceeded, "a grouping has more than {} groups", kGroupsMax);
+    const auto group = static_cast<uint32_t>(size_++);
+    if (mode_ == Mode::kArray) return array_[place] = group;
+    slots_[place] = {chunk.keys[row], group};
+    if (mode_ == Mode::kWide) {
+      const uint64_t* const key = &chunk.wide[row * width_];
+      wide_keys_.insert(wide_keys_.end(), key, key + width_);
+    }
+    return group;
+  }
+
+  // A small table is kept sparser, since there a collision's mispredicted branch costs more than the memory.
+  static size_t slots_for(size_t groups) {
+    return std::bit_ceil(groups * (groups < kPrefetchSlotsMin ? 4 : 2));
+  }
+
+  bool is_outgrown(size_t more_rows) const {
+    return mode_ != Mode::kArray && slots_for(size_ + more_rows) > slots_.size();
+  }
+
+  // Chooses the ranges and the mode afresh, for the stored keys and `words`, and indexes the stored keys.
+  void reorganize(const Words& words, size_t more_rows) {
+    const Words stored = keys_.stored_words();
+    const int bits = mode_ == Mode::kWide ? INT32_MAX : choose_packings(stored, words);
+    const size_t groups = std::exchange(size_, 0);
+    array_ = {};
+    slots_ = {};
+    wide_keys_.clear();
+    if (bits < 32 &&
+        size_t{1} << bits <= std::max(kArraySlotsFree, (groups + more_rows) * kArraySlotsPerGroup)) {
+      mode_ = Mode::kArray;
+      array_.assign(size_t{1} << bits, kNoGroup);
+    } else {
+      mode_ = bits <= 64 ? Mode::kPacked : Mode::kWide;
+      width_ = words.size() + (words.size() + 63) / 64;
+      slots_.resize(slots_for(groups + more_rows));
+    }
+
+    std::array<uint32_t, kChunkRows> ignored;
+    for (size_t begin = 0; begin < groups; begin += kChunkRows) {
+      const size_t rows = std::min(kChunkRows, groups - begin);
+      Chunk chunk;
+      prepare(stored, begin, rows, chunk);
+      probe(chunk, rows, ignored.data(), [&](size_t row, Place place) { return insert(chunk, row, place); });
+    }
+  }
+
+  // Returns the bits of a packed key.
+  int choose_packings(const Words& stored, const Words& words) {
+    packings_.resize(words.size());
+    int bits = 0;
+    for (size_t i = 0; i < words.size(); ++i) {
+      Packing& packing = packings_[i];
+      int64_t least = INT64_MAX;
+      int64_t greatest = INT64_MIN;
+      stored[i].extend_range(least, greatest);
+      words[i].extend_range(least, greatest);
+      const Int128 base = packing.base;
+      const bool is_empty = least > greatest;
+      if (packing.bits == 0 || (!is_empty && (least < base || greatest >= base + packing.null_code()))) {
+        const UInt128 span = is_empty ? 1 : static_cast<UInt128>(Int128{greatest} - least) + 1;
+        // Room on both sides makes each later change of range at least a fixed fraction larger.
+        const UInt128 wanted = span + span / 4;
+        if (wanted >> 63 != 0) return INT32_MAX;
+        packing.bits = std::bit_width(static_cast<uint64_t>(wanted));
+        const Int128 centred = (is_empty ? 0 : least) - static_cast<Int128>(packing.null_code() - span) / 2;
+        packing.base = static_cast<int64_t>(std::max<Int128>(centred, INT64_MIN));
+      }
+      packing.shift = std::exchange(bits, bits + packing.bits);
+    }
+    return bits;
+  }
+
+  static constexpr size_t kGroupsMax = size_t{1} << 30;
+
+  std::vector<Type> types_;
+  KeyStore keys_;
+  size_t size_ = 0;
+
+  Mode mode_ = Mode::kNone;
+  std::vector<Packing> packings_;
+  Rows array_;
+  std::vector<Slot> slots_;
+  size_t width_ = 0;
+  std::vector<uint64_t> wide_keys_;
+};
+
+GroupTable::GroupTable(std::vector<Type> key_types) : impl_(std::make_unique<Impl>(std::move(key_types))) {}
+GroupTable::GroupTable(const GroupTable& other) : GroupTable(other.impl_->types()) {
+  Rows groups;
+  assign(other.keys(), groups);
+}
+GroupTable::GroupTable(GroupTable&&) noexcept = default;
+GroupTable& GroupTable::operator=(GroupTable other) noexcept {
+  impl_ = std::move(other.impl_);
+  return *this;
+}
+GroupTable::~GroupTable() = default;
+
+size_t GroupTable::size() const { return impl_->size(); }
+void GroupTable::assign(const Batch& keys, Rows& groups) { impl_->assign(keys, groups); }
+void GroupTable::find(const Batch& keys, Rows& groups) const { impl_->find(keys, groups); }
+Batch GroupTable::keys() const { return impl_->keys(); }
+size_t GroupTable::memory_bytes() const { return impl_->memory_bytes(); }
+
+}  // namespace millrace::expr

@@ -1,0 +1,274 @@
+#include "expr/key_words.h"
+
+#include <xxhash.h>
+
+#include "column/builder.h"
+#include "expr/columns.h"
+#include "expr/decimal.h"
+#include "expr/json.h"
+
+namespace millrace::expr {
+namespace {
+
+constexpr int32_t kUnknown = -1;
+
+// Numbers distinct strings.
+class StringNumbers {
+ public:
+  StringNumbers() : slots_(16) {
+    offsets_.put(uint32_t{0});
+    add("");  // A NULL's code, zero, must select some entry.
+  }
+
+  int32_t find(std::string_view text) const { return slots_[place(text, hash(text))].number; }
+
+  int32_t add(std::string_view text) {
+    const uint32_t code = hash(text);
+    Slot& slot = slots_[place(text, code)];
+    if (slot.number != kUnknown) return slot.number;
+    if (chars_.size() + text.size() > UINT32_MAX) {
+      throw Error(sqlstate::kLimitExceeded, "the distinct strings of a grouping column exceed 4 GiB");
+    }
+    chars_.append(text);
+    offsets_.put(static_cast<uint32_t>(chars_.size()));
+    slot = {code, size_++};
+    if (std::cmp_greater(size_ * int64_t{2}, slots_.size())) grow();
+    return size_ - 1;
+  }
+
+  Strings strings() const { return {offsets_.share(), chars_.share()}; }
+  size_t memory_bytes() const {
+    return slots_.size() * sizeof(Slot) + offsets_.capacity() + chars_.capacity();
+  }
+
+ private:
+  struct Slot {
+    uint32_t hash = 0;
+    int32_t number = kUnknown;
+  };
+
+  static uint32_t hash(std::string_view text) {
+    return static_cast<uint32_t>(XXH3_64bits(text.data(), text.size()));
+  }
+
+  size_t place(std::string_view text, uint32_t code) const {
+    const auto* const offsets = reinterpret_cast<const uint32_t*>(offsets_.data());
+    for (size_t at = code;; ++at) {
+      at &= slots_.size() - 1;
+      const auto [found, number] = slots_[at];
+      if (number == kUnknown) return at;
+      if (found == code &&
+          text == std::string_view(chars_.data() + offsets[number], chars_.data() + offsets[number + 1])) {
+        return at;
+      }
+    }
+  }
+
+  void grow() {
+    const std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(slots_.size() * 2));
+    const size_t mask = slots_.size() - 1;
+    for (const Slot slot : old) {
+      if (slot.number == kUnknown) continue;
+      size_t at = slot.hash & mask;
+      while (slots_[at].number != kUnknown) at = (at + 1) & mask;
+      slots_[at] = slot;
+    }
+  }
+
+  std::vector<Slot> slots_;
+  Buffer offsets_;
+  Buffer chars_;
+  int32_t size_ = 0;
+};
+
+// The word of each row of a string column. `number_of` is called once for each entry in use, if they repeat.
+template <class NumberOf>
+Word string_word(const Column& column, NumberOf number_of) {
+  const auto number = [&](uint32_t code) {
+    const std::string_view text = column.strings[code];
+    if (column.type == kNumeric) return number_of(trim_printed(text));
+    return column.type == kJsonb ? number_of(json::comparable(text)) : number_of(text);
+  };
+  constexpr int32_t kNotYet = -2;
+  const auto codes = column.as<uint32_t>();
+  std::vector<int32_t> numbers(column.strings.size() <= 4 * codes.size() ? column.strings.size() : 0,
+                               kNotYet);
+  Buffer out;
+  int32_t* const words = out.extend<int32_t>(codes.size());
+  const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
+  for (size_t row = 0; row < codes.size(); ++row) {
+    if (nulls != nullptr && nulls[row] != 0) {
+      words[row] = 0;
+    } else if (numbers.empty()) {
+      words[row] = number(codes[row]);
+    } else {
+      int32_t& known = numbers[codes[row]];
+      if (known == kNotYet) [[unlikely]]
+        known = number(codes[row]);
+      words[row] = known;
+    }
+  }
+  return {out.share(), sizeof(int32_t), column.nulls};
+}
+
+// Without -0, and with one NaN.
+Column canonical_doubles(Column column) {
+  column.values = generate<double>(column.size(), [values = column.as<double>().data()](size_t row) {
+    return values[row] != values[row] ? NAN : values[row] + 0.0;
+  });
+  return column;
+}
+
+void add_slot_words(const Column& column, Words& words) {
+  if (column.type.layout() != Layout::kInt128) {
+    const Bytes values = is_float(column.type) ? canonical_doubles(column).values : column.values;
+    words.push_back({values, column.type.width(), column.nulls});
+    return;
+  }
+  for (const bool high : {false, true}) {
+    const auto half = [high, slots = column.as<Int128>().data(),
+                       is_span = column.type == kInterval](size_t row) {
+      const Int128 value = is_span ? interval_span(std::bit_cast<Interval>(slots[row])) : slots[row];
+      const auto low = static_cast<int64_t>(value);
+      // The high word is zero for any value that fits in the low one.
+      return high ? static_cast<int64_t>(value >> 64) ^ (low >> 63) : low;
+    };
+    words.push_back({generate<int64_t>(column.size(), half), sizeof(int64_t), column.nulls});
+  }
+}
+
+}  // namespace
+
+void Word::extend_range(int64_t& least, int64_t& greatest) const {
+  std::tie(least, greatest) = visit(0, [&](const auto* words, const char* null) {
+    return vectorized([=, rows = values.size() / width] {
+      int64_t low = least;
+      int64_t high = greatest;
+      for (size_t row = 0; row < rows; ++row) {
+        const int64_t word = words[row];
+        const bool skip = null != nullptr && null[row] != 0;
+        low = std::min(low, skip ? INT64_MAX : word);
+        high = std::max(high, skip ? INT64_MIN : word);
+      }
+      return std::pair(low, high);
+    });
+  });
+}
+
+// One key column. For strings, the stored values are their numbers.
+class KeyStore::Key {
+ public:
+  explicit Key(Type type) : type_(type), stored_(is_string() ? kInteger : type) {
+    if (is_string()) numbers_.emplace();
+  }
+
+  bool is_string() const { return type_.layout() == Layout::kString; }
+  size_t word_count() const { return type_.layout() == Layout::kInt128 ? 2 : 1; }
+
+  void learn_words(const Column& column, Words& words) {
+    if (!is_string()) return add_slot_words(column, words);
+    words.push_back(string_word(column, [&](std::string_view text) { return numbers_->add(text); }));
+  }
+
+  void known_words(const Column& column, Words& words) const {
+    if (!is_string()) return add_slot_words(column, words);
+    words.push_back(string_word(column, [&](std::string_view text) { return numbers_->find(text); }));
+  }
+
+  void stored_words(Words& words) const { add_slot_words(stored_.view(), words); }
+
+  void append(const Column& column, const Word& word, RowSpan rows) {
+    const bool as_word = is_string() || is_float(type_);
+    stored_.append(as_word ? Column{stored_.type(), word.values, word.nulls} : column, rows);
+  }
+
+  void choose_spellings(const Column& column, RowSpan groups) {
+    if (!has_spellings()) return;
+    spellings_.resize(stored_.size());
+    for (size_t row = 0; row < groups.size(); ++row) {
+      const std::string_view spelling = bytes_of(column, row).value_or("");
+      std::string& kept = spellings_[groups[row]];
+      if (spelling <= kept) continue;
+      spelling_bytes_ += spelling.size() - kept.size();
+      kept = spelling;
+    }
+  }
+
+  Column view() const {
+    Column column = stored_.view();
+    column.type = type_;
+    if (!has_spellings()) {
+      if (is_string()) column.strings = numbers_->strings();
+    } else if (is_string()) {
+      StringsWriter strings(spellings_.size());
+      for (const std::string& spelling : spellings_) strings.add(spelling);
+      column = strings.finish(type_, column.nulls);
+    } else {
+      Buffer slots;
+      for (const std::string& spelling : spellings_)
+        spelling.empty() ? slots.put(Int128{}) : slots.append(spelling);
+      column.values = slots.share();
+    }
+    return column;
+  }
+
+  size_t memory_bytes() const {
+    return stored_.memory_bytes() + (numbers_ ? numbers_->memory_bytes() : 0) +
+           spellings_.capacity() * sizeof(std::string) + spelling_bytes_;
+  }
+
+ private:
+  bool has_spellings() const { return type_ == kNumeric || type_ == kInterval || type_ == kJsonb; }
+
+  Type type_;
+  ColumnBuilder stored_;
+  std::optional<StringNumbers> numbers_;
+  std::vector<std::string> spellings_;
+  size_t spelling_bytes_ = 0;
+};
+
+KeyStore::KeyStore(std::span<const Type> types) : keys_(types.begin(), types.end()) {}
+KeyStore::~KeyStore() = default;
+
+Words KeyStore::learn_words(const Batch& keys) {
+  Words words;
+  for (size_t i = 0; i < keys_.size(); ++i) keys_[i].learn_words(keys.columns[i], words);
+  return words;
+}
+
+Words KeyStore::known_words(const Batch& keys) const {
+  Words words;
+  for (size_t i = 0; i < keys_.size(); ++i) keys_[i].known_words(keys.columns[i], words);
+  return words;
+}
+
+Words KeyStore::stored_words() const {
+  Words words;
+  for (const Key& key : keys_) key.stored_words(words);
+  return words;
+}
+
+void KeyStore::append(const Batch& keys, const Words& words, RowSpan rows) {
+  if (rows.empty()) return;
+  for (size_t i = 0, word = 0; i < keys_.size(); word += keys_[i++].word_count()) {
+    keys_[i].append(keys.columns[i], words[word], rows);
+  }
+}
+
+void KeyStore::choose_spellings(const Batch& keys, RowSpan groups) {
+  for (size_t i = 0; i < keys_.size(); ++i) keys_[i].choose_spellings(keys.columns[i], groups);
+}
+
+Batch KeyStore::view(size_t groups) const {
+  Batch batch{.rows = groups};
+  for (const Key& key : keys_) batch.columns.push_back(key.view());
+  return batch;
+}
+
+size_t KeyStore::memory_bytes() const {
+  size_t bytes = 0;
+  for (const Key& key : keys_) bytes += key.memory_bytes();
+  return bytes;
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,147 @@
+// The storage behind an Accumulator: one cell of some kind for each group.
+#pragma once
+
+#include "expr/aggregate.h"
+#include "expr/columns.h"
+#include "expr/types.h"
+
+namespace millrace::expr {
+
+// Which cell of one accumulator goes to which of another. A null array stands for 0, 1, 2...
+struct Mapping {
+  size_t count;
+  const uint32_t* to = nullptr;
+  const uint32_t* from = nullptr;
+
+  // Calls `visit(to, from)` for each pair.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    const auto [pairs, targets, sources] = *this;
+    if (targets == nullptr && sources == nullptr) {
+      for (size_t i = 0; i < pairs; ++i) visit(i, i);
+    } else if (sources == nullptr) {
+      for (size_t i = 0; i < pairs; ++i) visit(targets[i], i);
+    } else if (targets == nullptr) {
+      for (size_t i = 0; i < pairs; ++i) visit(i, sources[i]);
+    } else {
+      for (size_t i = 0; i < pairs; ++i) visit(targets[i], sources[i]);
+    }
+  }
+};
+
+enum class Direction : int8_t { kAdd = 1, kSubtract = -1 };
+
+// See Accumulator for the contracts.
+class Cells {
+ public:
+  virtual ~Cells() = default;
+
+  virtual size_t size() const = 0;
+  virtual void grow(size_t groups) = 0;
+  // `inputs` has the state's inputs, and at least one row.
+  virtual void update(const Batch& inputs, RowSpan groups) = 0;
+  // `from` is of the same class. Only invertible states are asked to subtract.
+  virtual void merge(const Cells& from, const Mapping& mapping, Direction direction) = 0;
+  virtual Column finish() const = 0;
+  virtual size_t memory_bytes() const = 0;
+  virtual void save(Buffer& out) const = 0;
+  // Only on cells that are empty.
+  virtual void load(Reader& in) = 0;
+};
+
+std::unique_ptr<Cells> make_cells(const State& state);
+
+// What make_cells() chooses from.
+std::unique_ptr<Cells> make_counts();
+std::unique_ptr<Cells> make_exact_sums(const State& state);
+std::unique_ptr<Cells> make_float_sums(const State& state);
+std::unique_ptr<Cells> make_squared_deviations();
+std::unique_ptr<Cells> make_extremes(const State& state);
+std::unique_ptr<Cells> make_champions(const State& state);
+std::unique_ptr<Cells> make_distinct_sketches();
+std::unique_ptr<Cells> make_quantile_sketches();
+std::unique_ptr<Cells> make_distinct(const State& state);
+std::unique_ptr<Cells> make_percentiles(const State& state);
+
+// The value at `fraction` of a finished kQuantileSketch. Empty if it has no values.
+std::optional<double> sketch_quantile(std::string_view sketch, double fraction);
+
+// Calls `visit(row)` for each row that is not NULL.
+template <class Visit>
+void for_each_value(const Column& column, Visit visit) {
+  const size_t rows = column.size();
+  const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
+  for (size_t row = 0; row < rows; ++row) {
+    if (nulls == nullptr || nulls[row] == 0) visit(row);
+  }
+}
+
+inline void check_saved(bool holds) {
+  if (!holds) throw Error(sqlstate::kDamaged, "an encoded aggregate state is inconsistent");
+}
+
+// Arrays of integers are saved as packed columns of their 64-bit words.
+template <class T>
+inline constexpr size_t kWordsIn = sizeof(T) / 8;
+
+template <class T>
+void save_integers(Buffer& out, const std::vector<T>& values) {
+  for (size_t word = 0; word < kWordsIn<T>; ++word) {
+    const auto word_of = [word, data = values.data()](size_t i) {
+      return static_cast<int64_t>(data[i] >> (64 * word));
+    };
+    Column{kBigint, generate<int64_t>(values.size(), word_of)}.encode(out);
+  }
+}
+
+template <class T>
+void load_integers(Reader& in, std::vector<T>& values) {
+  for (size_t word = 0; word < kWordsIn<T>; ++word) {
+    const Column column = Column::decode(in);
+    if (word == 0) values.assign(column.size(), 0);
+    check_saved(column.type == kBigint && column.size() == values.size());
+    const auto words = column.as<uint64_t>();
+    for (size_t i = 0; i < words.size(); ++i) values[i] |= static_cast<T>(words[i]) << (64 * word);
+  }
+}
+
+// Cells that are each an object with heap_bytes() and a codec.
+template <class Cell>
+class ObjectCells : public Cells {
+ public:
+  size_t size() const override { return cells_.size(); }
+  void grow(size_t groups) override { cells_.resize(groups); }
+  size_t memory_bytes() const override { return cells_.capacity() * sizeof(Cell) + heap_bytes_; }
+  void save(Buffer& out) const override { encode(out, cells_); }
+
+  void load(Reader& in) override {
+    cells_ = decode<std::vector<Cell>>(in);
+    for (const Cell& cell : cells_) heap_bytes_ += cell.heap_bytes();
+  }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
+    const std::vector<Cell>& others = static_cast<const ObjectCells&>(from).cells_;
+    mapping.for_each([&](size_t to, size_t source) {
+      change(to, [&](Cell& cell) { merge_cell(cell, others[source], direction); });
+    });
+  }
+
+ protected:
+  virtual void merge_cell(Cell& cell, const Cell& other, Direction direction) const = 0;
+
+  const std::vector<Cell>& cells() const { return cells_; }
+
+  template <class Change>
+  void change(size_t group, Change apply) {
+    Cell& cell = cells_[group];
+    heap_bytes_ -= cell.heap_bytes();
+    apply(cell);
+    heap_bytes_ += cell.heap_bytes();
+  }
+
+ private:
+  std::vector<Cell> cells_;
+  size_t heap_bytes_ = 0;
+};
+
+}  // namespace millrace::expr

@@ -1,0 +1,140 @@
+// The value of the row that comes first or last in some order: first() and last(), and min() and max() of
+// strings and intervals, which are ordered by themselves.
+#include "column/builder.h"
+#include "column/kernels.h"
+#include "expr/decimal.h"
+#include "expr/states/cells.h"
+
+namespace millrace::expr {
+namespace {
+
+template <class Integer>
+void append_integer(std::string& out, Integer value) {
+  for (int shift = 8 * sizeof(Integer) - 8, flip = 0x80; shift >= 0; shift -= 8, flip = 0) {
+    out.push_back(static_cast<char>((value >> shift) ^ flip));
+  }
+}
+
+void append_numeric(std::string& out, std::string_view text) {
+  const bool negative = text.starts_with('-');
+  const auto whole = static_cast<int32_t>(std::min(text.find('.'), text.size()));
+  append_integer(out, negative ? -whole : whole);
+  for (const char c : trim_printed(text)) out.push_back(negative ? static_cast<char>(~c) : c);
+  out.push_back(negative ? '\xff' : '\0');
+}
+
+// Appends bytes that order as the value does, and that no other value's begin with.
+void append_ordered(std::string& out, const Column& column, size_t row) {
+  out.push_back(column.is_null(row) ? 1 : 0);
+  if (column.is_null(row)) return;
+  if (column.type == kNumeric) return append_numeric(out, column.string(row));
+  if (column.type == kInterval)
+    return append_integer(out, interval_span(std::bit_cast<Interval>(column.as<Int128>()[row])));
+  with_slot_type(column.type.layout(), [&]<class Slot>(Slot) {
+    if constexpr (std::is_same_v<Slot, uint32_t>) {
+      out.append(column.string(row)).push_back('\0');
+    } else if constexpr (std::is_same_v<Slot, double>) {
+      append_integer(out, ordered_bits(column.as<double>()[row] + 0.0));
+    } else {
+      append_integer(out, std::common_type_t<Slot, int32_t>{column.as<Slot>()[row]});
+    }
+  });
+}
+
+struct Champion {
+  // Empty if there is no row yet.
+  std::string order;
+  // As in a constant Expr. It settles ties, such as 1.0 against 1.00.
+  std::optional<std::string> value;
+
+  size_t heap_bytes() const {
+    return (order.empty() ? 0 : order.capacity()) + (value ? value->capacity() : 0);
+  }
+  auto operator<=>(const Champion&) const = default;
+};
+
+class Champions final : public ObjectCells<Champion> {
+ public:
+  explicit Champions(const State& state)
+      : type_(state.type()),
+        by_value_(state.kind == State::Kind::kMin || state.kind == State::Kind::kMax),
+        wants_greatest_(state.kind == State::Kind::kMax || state.kind == State::Kind::kLast) {}
+
+  // Finds each group's best row in the batch first, so that only those are copied.
+  void update(const Batch& inputs, RowSpan groups) override {
+    const Column& values = inputs.columns[0];
+    const auto order = std::span(inputs.columns).subspan(by_value_ ? 0 : 1);
+    const bool leads_with_time = order[0].type.layout() == Layout::kInt64 && order[0].nulls.empty();
+    const int64_t* const times = leads_with_time ? order[0].as<int64_t>().data() : nullptr;
+    best_rows_.resize(size(), kNoRow);
+    Rows touched;
+    for (uint32_t row = 0; row < groups.size(); ++row) {
+      if (by_value_ && values.is_null(row)) continue;
+      uint32_t& best = best_rows_[groups[row]];
+      if (best == kNoRow) {
+        touched.push_back(groups[row]);
+        best = row;
+      } else if (times != nullptr && times[row] != times[best]) {
+        best = (times[row] > times[best]) == wants_greatest_ ? row : best;
+      } else if (const int side = compare_rows(order, row, best); side != 0) {
+        best = (side > 0) == wants_greatest_ ? row : best;
+      } else if (bytes_of(values, row) != bytes_of(values, best)) {
+        offer(groups[row], values, order, row);
+      }
+    }
+    for (const uint32_t group : touched)
+      offer(group, values, order, std::exchange(best_rows_[group], kNoRow));
+  }
+
+  Column finish() const override {
+    ColumnBuilder out(type_);
+    for (const Champion& champion : cells()) {
+      if (!champion.value) {
+        out.add_null();
+      } else if (type_.layout() == Layout::kString) {
+        out.add_string(*champion.value);
+      } else {
+        check_saved(champion.value->size() == type_.width());
+        with_slot_type(type_.layout(), [&]<class Slot>(Slot) {
+          std::memcpy(out.extend<Slot>(1), champion.value->data(), sizeof(Slot));
+        });
+      }
+    }
+    return out.view();
+  }
+
+ private:
+  static constexpr uint32_t kNoRow = ~uint32_t{0};
+
+  static int compare_rows(std::span<const Column> order, size_t a, size_t b) {
+    for (const Column& column : order) {
+      if (const int side = compare_values(column, a, column, b); side != 0) return side;
+    }
+    return 0;
+  }
+
+  void offer(size_t group, const Column& values, std::span<const Column> order, size_t row) {
+    challenger_.order.clear();
+    for (const Column& column : order) append_ordered(challenger_.order, column, row);
+    challenger_.value = bytes_of(values, row);
+    change(group, [&](Champion& champion) { merge_cell(champion, challenger_, Direction::kAdd); });
+  }
+
+  void merge_cell(Champion& champion, const Champion& other, Direction) const override {
+    if (other.order.empty()) return;
+    if (champion.order.empty() || (other > champion) == wants_greatest_) champion = other;
+  }
+
+  Type type_;
+  bool by_value_;
+  bool wants_greatest_;
+  // Scratch space for update().
+  Rows best_rows_;
+  Champion challenger_;
+};
+
+}  // namespace
+
+std::unique_ptr<Cells> make_champions(const State& state) { return std::make_unique<Champions>(state); }
+
+}  // namespace millrace::expr

@@ -1,0 +1,116 @@
+// Minimum and maximum of values that fit a slot. Each is kept as an integer key that orders as the value
+// does, inverted for a maximum, so that one loop serves both.
+#include "expr/states/cells.h"
+
+namespace millrace::expr {
+namespace {
+
+template <class Slot>
+class Extremes final : public Cells {
+  using Key = std::conditional_t<std::is_same_v<Slot, Int128>, Int128, int64_t>;
+
+  // What a group without values holds.
+  static constexpr Key kNone = std::numeric_limits<Key>::max();
+
+ public:
+  Extremes(Type type, bool greatest) : type_(type), inversion_(greatest ? -1 : 0) {}
+
+  size_t size() const override { return keys_.size(); }
+  void grow(size_t groups) override {
+    keys_.resize(groups, kNone);
+    if (!saw_none_.empty()) saw_none_.resize(groups);
+  }
+  size_t memory_bytes() const override { return keys_.capacity() * sizeof(Key) + saw_none_.capacity(); }
+
+  void save(Buffer& out) const override { finish().encode(out); }
+  void load(Reader& in) override {
+    const Column saved = Column::decode(in);
+    check_saved(saved.type == type_);
+    grow(saved.size());
+    if (size() > 0) update({{saved}, size()}, all_rows(size()));
+  }
+
+  void update(const Batch& inputs, RowSpan groups) override {
+    const Column& column = inputs.columns[0];
+    const Slot* const values = column.as<Slot>().data();
+    const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
+    const Bytes offered = generate<Key>(groups.size(), [=, inversion = inversion_](size_t row) {
+      const Key key = to_key(values[row]) ^ inversion;
+      return nulls != nullptr && nulls[row] != 0 ? kNone : key;
+    });
+    const auto offers = offered.as<Key>();
+    Key* const keys = keys_.data();
+    if (size() == 1) {
+      keys[0] = vectorized([offers, before = keys[0]] {
+        Key least = before;
+        for (const Key offer : offers) least = std::min(least, offer);
+        return least;
+      });
+    } else {
+      for (size_t row = 0; row < offers.size(); ++row)
+        keys[groups[row]] = std::min(keys[groups[row]], offers[row]);
+    }
+    if constexpr (std::is_same_v<Slot, Key>) note_values_like_none(column, groups);
+  }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction) override {
+    const auto& other = static_cast<const Extremes&>(from);
+    vectorized([mapping, keys = keys_.data(), others = other.keys_.data()] {
+      mapping.for_each([=](size_t to, size_t source) { keys[to] = std::min(keys[to], others[source]); });
+    });
+    if (other.saw_none_.empty()) return;
+    saw_none_.resize(size());
+    mapping.for_each([&](size_t to, size_t source) { saw_none_[to] |= other.saw_none_[source]; });
+  }
+
+  Column finish() const override {
+    const Key* const keys = keys_.data();
+    const uint8_t* const saw = saw_none_.empty() ? nullptr : saw_none_.data();
+    const Column values{type_, generate<Slot>(size(), [keys, inversion = inversion_](size_t group) {
+                          return from_key(keys[group] ^ inversion);
+                        })};
+    const Bytes nulls = generate<uint8_t>(
+        size(), [=](size_t group) { return keys[group] == kNone && (saw == nullptr || saw[group] == 0); });
+    return nulls.view().contains('\1') ? with_nulls(values, nulls) : values;
+  }
+
+ private:
+  static Key to_key(Slot value) {
+    if constexpr (std::is_same_v<Slot, double>) return ordered_bits(value);
+    return static_cast<Key>(value);
+  }
+  static Slot from_key(Key key) {
+    if constexpr (std::is_same_v<Slot, double>) return std::bit_cast<double>(ordered_bits(key));
+    return static_cast<Slot>(key);
+  }
+
+  void note_values_like_none(const Column& column, RowSpan groups) {
+    const Key like_none = kNone ^ inversion_;
+    const auto values = column.as<Key>();
+    const bool any = vectorized([=] {
+      int64_t found = 0;
+      for (const Key value : values) found |= value == like_none ? 1 : 0;
+      return found != 0;
+    });
+    if (!any) return;
+    saw_none_.resize(size());
+    for (size_t row = 0; row < values.size(); ++row)
+      saw_none_[groups[row]] |= values[row] == like_none ? 1 : 0;
+  }
+
+  Type type_;
+  Key inversion_;
+  std::vector<Key> keys_;
+  // Marks the groups that had a value whose key is kNone. Empty until there is one.
+  std::vector<uint8_t> saw_none_;
+};
+
+}  // namespace
+
+std::unique_ptr<Cells> make_extremes(const State& state) {
+  return with_slot_type(state.type().layout(), [&]<class Slot>(Slot) -> std::unique_ptr<Cells> {
+    return std::make_unique<Extremes<Slot>>(state.type(), state.kind == State::Kind::kMax);
+  });
+}
+
+}  // namespace millrace::expr

@@ -1,0 +1,290 @@
+// Exact sums of floating-point values. A value whose bits all lie between 2^-72 and 2^50, as measurements'
+// do, is added to a 128-bit fixed-point number. Any other, and any overflow, goes to a number of unlimited
+// size kept on the side. The total is rounded once, when it is read.
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "expr/decimal.h"
+#include "expr/errors.h"
+#include "expr/states/cells.h"
+
+namespace millrace::expr {
+namespace {
+
+using Int256 = _BitInt(256);
+
+constexpr int kFractionBits = 72;
+
+// value * 2^72, if that is an integer and small enough.
+std::optional<Int128> to_fixed(double value) {
+  if (!(std::abs(value) < 0x1p50)) return std::nullopt;
+  const double upper = value * 0x1p10;
+  const auto high = static_cast<int64_t>(upper);
+  const double lower = (upper - static_cast<double>(high)) * 0x1p62;
+  const auto low = static_cast<int64_t>(lower);
+  if (static_cast<double>(low) != lower) return std::nullopt;
+  return (Int128{high} << 62) + low;
+}
+
+BigInt to_big(Int128 value) { return value; }
+BigInt to_big(Int256 value) {
+  return (BigInt(static_cast<Int128>(value >> 128)) << 128) + static_cast<UInt128>(value);
+}
+
+// mantissa * 2^exponent, and how many of its terms were not finite.
+struct Dyadic {
+  BigInt mantissa;
+  int exponent = 0;
+  int64_t nans = 0;
+  int64_t above = 0;
+  int64_t below = 0;
+
+  static Dyadic of(double value) {
+    if (value != value) return {.nans = 1};
+    if (std::isinf(value)) return value > 0 ? Dyadic{.above = 1} : Dyadic{.below = 1};
+    int power = 0;
+    const auto bits = static_cast<int64_t>(std::frexp(value, &power) * 0x1p53);
+    return {bits, power - 53};
+  }
+
+  bool is_finite() const { return nans == 0 && above == 0 && below == 0; }
+  Dyadic squared() const { return {mantissa * mantissa, 2 * exponent}; }
+
+  void add(const Dyadic& other, Direction direction = Direction::kAdd) {
+    const int sign = static_cast<int>(direction);
+    nans += other.nans * sign;
+    above += other.above * sign;
+    below += other.below * sign;
+    if (other.exponent < exponent) mantissa <<= std::exchange(exponent, other.exponent) - other.exponent;
+    const BigInt term = other.mantissa << (other.exponent - exponent);
+    direction == Direction::kAdd ? mantissa += term : mantissa -= term;
+  }
+
+  // The Float nearest to this over `divisor`; a tie goes to the even one.
+  template <class Float>
+  Float nearest(int64_t divisor = 1) const {
+    using Limits = std::numeric_limits<Float>;
+    if (nans != 0 || (above != 0 && below != 0)) return Limits::quiet_NaN();
+    if (!is_finite()) return above != 0 ? Limits::infinity() : -Limits::infinity();
+    if (mantissa.is_zero()) return 0;
+    // Enough bits for any divisor, and then one that says whether anything is left over.
+    const BigInt scaled = abs(mantissa) << 128;
+    const BigInt size = (scaled / divisor) << 1 | BigInt(scaled % divisor != 0 ? 1 : 0);
+    const int unit = exponent - 129;
+    const int dropped =
+        std::max(static_cast<int>(msb(size)) + 1, Limits::min_exponent - unit) - Limits::digits;
+    auto kept = static_cast<uint64_t>(size >> dropped);
+    if (bit_test(size, dropped - 1) && (kept % 2 == 1 || std::cmp_less(lsb(size), dropped - 1))) ++kept;
+    const Float result = std::ldexp(static_cast<Float>(kept), unit + dropped);
+    if (std::isinf(result)) errors::float_overflow();
+    return mantissa.sign() < 0 ? -result : result;
+  }
+
+  struct Saved {
+    std::vector<uint8_t> magnitude;
+    bool negative;
+    int32_t exponent;
+    int64_t nans, above, below;
+  };
+
+  void encode(Buffer& out) const {
+    std::vector<uint8_t> bytes;
+    export_bits(mantissa, std::back_inserter(bytes), 8);
+    millrace::encode(out, Saved{bytes, mantissa.sign() < 0, exponent, nans, above, below});
+  }
+
+  static Dyadic decode(Reader& in) {
+    const auto saved = millrace::decode<Saved>(in);
+    check_saved(!saved.magnitude.empty() && saved.exponent > -4096 && saved.exponent < 4096);
+    BigInt size;
+    import_bits(size, saved.magnitude.begin(), saved.magnitude.end(), 8);
+    return {saved.negative ? -size : size, saved.exponent, saved.nans, saved.above, saved.below};
+  }
+};
+
+// One exact sum for each group, whose fixed-point part counts units of 2^-kBits.
+template <class Fixed, int kBits>
+class DyadicSums {
+ public:
+  size_t size() const { return fixed_.size(); }
+  void grow(size_t groups) { fixed_.resize(groups); }
+  size_t memory_bytes() const {
+    return fixed_.capacity() * sizeof(Fixed) + spilled_.bucket_count() * 2 * sizeof(Dyadic);
+  }
+
+  void add(size_t group, Fixed value, Direction direction = Direction::kAdd) {
+    Fixed sum;
+    if (direction == Direction::kAdd ? __builtin_add_overflow(fixed_[group], value, &sum)
+                                     : __builtin_sub_overflow(fixed_[group], value, &sum)) [[unlikely]] {
+      spill_fixed(group, value, direction);
+    } else {
+      fixed_[group] = sum;
+    }
+  }
+
+  void spill(size_t group, const Dyadic& value, Direction direction = Direction::kAdd) {
+    Dyadic& sum = spilled_[static_cast<uint32_t>(group)];
+    sum.add(value, direction);
+    if (sum.mantissa.is_zero() && sum.is_finite()) spilled_.erase(static_cast<uint32_t>(group));
+  }
+
+  void merge(const DyadicSums& other, const Mapping& mapping, Direction direction) {
+    mapping.for_each(
+        [&, others = other.fixed_.data()](size_t to, size_t source) { add(to, others[source], direction); });
+    if (other.spilled_.empty()) return;
+    mapping.for_each([&](size_t to, size_t source) {
+      if (const Dyadic* value = other.spilled(source)) spill(to, *value, direction);
+    });
+  }
+
+  Fixed fixed(size_t group) const { return fixed_[group]; }
+  const Dyadic* spilled(size_t group) const {
+    if (spilled_.empty()) return nullptr;
+    const auto found = spilled_.find(static_cast<uint32_t>(group));
+    return found == spilled_.end() ? nullptr : &found->second;
+  }
+  Dyadic total(size_t group) const {
+    Dyadic sum{to_big(fixed_[group]), -kBits};
+    if (const Dyadic* more = spilled(group)) sum.add(*more);
+    return sum;
+  }
+
+  void save(Buffer& out) const {
+    save_integers(out, fixed_);
+    encode(out, spilled_);
+  }
+  void load(Reader& in) {
+    load_integers(in, fixed_);
+    spilled_ = decode<decltype(spilled_)>(in);
+  }
+
+ private:
+  [[gnu::cold, gnu::noinline]] void spill_fixed(size_t group, Fixed value, Direction direction) {
+    spill(group, {to_big(value), -kBits}, direction);
+  }
+
+  std::vector<Fixed> fixed_;
+  boost::unordered_flat_map<uint32_t, Dyadic> spilled_;
+};
+
+using ValueSums = DyadicSums<Int128, kFractionBits>;
+
+class FloatSums final : public Cells {
+ public:
+  explicit FloatSums(Type type) : type_(type) {}
+
+  size_t size() const override { return sums_.size(); }
+  void grow(size_t groups) override { sums_.grow(groups); }
+  size_t memory_bytes() const override { return sums_.memory_bytes(); }
+  void save(Buffer& out) const override { sums_.save(out); }
+  void load(Reader& in) override { sums_.load(in); }
+
+  // A NULL's slot is zero, so it needs no test.
+  void update(const Batch& inputs, RowSpan groups) override {
+    const auto values = inputs.columns[0].as<double>();
+    for (size_t row = 0; row < values.size(); ++row) {
+      if (const auto fixed = to_fixed(values[row])) [[likely]] {
+        sums_.add(groups[row], *fixed);
+      } else {
+        sums_.spill(groups[row], Dyadic::of(values[row]));
+      }
+    }
+  }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
+    sums_.merge(static_cast<const FloatSums&>(from).sums_, mapping, direction);
+  }
+
+  Column finish() const override { return type_ == kReal ? finish_as<float>() : finish_as<double>(); }
+
+ private:
+  template <class Float>
+  Column finish_as() const {
+    Buffer out;
+    double* const slots = out.extend<double>(size());
+    for (size_t group = 0; group < size(); ++group) {
+      slots[group] = sums_.spilled(group) == nullptr ? static_cast<Float>(sums_.fixed(group)) * 0x1p-72
+                                                     : sums_.total(group).nearest<Float>();
+    }
+    return {type_, out.share()};
+  }
+
+  Type type_;
+  ValueSums sums_;
+};
+
+// (n * sum of squares - sum^2) / n, which loses nothing to cancellation because both sums are exact.
+class SquaredDeviations final : public Cells {
+ public:
+  size_t size() const override { return sums_.size(); }
+  void grow(size_t groups) override {
+    counts_->grow(groups);
+    sums_.grow(groups);
+    squares_.grow(groups);
+  }
+  size_t memory_bytes() const override {
+    return counts_->memory_bytes() + sums_.memory_bytes() + squares_.memory_bytes();
+  }
+
+  void save(Buffer& out) const override {
+    counts_->save(out);
+    sums_.save(out);
+    squares_.save(out);
+  }
+  void load(Reader& in) override {
+    counts_->load(in);
+    sums_.load(in);
+    squares_.load(in);
+    check_saved(counts_->size() == size() && squares_.size() == size());
+  }
+
+  void update(const Batch& inputs, RowSpan groups) override {
+    counts_->update(inputs, groups);
+    const auto values = inputs.columns[0].as<double>();
+    for (size_t row = 0; row < values.size(); ++row) {
+      if (const auto fixed = to_fixed(values[row])) [[likely]] {
+        const Int256 size = static_cast<UInt128>(*fixed < 0 ? -*fixed : *fixed);
+        sums_.add(groups[row], *fixed);
+        squares_.add(groups[row], size * size);
+      } else {
+        const Dyadic value = Dyadic::of(values[row]);
+        sums_.spill(groups[row], value);
+        squares_.spill(groups[row], value.squared());
+      }
+    }
+  }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
+    const auto& other = static_cast<const SquaredDeviations&>(from);
+    counts_->merge(*other.counts_, mapping, direction);
+    sums_.merge(other.sums_, mapping, direction);
+    squares_.merge(other.squares_, mapping, direction);
+  }
+
+  Column finish() const override {
+    const Column counts = counts_->finish();
+    Buffer out;
+    for (size_t group = 0; group < size(); ++group) {
+      const int64_t count = counts.as<int64_t>()[group];
+      const Dyadic sum = sums_.total(group);
+      Dyadic spread = squares_.total(group);
+      spread.mantissa *= count;
+      spread.add(sum.squared(), Direction::kSubtract);
+      out.put<double>(sum.is_finite() ? spread.nearest<double>(std::max<int64_t>(count, 1)) : NAN);
+    }
+    return {kDouble, out.share()};
+  }
+
+ private:
+  std::unique_ptr<Cells> counts_ = make_counts();
+  ValueSums sums_;
+  DyadicSums<Int256, 2 * kFractionBits> squares_;
+};
+
+}  // namespace
+
+std::unique_ptr<Cells> make_float_sums(const State& state) {
+  return std::make_unique<FloatSums>(state.type());
+}
+std::unique_ptr<Cells> make_squared_deviations() { return std::make_unique<SquaredDeviations>(); }
+
+}  // namespace millrace::expr
