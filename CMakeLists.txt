@@ -19,7 +19,7 @@ include(cmake/layer.cmake)
 
 # In the order of their dependencies: each layer uses only those before it.
 set(layers base runtime sim column format expr consensus lsm partition catalog feed window query server node
-           grid cli)
+           simulation grid cli)
 foreach(layer IN LISTS layers)
   if(EXISTS ${CMAKE_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})

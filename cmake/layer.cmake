@@ -1,3 +1,5 @@
+add_custom_target(tests)
+
 # millrace_layer(NAME [USES target...] [TEST_USES target...])
 #
 # Builds the current folder's sources as the library millrace_NAME, and its tests/ as the program NAME_test.
@@ -14,6 +16,7 @@ function(millrace_layer name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE millrace_${name} ${ARG_TEST_USES} GTest::gmock GTest::gtest_main)
+    add_dependencies(tests ${name}_test)
     add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   endif()
 endfunction()

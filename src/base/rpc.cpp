@@ -9,12 +9,13 @@
 namespace millrace {
 namespace {
 
-enum class Kind : uint32_t { kRequest, kReply, kFailure, kCancel, kMessage, kPing, kPong };
+enum class Kind : uint8_t { kRequest, kReply, kFailure, kCancel, kMessage, kPing, kPong };
 
 struct Header {
-  Kind kind;
-  uint32_t method = 0;
   uint64_t call = 0;
+  uint32_t method = 0;
+  Kind kind : 8;
+  uint32_t cluster : 24 = 0;  // A tag for the sender's cluster, or zero if it belongs to none.
 };
 
 // Silence is counted in ticks and not in time, so that a node that was itself paused blames nobody.
@@ -51,12 +52,13 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const Timer timer = runtime_.after(timeout, [outcome, &to] {
       outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
     });
-    transmit(to, {Kind::kRequest, frame.method, id}, std::move(frame.bytes));
+    transmit(to, {id, frame.method, Kind::kRequest}, std::move(frame.bytes));
     co_return co_await outcome;
   }
 
   void transmit(const Address& to, Header header, Buffer bytes = with_header_room(std::monostate{})) {
     static_assert(sizeof header == kHeaderBytes);
+    header.cluster = cluster_;
     std::memcpy(bytes.data(), &header, sizeof header);
     if (to != network_.self()) return network_.send(to, bytes.share());
     later([message = bytes.share()](Impl& self) { self.receive(self.network_.self(), message); });
@@ -85,6 +87,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     return peer.suspected;
   }
 
+  void set_cluster(uint64_t id) { cluster_ = 1 + id % 0xffffff; }
   void set_gate(Gate gate) { gate_ = std::move(gate); }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission) {
@@ -134,11 +137,17 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     try {
       Reader in(message);
       const auto header = in.get<Header>();
+      if (cluster_ != 0 && header.cluster != 0 && header.cluster != cluster_) return warn_of_stranger(from);
       dispatch(from, header, in.bytes(in.remaining()));
     } catch (const Error& error) {
       ++runtime_.metrics()["rpc_messages_refused_total"];
       spdlog::warn("dropped a message from {}: {}", from, error.message());
     }
+  }
+
+  void warn_of_stranger(const Address& from) {
+    if (runtime_.metrics()["rpc_foreign_messages_total"]++ % 1000 > 0) return;
+    spdlog::warn("ignoring node {}, which belongs to another cluster", from);
   }
 
   void dispatch(const Address& from, Header header, Bytes body) {
@@ -159,7 +168,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
         }
         return;
       case Kind::kPing:
-        return transmit(from, {Kind::kPong});
+        return transmit(from, {.kind = Kind::kPong});
       case Kind::kPong:
         return;
     }
@@ -182,7 +191,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       if (reply.size() > Network::kMessageBytesMax) {
         throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", reply.size());
       }
-      transmit(caller, {Kind::kReply, 0, call}, std::move(reply));
+      transmit(caller, {.call = call, .kind = Kind::kReply}, std::move(reply));
     } catch (const Error& error) {
       refuse(caller, call, error);
     } catch (const std::exception& error) {
@@ -193,7 +202,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void refuse(const Address& caller, uint64_t call, const Error& error) {
-    transmit(caller, {Kind::kFailure, 0, call}, with_header_room(error));
+    transmit(caller, {.call = call, .kind = Kind::kFailure}, with_header_room(error));
   }
 
   Error not_ready() const { return {sqlstate::kUnavailable, "node {} is not ready", network_.self()}; }
@@ -216,7 +225,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   // The call is over here. If it had no answer, the peer can stop working on it.
   void abandon(const Address& to, uint64_t id) {
     const auto peer = peers_.find(to);
-    if (peer != peers_.end() && peer->second.calls.erase(id) > 0) transmit(to, {Kind::kCancel, 0, id});
+    if (peer != peers_.end() && peer->second.calls.erase(id) > 0)
+      transmit(to, {.call = id, .kind = Kind::kCancel});
   }
 
   void link_broke(const Address& address) {
@@ -253,7 +263,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void probe(const Address& address, Peer& peer) {
-    if (++peer.silent_ticks > 1) transmit(address, {Kind::kPing});
+    if (++peer.silent_ticks > 1) transmit(address, {.kind = Kind::kPing});
     if (peer.silent_ticks <= kSilentTicksMax) return;
     peer.suspected = true;
     peer.silent_ticks = 1;
@@ -266,6 +276,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Network& network_;
   uint64_t next_call_;
   uint64_t next_observer_ = 0;
+  uint32_t cluster_ = 0;
   Gate gate_;
   Timer ticker_;
   std::map<Address, Peer> peers_;
@@ -284,6 +295,8 @@ std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> ha
   return impl_->on_link_broken(std::move(handler));
 }
 
+void Rpc::set_cluster(uint64_t id) { impl_->set_cluster(id); }
+
 void Rpc::set_gate(Gate gate) { impl_->set_gate(std::move(gate)); }
 
 Result<std::string> Rpc::pass_gate(const Address& from, std::optional<Permission> permission) {
@@ -295,7 +308,7 @@ Task<Result<Bytes>> Rpc::call_encoded(Address to, Frame frame, Duration timeout)
 }
 
 void Rpc::send_encoded(const Address& to, Frame frame) {
-  impl_->transmit(to, {Kind::kMessage, frame.method}, std::move(frame.bytes));
+  impl_->transmit(to, {.method = frame.method, .kind = Kind::kMessage}, std::move(frame.bytes));
 }
 
 std::shared_ptr<void> Rpc::serve_encoded(uint32_t method, Impl::Server handler) {

@@ -76,6 +76,9 @@ class Rpc {
   using Gate = std::function<Result<std::string>(const Credentials&, std::optional<Permission>)>;
   void set_gate(Gate gate);
 
+  // From now on, refuses processes that belong to another cluster, such as one that had these addresses.
+  void set_cluster(uint64_t id);
+
  private:
   // Every message starts with this much room, which the untyped half fills in.
   static constexpr size_t kHeaderBytes = 16;

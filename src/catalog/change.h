@@ -16,7 +16,7 @@ inline constexpr std::string_view kChangedMeanwhile = "40001";  // Read the stat
 
 namespace millrace::catalog {
 
-// The catalog fills in the id and the placement. `partitions` is zero for the default.
+// The catalog fills in the id, and the placement unless it is given. `partitions` is zero for the default.
 struct CreateTable {
   partition::TableDef table;
   uint32_t partitions = 0;
@@ -80,15 +80,44 @@ struct Grant {
   bool revoke = false;
 };
 
-// Adds the node, or changes its zone or state.
+// Adds the node, or changes all but its state.
 struct PutNode {
   NodeDef node;
 };
 
+// If the node's state is `only_from`, where that is given.
+struct SetNodeState {
+  Address node;
+  NodeState state;
+  std::optional<NodeState> only_from;
+};
+
+// It must hold no replica.
+struct RemoveNode {
+  Address node;
+};
+
+// Stands for the catalog's own group, as its partition 0.
+inline constexpr partition::TableId kKeepers = 0;
+
+using Placements = std::map<partition::PartitionId, partition::Replicas>;
+
+// Gives groups new replicas. The old ones are kept as leaving.
+struct Relocate {
+  partition::TableId table;
+  Placements placements;
+};
+
+// Lets the leaving replicas go, in groups that have reached these placements and still have them.
+struct Release {
+  partition::TableId table;
+  Placements placements;
+};
+
 // Stored by position: add new kinds at the end.
-using Change =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode>;
+using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release>;
 
 // The state after `change`. Deterministic.
 Result<State> changed(State state, const Change& change);

@@ -7,7 +7,21 @@
 namespace millrace::catalog {
 
 // Asks the `seeds` in turn, until one that belongs to a cluster answers or `timeout` has passed. The result
-// is as current as after Service::sync(), and has only the nodes, tables and views.
+// is as current as that node can make it, and has only the nodes, tables and views.
 Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s);
+
+struct Founding {
+  std::vector<Address> nodes;
+  std::optional<User> admin;  // Required if the nodes have a secret.
+  Duration timeout = 2min;
+  // Called every few seconds with a node that has not answered yet.
+  std::function<void(const Address&)> on_waiting = [](const Address&) {};
+  // Called just before the first node is changed.
+  std::function<void()> on_committing = [] {};
+};
+
+// Forms a new cluster, and returns once its catalog has a leader. Waits for the nodes to start, and changes
+// nothing unless all of them are empty.
+Task<Result<State>> found_cluster(Rpc& rpc, Founding founding);
 
 }  // namespace millrace::catalog

@@ -26,6 +26,8 @@ struct NodeDef {
   Address address;
   std::string zone;
   NodeState state = NodeState::kActive;
+  Address sql;
+  Address http;
 
   bool operator==(const NodeDef&) const = default;
 };
@@ -83,8 +85,10 @@ struct State {
   uint64_t cluster = 0;  // Drawn at random by `init`. Zero until the node belongs to a cluster.
   uint64_t version = 0;  // Raised by every change.
   uint32_t next_id = 1;
-  std::vector<NodeDef> nodes;    // In the order of joining.
-  std::vector<Address> keepers;  // The replicas of the catalog's own group.
+  bool secured = false;         // This node has a secret, so it may be reachable from other machines.
+  std::vector<NodeDef> nodes;   // In the order of joining.
+  partition::Replicas keepers;  // The replicas of the catalog's own group.
+  partition::Relocation keeper_history;
   ByName<partition::TableDef> tables;
   ByName<ReferenceTable> reference_tables;
   ByName<ViewDef> views;
@@ -94,8 +98,13 @@ struct State {
   const NodeDef* find_node(const Address& address) const;
   bool has_relation(std::string_view name) const;
 
-  // Until the first user is created, everybody may do everything.
-  bool requires_login() const { return !users.empty(); }
+  // Whether the node holds, or still holds, a replica of the catalog.
+  bool is_keeper(const Address& address) const;
+  // Of all groups, counting those that are leaving it.
+  size_t replicas_on(const Address& address) const;
+
+  // Otherwise everybody may do everything.
+  bool requires_login() const { return secured || !users.empty(); }
   // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
   // cluster. A right on a table covers its views.
   bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;

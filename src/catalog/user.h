@@ -10,6 +10,8 @@
 
 namespace millrace::catalog {
 
+std::string sha256(std::string_view text);
+
 // The strings are raw bytes.
 struct Verifier {
   uint32_t iterations = 0;

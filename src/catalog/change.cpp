@@ -1,0 +1,238 @@
+#include "catalog/change.h"
+
+#include <algorithm>
+
+namespace millrace::catalog {
+namespace {
+
+using partition::Relocation;
+using partition::Replicas;
+using partition::TableDef;
+
+template <class Def>
+void put(ByName<Def>& defs, Def def) {
+  const std::string name = def.name;
+  defs[name] = std::make_shared<const Def>(std::move(def));
+}
+
+// A copy to edit and put() back.
+template <class Def, class Key>
+Def existing_table(const ByName<Def>& defs, const Key& key) {
+  const auto found = find(defs, key);
+  if (!found) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
+  return *found;
+}
+
+template <class Def>
+void check_unchanged(const Def& current, const Def& edited) {
+  if (current.version == edited.version) return;
+  throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was changed by another statement", current.name);
+}
+
+template <class Def>
+void add_relation(State& state, ByName<Def>& defs, Def def) {
+  if (state.has_relation(def.name)) {
+    throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", def.name);
+  }
+  def.id = state.next_id++;
+  put(defs, std::move(def));
+}
+
+void forget_grants(State& state, uint32_t relation) {
+  for (auto& [name, user] : state.users) {
+    if (!user->rights.contains(relation)) continue;
+    User edited = *user;
+    edited.rights.erase(relation);
+    user = std::make_shared<const User>(std::move(edited));
+  }
+}
+
+void apply_change(State& state, CreateTable create) {
+  invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
+  create.table.created_at = state.version;
+  add_relation(state, state.tables, std::move(create.table));
+}
+
+void apply_change(State& state, AlterTable alter) {
+  TableDef table = existing_table(state.tables, alter.table.id);
+  check_unchanged(table, alter.table);
+  table.schema = std::move(alter.table.schema);
+  table.options = alter.table.options;
+  ++table.version;
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, CreateReferenceTable create) {
+  add_relation(state, state.reference_tables, std::move(create.table));
+}
+
+void apply_change(State& state, ReplaceReferenceTable replace) {
+  check_unchanged(existing_table(state.reference_tables, replace.table.id), replace.table);
+  ++replace.table.version;
+  put(state.reference_tables, std::move(replace.table));
+}
+
+template <class Def>
+void drop_dependents(State& state, ByName<Def>& defs, uint32_t table, const DropTable& drop) {
+  std::erase_if(defs, [&](const auto& entry) {
+    if (entry.second->table != table) return false;
+    if (!drop.cascade) {
+      throw Error(sqlstate::kHasDependents, "cannot drop table {} because {} depends on it; use CASCADE",
+                  drop.name, entry.first);
+    }
+    forget_grants(state, entry.second->id);
+    return true;
+  });
+}
+
+void apply_change(State& state, const DropTable& drop) {
+  const auto stream = state.tables.extract(drop.name);
+  const auto reference = state.reference_tables.extract(drop.name);
+  if (!stream && !reference) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", drop.name);
+  const uint32_t id = stream ? stream.mapped()->id : reference.mapped()->id;
+  drop_dependents(state, state.views, id, drop);
+  drop_dependents(state, state.sources, id, drop);
+  forget_grants(state, id);
+}
+
+void check_table(const State& state, uint32_t id) {
+  if (!find(state.tables, id)) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
+}
+
+void apply_change(State& state, CreateView create) {
+  check_table(state, create.view.table);
+  add_relation(state, state.views, std::move(create.view));
+}
+
+void apply_change(State& state, const DropView& drop) {
+  const auto view = state.views.extract(drop.name);
+  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", drop.name);
+  forget_grants(state, view.mapped()->id);
+}
+
+void apply_change(State& state, CreateSource create) {
+  check_table(state, create.source.table);
+  if (state.sources.contains(create.source.name)) {
+    throw Error(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", create.source.name);
+  }
+  create.source.id = state.next_id++;
+  put(state.sources, std::move(create.source));
+}
+
+void apply_change(State& state, const DropSource& drop) {
+  if (state.sources.erase(drop.name) > 0) return;
+  throw Error(sqlstate::kUndefinedObject, "subscription \"{}\" does not exist", drop.name);
+}
+
+User existing_user(const State& state, const std::string& name) {
+  const auto found = find(state.users, name);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
+  return *found;
+}
+
+void check_admin_remains(const State& state) {
+  const auto is_admin = [&](const auto& user) { return state.allows(user.first, Right::kAdmin); };
+  if (state.users.empty() || std::ranges::any_of(state.users, is_admin)) return;
+  throw Error(sqlstate::kHasDependents, "that would leave the cluster without an administrator");
+}
+
+void apply_change(State& state, CreateUser create) {
+  if (state.users.contains(create.user.name)) {
+    throw Error(sqlstate::kDuplicateObject, "role \"{}\" already exists", create.user.name);
+  }
+  if (state.users.empty()) create.user.rights[kEveryRelation] |= static_cast<uint8_t>(Right::kAdmin);
+  put(state.users, std::move(create.user));
+}
+
+void apply_change(State& state, SetPassword set) {
+  User user = existing_user(state, set.user);
+  user.verifier = std::move(set.verifier);
+  put(state.users, std::move(user));
+}
+
+void apply_change(State& state, const DropUser& drop) {
+  state.users.erase(existing_user(state, drop.name).name);
+  check_admin_remains(state);
+}
+
+void apply_change(State& state, const Grant& grant) {
+  User user = existing_user(state, grant.user);
+  uint8_t& rights = user.rights[grant.relation];
+  rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
+  if (rights == 0) user.rights.erase(grant.relation);
+  put(state.users, std::move(user));
+  check_admin_remains(state);
+}
+
+std::vector<NodeDef>::iterator existing_node(State& state, const Address& address) {
+  const auto found = std::ranges::find(state.nodes, address, &NodeDef::address);
+  if (found == state.nodes.end())
+    throw Error(sqlstate::kUndefinedObject, "the cluster has no node {}", address);
+  return found;
+}
+
+void apply_change(State& state, PutNode put) {
+  if (!state.find_node(put.node.address)) return state.nodes.push_back(std::move(put.node));
+  NodeDef& node = *existing_node(state, put.node.address);
+  put.node.state = node.state;
+  node = std::move(put.node);
+}
+
+void apply_change(State& state, const SetNodeState& set) {
+  NodeDef& node = *existing_node(state, set.node);
+  if (set.only_from.value_or(node.state) == node.state) node.state = set.state;
+}
+
+void apply_change(State& state, const RemoveNode& remove) {
+  if (const size_t held = state.replicas_on(remove.node); held > 0) {
+    throw Error(sqlstate::kHasDependents, "node {} still holds {} replicas", remove.node, held);
+  }
+  state.nodes.erase(existing_node(state, remove.node));
+}
+
+// Calls `edit(replicas, history, placement)` for each of the groups.
+void edit_groups(State& state, partition::TableId id, const Placements& placements, auto edit) {
+  if (id == kKeepers) return edit(state.keepers, state.keeper_history, placements.at(0));
+  TableDef table = existing_table(state.tables, id);
+  for (const auto& [partition, placement] : placements) {
+    Replicas& replicas = partition == partition::kClock ? table.clock : table.partitions.at(partition);
+    edit(replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
+  }
+  ++table.version;
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, const Relocate& relocate) {
+  edit_groups(state, relocate.table, relocate.placements,
+              [&](Replicas& replicas, Relocation& history, const Replicas& placement) {
+                history.leaving.insert(history.leaving.end(), replicas.begin(), replicas.end());
+                for (const Address& node : placement) {
+                  existing_node(state, node);
+                  // A node that still has its copy is no newcomer.
+                  if (std::erase(history.leaving, node) == 0) history.placed_at[node] = state.version;
+                }
+                replicas = placement;
+              });
+}
+
+void apply_change(State& state, const Release& release) {
+  edit_groups(state, release.table, release.placements,
+              [](const Replicas& replicas, Relocation& history, const Replicas& placement) {
+                if (replicas != placement) return;
+                for (const Address& node : std::exchange(history.leaving, {})) history.placed_at.erase(node);
+              });
+}
+
+}  // namespace
+
+Result<State> changed(State state, const Change& change) {
+  try {
+    ++state.version;
+    std::visit([&](const auto& held) { apply_change(state, held); }, change);
+    return state;
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
+}
+
+}  // namespace millrace::catalog

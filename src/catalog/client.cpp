@@ -1,0 +1,101 @@
+#include "catalog/client.h"
+
+#include "catalog/placement.h"
+#include "catalog/protocol.h"
+
+namespace millrace::catalog {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRetryPause = 50ms;
+constexpr Duration kReportEvery = 3s;
+
+// Calls until the node answers or refuses.
+template <class Request>
+Task<typename Request::Reply> insist(Rpc& rpc, Address node, Request request, Instant deadline,
+                                     std::function<void(const Address&)> on_waiting) {
+  Runtime& runtime = rpc.runtime();
+  for (Instant report_at = runtime.now() + kReportEvery;;) {
+    auto reply = co_await rpc.call(node, request, kCallTimeout);
+    if (reply || !reply.error().is(sqlstate::kUnavailable) || runtime.now() >= deadline) {
+      co_return or_throw(std::move(reply));
+    }
+    if (runtime.now() >= report_at) {
+      on_waiting(node);
+      report_at += kReportEvery;
+    }
+    co_await sleep(runtime, kRetryPause);
+  }
+}
+
+Task<> for_each_node(Runtime& runtime, size_t count, std::function<Task<>(size_t)> visit) {
+  std::vector<Task<>> visits;
+  visits.reserve(count);
+  for (size_t node = 0; node < count; ++node) visits.push_back(visit(node));
+  co_await when_all(runtime, std::move(visits));
+}
+
+State first_state(const std::vector<Inquire::Reply>& founders, const std::optional<User>& admin,
+                  uint64_t id) {
+  State state{.cluster = id | 1, .version = 1};
+  for (const Inquire::Reply& founder : founders) {
+    if (state.find_node(founder.node.address)) {
+      throw Error(sqlstate::kInvalidParameter, "node {} is named twice", founder.node.address);
+    }
+    if (founder.secured && !admin) {
+      throw Error(sqlstate::kNotAllowed, "node {} has a secret, so pass --secret-file", founder.node.address);
+    }
+    state.nodes.push_back(founder.node);
+  }
+  state.keeper_history.founders = state.keepers = place_groups(state.nodes, 1, 0).front();
+  return admin ? or_throw(changed(state, CreateUser{*admin})) : state;
+}
+
+Task<State> found(Rpc& rpc, const Founding& founding) {
+  Runtime& runtime = rpc.runtime();
+  const Instant deadline = runtime.now() + founding.timeout;
+  const std::vector<Address>& nodes = founding.nodes;
+  if (nodes.size() < kReplicas) throw Error(sqlstate::kInvalidParameter, "a cluster needs at least 3 nodes");
+
+  // The first round may be long. The second is quick, so that every node is still expecting the next step.
+  std::vector<Inquire::Reply> founders(nodes.size());
+  for (int round = 0; round < 2; ++round) {
+    co_await for_each_node(runtime, nodes.size(), [&](size_t i) -> Task<> {
+      founders[i] = co_await insist(rpc, nodes[i], Inquire{}, deadline, founding.on_waiting);
+      if (founders[i].empty) co_return;
+      throw Error(sqlstate::kDuplicateObject, "node {} holds data, so it already belongs to a cluster",
+                  nodes[i]);
+    });
+  }
+
+  const auto state = std::make_shared<const State>(first_state(founders, founding.admin, runtime.random()));
+  founding.on_committing();
+  co_await for_each_node(runtime, nodes.size(), [&](size_t i) -> Task<> {
+    co_await insist(rpc, nodes[i], Found{founders[i].run, state}, deadline, founding.on_waiting);
+  });
+  // A node answers this only after it has tried to reach the catalog's leader.
+  co_return co_await insist(rpc, nodes.front(), Describe{}, deadline, founding.on_waiting);
+}
+
+}  // namespace
+
+Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
+  if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
+  const Instant deadline = rpc.runtime().now() + timeout;
+  for (size_t tries = 1;; ++tries) {
+    Result<State> state = co_await rpc.call(seeds[(tries - 1) % seeds.size()], Describe{}, kCallTimeout);
+    if (state || !state.error().is(sqlstate::kUnavailable) || rpc.runtime().now() >= deadline)
+      co_return state;
+    if (tries % seeds.size() == 0) co_await sleep(rpc.runtime(), kRetryPause);
+  }
+}
+
+Task<Result<State>> found_cluster(Rpc& rpc, Founding founding) {
+  try {
+    co_return co_await found(rpc, founding);
+  } catch (const Error& error) {
+    co_return std::unexpected(error);
+  }
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,103 @@
+#include "catalog/copy.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::catalog {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kRecentBytesMax = size_t{2} << 20;
+constexpr Duration kSaveDelay = 500ms;
+
+bool may_be_saved_later(const State& before, const State& after) {
+  return before.tables == after.tables && before.users == after.users && before.nodes == after.nodes &&
+         before.keepers == after.keepers && before.keeper_history.leaving == after.keeper_history.leaving;
+}
+
+}  // namespace
+
+Copy::Copy(Runtime& runtime, std::function<void(StatePtr)> publish)
+    : runtime_(runtime), publish_(std::move(publish)), advanced_(runtime) {
+  try {
+    if (const auto document = read_document(runtime.disk(), kPath, kFormatVersion)) {
+      newest_ = std::make_shared<State>(from_bytes<State>(*document));
+    }
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kDamaged)) throw;
+    spdlog::error("{}; fetching the catalog again from the --join addresses", error.message());
+    ++runtime.metrics()["catalog_copies_damaged_total"];
+  }
+  tasks_.spawn(keep_saved());
+}
+
+void Copy::advance(StatePtr state, Bytes change) {
+  if (state->version <= newest_->version || (newest_->cluster != 0 && state->cluster != newest_->cluster))
+    return;
+  if (change.empty() || state->version != newest_->version + 1) {
+    recent_.clear();
+    recent_bytes_ = 0;
+  } else {
+    recent_bytes_ += recent_.emplace_back(Bytes::copy_of(change.view())).size();
+    for (; recent_bytes_ > kRecentBytesMax; recent_.pop_front()) recent_bytes_ -= recent_.front().size();
+  }
+  newest_ = std::move(state);
+  advanced_.notify();
+}
+
+bool Copy::absorb(const Update& update) {
+  if (update.whole) {
+    advance(update.whole);
+    return true;
+  }
+  if (update.after > newest_->version) return false;
+  for (size_t next = newest_->version - update.after; next < update.changes.size(); ++next) {
+    Result<State> state = changed(*newest_, from_bytes<Change>(update.changes[next]));
+    if (!state) return false;
+    advance(std::make_shared<State>(std::move(*state)), update.changes[next]);
+  }
+  return true;
+}
+
+Update Copy::update_from(uint64_t version) const {
+  if (version >= newest_->version) return {};
+  const uint64_t behind = newest_->version - version;
+  if (version == 0 || behind > recent_.size()) return {.whole = newest_};
+  return {.after = version, .changes = {recent_.end() - behind, recent_.end()}};
+}
+
+Task<> Copy::keep_saved() {
+  StatePtr published = newest_;
+  Instant save_at = Instant::max();
+  for (;;) {
+    if (published == newest_ && save_at == Instant::max()) {
+      co_await advanced_.wait();
+    } else if (published == newest_) {
+      co_await advanced_.wait_until(save_at);
+    }
+    const StatePtr state = newest_;
+    bool saved = false;
+    // A full disk must not stop a node from following the catalog: dropping a table is a way to free it.
+    if (runtime_.now() >= save_at || !may_be_saved_later(*published, *state)) {
+      saved = co_await save(state);
+      save_at = Instant::max();
+    }
+    if (!saved) save_at = std::min(save_at, runtime_.now() + kSaveDelay);
+    if (state != published) publish_(published = state);
+  }
+}
+
+Task<bool> Copy::save(StatePtr state) {
+  try {
+    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state] {
+      write_document(disk, kPath, kFormatVersion, to_bytes(*state).view());
+    });
+    co_return true;
+  } catch (const Error& error) {
+    if (runtime_.metrics()["catalog_saves_failed_total"]++ % 100 == 0) {
+      spdlog::warn("cannot save the catalog: {}", error.message());
+    }
+    co_return false;
+  }
+}
+
+}  // namespace millrace::catalog

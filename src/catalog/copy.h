@@ -1,0 +1,46 @@
+// The newest committed state that a node knows, in memory and on disk.
+#pragma once
+
+#include <deque>
+
+#include "base/async.h"
+#include "catalog/protocol.h"
+
+namespace millrace::catalog {
+
+using StatePtr = std::shared_ptr<const State>;
+
+// A state that changes tables, nodes or users is written before it is published, so that a restart does not
+// bring back a replica or a right that was taken away. Changes to views come in bursts, and are written
+// later.
+class Copy {
+ public:
+  static constexpr const char* kPath = "catalog";
+
+  // Reads the disk. `publish` is called with each state that the rest of the node may use.
+  Copy(Runtime& runtime, std::function<void(StatePtr)> publish);
+
+  const StatePtr& newest() const { return newest_; }
+
+  // Both ignore what is no news. `change` led to `state` from the version before, and may be empty.
+  void advance(StatePtr state, Bytes change = {});
+  // False if changes are missing between this copy and the update.
+  bool absorb(const Update& update);
+
+  // For a copy that is at `version`.
+  Update update_from(uint64_t version) const;
+
+ private:
+  Task<> keep_saved();
+  Task<bool> save(StatePtr state);
+
+  Runtime& runtime_;
+  std::function<void(StatePtr)> publish_;
+  StatePtr newest_ = std::make_shared<State>();
+  std::deque<Bytes> recent_;  // The last changes before newest_.
+  size_t recent_bytes_ = 0;
+  Signal advanced_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::catalog

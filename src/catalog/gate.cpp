@@ -1,0 +1,47 @@
+#include "catalog/gate.h"
+
+namespace millrace::catalog {
+namespace {
+
+// A password that has not been seen takes the loop a millisecond or two to check. These limit such checks to
+// twenty a second, in bursts of twenty, so that wrong ones cannot delay a node's work.
+constexpr Duration kTimePerCheck = 50ms;
+constexpr Duration kBurstTime = 1s;
+
+}  // namespace
+
+Gate::Gate(Rpc& rpc, Service& catalog) : rpc_(rpc), catalog_(catalog) {
+  rpc.set_gate(std::bind_front(&Gate::admit, this));
+}
+
+Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Permission> permission) {
+  const auto state = catalog_.state();
+  if (!state->requires_login()) return "";
+  if (!permission) return fail(sqlstate::kNotAllowed, "that needs the cluster's --secret-file");
+  if (state->cluster == 0)
+    return fail(sqlstate::kUnavailable, "node {} belongs to no cluster yet", rpc_.self());
+  if (const Result<> checked = check_password(*state, credentials); !checked)
+    return std::unexpected(checked.error());
+  if (state->allows(credentials.user, permission->right, permission->relation)) return credentials.user;
+  return fail(sqlstate::kNotAllowed, "permission denied for user \"{}\"", credentials.user);
+}
+
+Result<> Gate::check_password(const State& state, const Credentials& credentials) {
+  if (credentials.user.empty())
+    return fail(sqlstate::kWrongPassword, "this cluster needs a --user and password");
+  const auto user = find(state.users, credentials.user);
+  const std::string proof = user ? sha256(user->verifier.stored_key + credentials.password) : "";
+  if (user && accepted_[user->name] == proof) return {};
+
+  const Instant now = rpc_.runtime().now();
+  if (hashing_until_ > now + kBurstTime) return fail(sqlstate::kUnavailable, "too many attempts to log in");
+  hashing_until_ = std::max(hashing_until_, now) + kTimePerCheck;
+  if (user && user->verifier.accepts(credentials.password)) {
+    accepted_[user->name] = proof;
+    return {};
+  }
+  ++rpc_.runtime().metrics()["logins_refused_total"];
+  return fail(sqlstate::kWrongPassword, "password authentication failed for user \"{}\"", credentials.user);
+}
+
+}  // namespace millrace::catalog

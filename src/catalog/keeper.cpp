@@ -1,0 +1,95 @@
+#include "catalog/keeper.h"
+
+namespace millrace::catalog {
+namespace {
+
+constexpr const char* kPath = "catalog-replica";
+// Far more than can be proposed in the few seconds for which a proposal is retried.
+constexpr size_t kOutcomesKept = 4096;
+// Between two rounds of updates, so that a burst of changes costs the leader a bounded share of its time.
+constexpr Duration kPausePerNode = 100us;
+
+consensus::GroupOptions group_options(const State& state, const Address& self) {
+  const auto placed = state.keeper_history.placed_at.find(self);
+  if (placed == state.keeper_history.placed_at.end()) return {state.keeper_history.founders, 1};
+  // A founder that left and has come back is a newcomer like any other.
+  partition::Replicas others = state.keeper_history.founders;
+  std::erase(others, self);
+  return {others, placed->second};
+}
+
+}  // namespace
+
+Keeper::Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, const State& state)
+    : rpc_(rpc),
+      copy_(copy),
+      applied_(rpc.runtime()),
+      group_(groups, kGroup, group_options(state, rpc.self()), kPath, *this) {}
+
+void Keeper::erase(consensus::Host& groups) {
+  if (std::ranges::count(groups.groups(), kGroup) == 0) return;
+  groups.runtime().disk().remove(kPath);
+  groups.drop(kGroup);
+}
+
+Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
+  const Result<Bytes> outcome =
+      co_await group_.propose(to_bytes(Command(std::pair(proposal.id, to_bytes(proposal.change)))));
+  if (outcome) co_return from_bytes<std::optional<Error>>(*outcome);
+  if (outcome.error().is(sqlstate::kUnavailable)) co_return std::unexpected(outcome.error());
+  co_return outcome.error();
+}
+
+Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
+  applied_.notify();
+  // What is decoded shares these bytes for as long as the state lives.
+  const auto decoded = from_bytes<Command>(Bytes::copy_of(command.view()));
+  if (const auto* proposal = std::get_if<1>(&decoded))
+    return to_bytes(apply_once(proposal->first, proposal->second));
+  const StatePtr& whole = std::get<StatePtr>(decoded);
+  if (!stored_.state || stored_.state->version < whole->version) copy_.advance(stored_.state = whole);
+  return {};
+}
+
+std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
+  for (const auto& [earlier, outcome] : stored_.outcomes) {
+    if (earlier == id) return outcome;
+  }
+  Result<State> next = changed(*stored_.state, from_bytes<Change>(change));
+  if (next) {
+    stored_.state = std::make_shared<State>(std::move(*next));
+    copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});
+    copy_.advance(stored_.state);
+  }
+  if (stored_.outcomes.size() == kOutcomesKept) stored_.outcomes.pop_front();
+  return stored_.outcomes.emplace_back(id, next ? std::nullopt : std::optional(next.error())).second;
+}
+
+void Keeper::load(Bytes saved) {
+  stored_ = from_bytes<Stored>(std::move(saved));
+  if (stored_.state) copy_.advance(stored_.state);
+}
+
+void Keeper::on_leading(bool leading) {
+  leading_.cancel();
+  if (leading) leading_.spawn(lead());
+}
+
+Task<> Keeper::lead() {
+  // A leader's log is behind its copy in a new cluster, and after `recover` has accepted a loss. If it is
+  // because a newer leader exists, this proposal cannot commit.
+  while (!is_current()) {
+    if (!co_await group_.propose(to_bytes(Command(copy_.newest())))) co_await sleep(rpc_.runtime(), 100ms);
+  }
+  for (uint64_t sent = copy_.newest()->version;;) {
+    while (sent == copy_.newest()->version) co_await applied_.wait();
+    const StatePtr state = copy_.newest();
+    const Update update = copy_.update_from(std::exchange(sent, state->version));
+    for (const NodeDef& node : state->nodes) {
+      if (node.address != rpc_.self()) rpc_.send(node.address, update);
+    }
+    co_await sleep(rpc_.runtime(), kPausePerNode * state->nodes.size());
+  }
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,52 @@
+// One replica of the catalog's Raft group.
+#pragma once
+
+#include "catalog/copy.h"
+#include "consensus/small_group.h"
+
+namespace millrace::catalog {
+
+// Passes all that it applies to the node's copy. While it leads, it also sends that to every other node.
+class Keeper : private consensus::SmallMachine {
+ public:
+  static constexpr consensus::GroupId kGroup{kKeepers, 0};
+
+  // `state` places a replica on this node.
+  Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, const State& state);
+
+  // Deletes what a former keeper has stored.
+  static void erase(consensus::Host& groups);
+
+  consensus::Group& group() const { return group_.group(); }
+  bool leading() const { return group().leading() && is_current(); }
+
+  // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
+  Task<Result<std::optional<Error>>> propose(Proposal proposal);
+
+ private:
+  struct Stored {
+    StatePtr state;                                                  // Null until the first command.
+    std::deque<std::pair<uint64_t, std::optional<Error>>> outcomes;  // Of the latest proposals, by id.
+  };
+
+  // The first state is logged too, so that the log alone can rebuild a replica.
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>>;
+
+  Bytes apply(consensus::LogIndex index, Bytes command) override;
+  std::optional<Error> apply_once(uint64_t id, const Bytes& change);
+  Bytes save() const override { return to_bytes(stored_); }
+  void load(Bytes saved) override;
+  void on_leading(bool leading) override;
+
+  bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
+  Task<> lead();
+
+  Rpc& rpc_;
+  Copy& copy_;
+  Stored stored_;
+  Signal applied_;
+  consensus::SmallGroup group_;
+  TaskScope leading_;
+};
+
+}  // namespace millrace::catalog

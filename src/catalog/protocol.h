@@ -1,0 +1,91 @@
+// What nodes and clients ask about the catalog.
+#pragma once
+
+#include "catalog/change.h"
+#include "consensus/types.h"
+
+namespace millrace::catalog {
+
+// Brings a copy up to date: either a whole state, or the encoded Changes that follow version `after`. It is
+// always committed, whichever node it comes from.
+struct Update {
+  static constexpr std::string_view kName = "catalog.update";
+
+  std::shared_ptr<const State> whole;
+  uint64_t after = 0;
+  std::vector<Bytes> changes;
+};
+
+// The id is random, and lets a change be sent again safely.
+struct Proposal {
+  uint64_t id = 0;
+  Change change;
+};
+
+// Any node answers with what it knows. Only the leader makes the change, and confirms that there is no more.
+struct Consult {
+  struct Reply {
+    Update update;
+    bool confirmed = false;
+    uint64_t version = 0;          // The newest, if confirmed.
+    std::optional<Error> refusal;  // Of the change.
+    Address leader;                // A hint, if not confirmed.
+  };
+
+  static constexpr std::string_view kName = "catalog.consult";
+
+  Address from;
+  uint64_t version = 0;
+  std::optional<Proposal> proposal;
+};
+
+// The parts of the state that clients may see.
+struct Describe {
+  static constexpr std::string_view kName = "catalog.describe";
+  using Reply = State;
+
+  Permission permission() const { return {}; }
+};
+
+// A change that an operator makes without SQL.
+struct ChangeNodes {
+  static constexpr std::string_view kName = "catalog.change_nodes";
+  using Reply = std::monostate;
+
+  std::variant<SetNodeState, RemoveNode> change;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
+// Whether a group's leader, knowing the catalog's `version`, confirms exactly these members.
+struct CheckMembers {
+  static constexpr std::string_view kName = "catalog.check_members";
+  using Reply = bool;
+
+  uint64_t version = 0;
+  consensus::GroupId group;
+  partition::Replicas members;
+};
+
+// The first step of forming a cluster. An empty node stops looking for one to join for a few seconds.
+struct Inquire {
+  struct Reply {
+    NodeDef node;
+    bool empty = false;
+    bool secured = false;
+    uint64_t run = 0;  // Tells this process from earlier and later ones.
+  };
+
+  static constexpr std::string_view kName = "catalog.inquire";
+};
+
+// The second step, which the node takes only if it is still the same process and still empty.
+struct Found {
+  static constexpr std::string_view kName = "catalog.found";
+  using Reply = std::monostate;
+
+  uint64_t run = 0;
+  std::shared_ptr<const State> state;
+};
+
+}  // namespace millrace::catalog

@@ -1,0 +1,255 @@
+#include "catalog/replicated_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::catalog {
+namespace {
+
+constexpr Duration kSyncPatience = 2s;
+constexpr Duration kChangePatience = 8s;
+constexpr Duration kRetryPause = 20ms;
+constexpr Duration kFoundingTime = 3s;
+
+State public_part(const State& state) {
+  State shown = state;
+  shown.users.clear();
+  shown.sources.clear();
+  shown.reference_tables.clear();
+  return shown;
+}
+
+}  // namespace
+
+ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options)
+    : rpc_(rpc),
+      runtime_(rpc.runtime()),
+      groups_(groups),
+      options_(std::move(options)),
+      changes_(runtime_),
+      copy_(runtime_, [this](StatePtr state) { publish(std::move(state)); }),
+      run_(runtime_.random()) {
+  options_.self.address = rpc.self();
+  state_ = std::make_shared<State>(State{.secured = options_.secured});
+}
+
+void ReplicatedService::start(Observer observer) {
+  observer_ = std::move(observer);
+  publish(copy_.newest());
+  serve<Consult>();
+  serve<Describe>();
+  serve<ChangeNodes>();
+  serve<CheckMembers>();
+  serve<Inquire>();
+  serve<Found>();
+  handlers_.push_back(rpc_.listen<Update>([this](const Address& from, const Update& update) {
+    if (copy_.newest()->cluster == 0) return;
+    leader_ = from;
+    if (!copy_.absorb(update) && !syncing_) tasks_.spawn(run_syncs());
+  }));
+  tasks_.spawn(keep_in_touch());
+}
+
+template <class Request>
+void ReplicatedService::serve() {
+  handlers_.push_back(
+      rpc_.serve<Request>([this](Caller, Request request) { return answer(std::move(request)); }));
+}
+
+void ReplicatedService::publish(StatePtr state) {
+  if (options_.secured) {
+    const auto secured = std::make_shared<State>(*state);
+    secured->secured = true;
+    state = secured;
+  }
+  state_ = state;
+  if (state->cluster != 0) rpc_.set_cluster(state->cluster);
+  try {
+    if (state->is_keeper(rpc_.self())) {
+      if (!keeper_) keeper_ = std::make_unique<Keeper>(rpc_, groups_, copy_, *state);
+      keeper_->group().set_voters(state->keepers);
+    } else if (keeper_) {
+      steward_.reset();
+      keeper_.reset();
+      Keeper::erase(groups_);
+    }
+    observer_(*state);
+  } catch (const Error& error) {
+    runtime_.halt(error.message());
+  }
+  runtime_.metrics()["catalog_version"] = static_cast<int64_t>(state->version);
+  changes_.notify();
+}
+
+Task<> ReplicatedService::keep_in_touch() {
+  for (;;) {
+    const bool may_ask =
+        state_->cluster != 0 || (!options_.join.empty() && runtime_.now() >= founding_until_);
+    if (!may_ask || !co_await sync()) {
+      co_await changes_.wait_for(state_->cluster == 0 ? 200ms : heartbeat_interval(*state_) / 4);
+      continue;
+    }
+    co_await announce_self();
+    const Duration interval = heartbeat_interval(*state_);
+    co_await sleep(runtime_, interval - Duration(runtime_.random() % (interval / 4).count()));
+  }
+}
+
+// A node that an operator removes while it runs does not put itself back.
+Task<> ReplicatedService::announce_self() {
+  NodeDef self = options_.self;
+  if (const NodeDef* known = state_->find_node(self.address)) {
+    was_member_ = true;
+    self.state = known->state;
+    if (self == *known) co_return;
+  } else if (was_member_) {
+    co_return;
+  }
+  std::ignore = co_await change(PutNode{self});
+}
+
+Task<Result<>> ReplicatedService::change(Change change) {
+  if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
+  if (const auto* drop = std::get_if<DropUser>(&change)) {
+    if (options_.secured && state_->users.size() == 1 && state_->users.contains(drop->name)) {
+      co_return fail(sqlstate::kHasDependents, "that would leave nobody who can log in");
+    }
+  }
+  co_return co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
+}
+
+Task<Result<>> ReplicatedService::sync() {
+  const Future<Result<>> synced = sync_waiters_.emplace_back(runtime_);
+  const Timer timer = runtime_.after(
+      kSyncPatience, [synced] { synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority")); });
+  if (!syncing_) tasks_.spawn(run_syncs());
+  co_return co_await synced;
+}
+
+// A caller cannot share a round that began before it did.
+Task<> ReplicatedService::run_syncs() {
+  syncing_ = true;
+  do {
+    const auto waiters = std::exchange(sync_waiters_, {});
+    const Result<> result = co_await consult(std::nullopt, kSyncPatience);
+    if (result && !std::exchange(has_synced_, true)) {
+      groups_.set_horizon(state_->version);
+      publish(state_);
+    }
+    for (const auto& waiter : waiters) waiter.set(result);
+  } while (!sync_waiters_.empty());
+  syncing_ = false;
+}
+
+Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Duration patience) {
+  const Instant deadline = runtime_.now() + patience;
+  for (int tries = 0; runtime_.now() < deadline; ++tries) {
+    if (tries > 1) co_await sleep(runtime_, std::min<Duration>(kRetryPause * tries, 200ms));
+    const bool was_empty = copy_.newest()->cluster == 0;
+    const Address asked = leader_.empty() ? next_to_ask() : leader_;
+    if (asked.empty() || (was_empty && runtime_.now() < founding_until_)) break;
+    const Result<Consult::Reply> reply =
+        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal}, patience);
+    const bool absorbed = reply && copy_.absorb(reply->update);
+    if (!absorbed || !reply->confirmed) {
+      leader_ = absorbed && reply->leader != asked ? reply->leader : "";
+      continue;
+    }
+    leader_ = asked;
+    while (state_->version < reply->version) co_await changes_.wait();
+    if (reply->refusal) co_return std::unexpected(*reply->refusal);
+    co_return {};
+  }
+  co_return fail(sqlstate::kUnavailable, "the catalog has no majority");
+}
+
+// The keepers in turn, and then others, in case all the keepers that this node knows have been replaced.
+Address ReplicatedService::next_to_ask() {
+  const StatePtr& state = copy_.newest();
+  std::vector<Address> candidates = state->keepers;
+  if (!options_.join.empty()) candidates.push_back(options_.join[runtime_.random() % options_.join.size()]);
+  if (!state->nodes.empty())
+    candidates.push_back(state->nodes[runtime_.random() % state->nodes.size()].address);
+  return candidates.empty() ? "" : candidates[guesses_++ % candidates.size()];
+}
+
+Task<Consult::Reply> ReplicatedService::answer(Consult request) {
+  const uint64_t version = request.version;
+  const Result<std::optional<Error>> outcome = co_await decide(std::move(request));
+  co_return Consult::Reply{.update = copy_.update_from(version),
+                           .confirmed = outcome.has_value(),
+                           .version = copy_.newest()->version,
+                           .refusal = outcome.value_or(std::nullopt),
+                           .leader = keeper_ ? keeper_->group().leader().value_or("") : leader_};
+}
+
+Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
+  if (!keeper_ || !keeper_->leading()) {
+    steward_.reset();
+    co_return fail(sqlstate::kUnavailable, "this node does not lead the catalog");
+  }
+  if (!steward_ || steward_term_ != keeper_->group().term()) {
+    steward_term_ = keeper_->group().term();
+    steward_.emplace(rpc_, *this, options_.replace_after);
+  }
+  steward_->hear_from(request.from);
+
+  if (!request.proposal) {
+    const Result<consensus::LogIndex> confirmed = co_await keeper_->group().read_index();
+    if (!confirmed) co_return std::unexpected(confirmed.error());
+    co_return std::nullopt;
+  }
+  if (auto* create = std::get_if<CreateTable>(&request.proposal->change)) {
+    const Result<> placed = place_table(steward_->nodes_in_touch(), kReplicas * state_->next_id, *create);
+    if (!placed) co_return placed.error();
+  }
+  co_return co_await keeper_->propose(std::move(*request.proposal));
+}
+
+Task<State> ReplicatedService::answer(Describe /*request*/) {
+  if (state_->cluster == 0) {
+    throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
+                rpc_.self());
+  }
+  // Without the catalog's majority, what this node knows is still good enough to write and read by.
+  std::ignore = co_await sync();
+  co_return public_part(*state_);
+}
+
+Task<std::monostate> ReplicatedService::answer(ChangeNodes request) {
+  or_throw(co_await change(std::visit([](auto held) { return Change(std::move(held)); }, request.change)));
+  co_return {};
+}
+
+Task<bool> ReplicatedService::answer(CheckMembers request) {
+  consensus::Group* group = groups_.find(request.group);
+  if (!group || state_->version < request.version || !co_await group->read_index()) co_return false;
+  group = groups_.find(request.group);
+  if (!group) co_return false;
+  const consensus::Membership members = group->members();
+  co_return members.learners.empty() && std::ranges::is_permutation(members.voters, request.members);
+}
+
+bool ReplicatedService::is_empty() const {
+  return copy_.newest()->cluster == 0 && groups_.groups().empty() && !runtime_.disk().exists(Copy::kPath);
+}
+
+Task<Inquire::Reply> ReplicatedService::answer(Inquire /*request*/) {
+  if (is_empty()) founding_until_ = runtime_.now() + kFoundingTime;
+  co_return Inquire::Reply{options_.self, is_empty(), options_.secured, run_};
+}
+
+Task<std::monostate> ReplicatedService::answer(Found request) {
+  if (copy_.newest()->cluster != request.state->cluster) {
+    if (!is_empty() || request.run != run_) {
+      throw Error(sqlstate::kInvalidParameter, "node {} changed while the cluster was being formed",
+                  rpc_.self());
+    }
+    spdlog::info("founding a cluster of {} nodes", request.state->nodes.size());
+    groups_.found();
+    copy_.advance(request.state);
+  }
+  while (state_->cluster == 0) co_await changes_.wait();
+  co_return {};
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,82 @@
+// The catalog as a real node has it.
+#pragma once
+
+#include "catalog/keeper.h"
+#include "catalog/steward.h"
+
+namespace millrace::catalog {
+
+struct ServiceOptions {
+  NodeDef self;
+  std::vector<Address> join;
+  bool secured = false;
+  Duration replace_after = 5min;  // Of silence, after which a node's replicas are made anew elsewhere.
+};
+
+// An empty node waits to be made a founder, and meanwhile asks the `join` addresses for a cluster. A member
+// consults the catalog's leader at a steady pace, which both shows that it is alive and repairs missed
+// updates.
+class ReplicatedService final : public Service {
+ public:
+  // Called with each new state before anything else can see it, and with state() already showing it.
+  using Observer = std::function<void(const State&)>;
+
+  ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options);
+  // Calls `observer` with the state on disk, and begins to follow the cluster.
+  void start(Observer observer);
+
+  StatePtr state() const override { return state_; }
+  Signal& changes() override { return changes_; }
+  Task<Result<>> change(Change change) override;
+  Task<Result<>> sync() override;
+
+  // Whether state() has been confirmed by the catalog's leader at some time since this process began.
+  bool has_synced() const { return has_synced_; }
+  // Null unless this node keeps a replica of the catalog.
+  consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
+
+ private:
+  void publish(StatePtr state);
+  Task<> keep_in_touch();
+  Task<> announce_self();
+  Task<> run_syncs();
+  Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
+  Address next_to_ask();
+
+  Task<Consult::Reply> answer(Consult request);
+  Task<Result<std::optional<Error>>> decide(Consult request);
+  Task<State> answer(Describe request);
+  Task<std::monostate> answer(ChangeNodes request);
+  Task<bool> answer(CheckMembers request);
+  Task<Inquire::Reply> answer(Inquire request);
+  Task<std::monostate> answer(Found request);
+  template <class Request>
+  void serve();
+  bool is_empty() const;
+
+  Rpc& rpc_;
+  Runtime& runtime_;
+  consensus::Host& groups_;
+  ServiceOptions options_;
+  Observer observer_;
+  StatePtr state_;
+  Signal changes_;
+  Copy copy_;
+  std::unique_ptr<Keeper> keeper_;
+  std::optional<Steward> steward_;
+  consensus::Term steward_term_ = 0;
+
+  const uint64_t run_;
+  Instant founding_until_;
+  Address leader_;  // A guess.
+  size_t guesses_ = 0;
+  bool has_synced_ = false;
+  bool was_member_ = false;
+  bool syncing_ = false;
+  std::vector<Future<Result<>>> sync_waiters_;
+
+  std::vector<std::shared_ptr<void>> handlers_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::catalog

@@ -1,0 +1,51 @@
+#include "catalog/state.h"
+
+#include <algorithm>
+
+namespace millrace::catalog {
+
+std::string_view name_of(NodeState state) {
+  constexpr std::array kNames = {"active", "draining", "lost"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+const NodeDef* State::find_node(const Address& address) const {
+  const auto found = std::ranges::find(nodes, address, &NodeDef::address);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+bool State::has_relation(std::string_view name) const {
+  return tables.contains(name) || reference_tables.contains(name) || views.contains(name);
+}
+
+bool State::is_keeper(const Address& address) const {
+  return std::ranges::count(keepers, address) + std::ranges::count(keeper_history.leaving, address) > 0;
+}
+
+size_t State::replicas_on(const Address& address) const {
+  size_t count = is_keeper(address) ? 1 : 0;
+  for (const auto& [name, table] : tables) {
+    for (const partition::PartitionId id : table->partition_ids())
+      count += table->is_held_by(address, id) ? 1 : 0;
+    count += table->is_held_by(address, partition::kClock) ? 1 : 0;
+  }
+  return count;
+}
+
+bool State::allows(std::string_view user, Right right, uint32_t relation) const {
+  if (!requires_login()) return true;
+  const auto found = find(users, user);
+  if (!found) return false;
+  if (right == Right::kLogin) return true;
+
+  const auto granted_on = [&](uint32_t id) {
+    const auto rights = found->rights.find(id);
+    const int sufficient = static_cast<int>(right) | static_cast<int>(Right::kAdmin);
+    return rights != found->rights.end() && (rights->second & sufficient) != 0;
+  };
+  if (granted_on(kEveryRelation) || granted_on(relation)) return true;
+  const auto view = find(views, relation);
+  return view && granted_on(view->table);
+}
+
+}  // namespace millrace::catalog

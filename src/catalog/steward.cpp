@@ -1,0 +1,145 @@
+#include "catalog/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/protocol.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::Replicas;
+
+constexpr Duration kIdleRound = 1s;
+constexpr Duration kBusyRound = 100ms;
+
+// The groups that have replicas leaving, by table.
+std::map<partition::TableId, Placements> moving_groups(const State& state) {
+  std::map<partition::TableId, Placements> moving;
+  if (!state.keeper_history.leaving.empty()) moving[kKeepers][0] = state.keepers;
+  for (const auto& [name, table] : state.tables) {
+    for (const auto& [partition, history] : table->relocations) {
+      if (!history.leaving.empty()) moving[table->id][partition] = table->replicas(partition);
+    }
+  }
+  return moving;
+}
+
+// A move that waits for a node which is not active copies nothing, and must not hold up those that could.
+Transfers running_transfers(const State& state) {
+  Transfers transfers;
+  const auto is_active = [&](const Address& node) {
+    return state.find_node(node)->state == NodeState::kActive;
+  };
+  for (const auto& [name, table] : state.tables) {
+    for (const auto& [partition, history] : table->relocations) {
+      if (history.leaving.empty() || partition == partition::kClock) continue;
+      const Replicas& replicas = table->replicas(partition);
+      const auto placed_at = [&](const Address& node) {
+        return history.placed_at.contains(node) ? history.placed_at.at(node) : 0;
+      };
+      const Address& newcomer = *std::ranges::max_element(replicas, {}, placed_at);
+      if (!std::ranges::all_of(replicas, is_active)) continue;
+      ++transfers.by_node[newcomer];
+      ++transfers.by_node[replicas.front() == newcomer ? history.leaving.front() : replicas.front()];
+    }
+  }
+  return transfers;
+}
+
+}  // namespace
+
+Duration heartbeat_interval(const State& state) { return std::max<Duration>(1s, 20ms * state.nodes.size()); }
+
+Steward::Steward(Rpc& rpc, Service& catalog, Duration replace_after)
+    : rpc_(rpc), catalog_(catalog), replace_after_(replace_after), started_at_(rpc.runtime().now()) {
+  tasks_.spawn(run());
+}
+
+void Steward::hear_from(const Address& node) { heard_at_[node] = rpc_.runtime().now(); }
+
+Duration Steward::silence(const Address& node) const {
+  const auto heard = heard_at_.find(node);
+  return rpc_.runtime().now() - (heard == heard_at_.end() ? started_at_ : heard->second);
+}
+
+std::vector<NodeDef> Steward::nodes_in_touch() const {
+  const auto state = catalog_.state();
+  std::vector<NodeDef> nodes = state->nodes;
+  for (NodeDef& node : nodes) {
+    if (silence(node.address) > 3 * heartbeat_interval(*state)) node.state = NodeState::kLost;
+  }
+  return nodes;
+}
+
+Task<> Steward::run() {
+  uint64_t settled_at = 0;
+  for (bool busy = false;;) {
+    co_await sleep(rpc_.runtime(),
+                   busy ? kBusyRound + 1ms * std::ssize(catalog_.state()->nodes) : kIdleRound);
+    co_await judge_nodes();
+    const auto state = catalog_.state();
+    if (state->version == settled_at) continue;
+
+    const auto moving = moving_groups(*state);
+    for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
+    busy = co_await start_moves(catalog_.state()) || !moving.empty();
+    if (!busy) settled_at = state->version;
+  }
+}
+
+Task<> Steward::judge_nodes() {
+  const auto state = catalog_.state();
+  const Duration patience = std::max(replace_after_, 3 * heartbeat_interval(*state));
+  for (const NodeDef& node : state->nodes) {
+    const bool is_silent = silence(node.address) > patience;
+    if (node.state == NodeState::kActive && is_silent) {
+      spdlog::warn("node {} has been silent for {} s; replacing its replicas", node.address, patience / 1s);
+      std::ignore = co_await catalog_.change(SetNodeState{node.address, NodeState::kLost, node.state});
+    } else if (node.state == NodeState::kLost && !is_silent && heard_at_.contains(node.address)) {
+      spdlog::info("node {} is back", node.address);
+      std::ignore = co_await catalog_.change(SetNodeState{node.address, NodeState::kActive, node.state});
+    }
+  }
+}
+
+Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placements moving) {
+  Release release{table};
+  const auto check = [&](partition::PartitionId partition, Replicas replicas) -> Task<> {
+    if (co_await has_moved({table, partition}, version, replicas)) release.placements[partition] = replicas;
+  };
+  std::vector<Task<>> checks;
+  for (const auto& [partition, replicas] : moving) checks.push_back(check(partition, replicas));
+  co_await when_all(rpc_.runtime(), std::move(checks));
+  if (release.placements.empty()) co_return;
+  rpc_.runtime().metrics()["catalog_moves_finished_total"] += std::ssize(release.placements);
+  std::ignore = co_await catalog_.change(std::move(release));
+}
+
+Task<bool> Steward::has_moved(consensus::GroupId group, uint64_t version, Replicas replicas) {
+  for (const Address& node : replicas) {
+    if ((co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s)).value_or(false))
+      co_return true;
+  }
+  co_return false;
+}
+
+// Returns whether there was anything to start.
+Task<bool> Steward::start_moves(std::shared_ptr<const State> state) {
+  auto moving = moving_groups(*state);
+  const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
+    return Relocate{table, plan_moves(state->nodes, groups, moving[table], transfers)};
+  };
+  Transfers none;
+  Transfers transfers = running_transfers(*state);
+  std::vector<Relocate> plans = {plan(kKeepers, {state->keepers}, none)};
+  for (const auto& [name, table] : state->tables) {
+    Placements& moves = plans.emplace_back(plan(table->id, table->partitions, transfers)).placements;
+    // The clock lives with the first partition, so that it needs no majority that the table does not.
+    if (moves.contains(0)) moves[partition::kClock] = moves[0];
+  }
+  std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });
+  for (const Relocate& relocate : plans) std::ignore = co_await catalog_.change(relocate);
+  co_return !plans.empty();
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,116 @@
+#include "catalog/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+namespace millrace::catalog {
+namespace {
+
+using partition::Replicas;
+
+std::vector<NodeDef> make_nodes(size_t count, size_t zones) {
+  std::vector<NodeDef> nodes(count);
+  for (size_t i = 0; i < count; ++i)
+    nodes[i] = {fmt::format("{}:{}", i % zones, i), std::to_string(i % zones)};
+  return nodes;
+}
+
+struct Census {
+  explicit Census(const std::vector<Replicas>& groups) {
+    for (const Replicas& replicas : groups) {
+      ++leads[replicas.front()];
+      std::set<char> zones;
+      for (const Address& node : replicas) {
+        ++holds[node];
+        zones.insert(node.front());
+        peers[node].insert(replicas.begin(), replicas.end());
+        peers_max = std::max(peers_max, peers[node].size() - 1);
+      }
+      zones_min = std::min(zones_min, zones.size());
+      EXPECT_EQ(std::set(replicas.begin(), replicas.end()).size(), kReplicas);
+    }
+  }
+
+  static int spread(const std::map<Address, int>& counts) {
+    const auto [least, most] =
+        std::ranges::minmax_element(counts, {}, [](const auto& entry) { return entry.second; });
+    return most->second - least->second;
+  }
+
+  std::map<Address, int> holds;
+  std::map<Address, int> leads;
+  std::map<Address, std::set<Address>> peers;
+  size_t peers_max = 0;
+  size_t zones_min = kReplicas;
+};
+
+// Returns the number of replicas that were copied.
+size_t settle(const std::vector<NodeDef>& nodes, std::vector<Replicas>& groups) {
+  for (size_t copied = 0;;) {
+    Transfers transfers;
+    const Placements moves = plan_moves(nodes, groups, {}, transfers);
+    if (moves.empty()) return copied;
+    for (const auto& [node, count] : transfers.by_node) EXPECT_LE(count, Transfers::kPerNodeMax);
+    for (const auto& [group, replicas] : moves) {
+      copied += std::ranges::is_permutation(groups[group], replicas) ? 0 : 1;
+      groups[group] = replicas;
+    }
+  }
+}
+
+TEST(PlacementTest, ANewTableIsEvenWithFewPeersAndNeedsNoMove) {
+  for (const size_t count : {3, 4, 5, 6, 7, 8, 80, 1000}) {
+    SCOPED_TRACE(count);
+    const auto nodes = make_nodes(count, 1);
+    auto groups = place_groups(nodes, std::max<size_t>(64, 8 * count), 0);
+    const Census census(groups);
+    EXPECT_EQ(census.leads.size(), count);
+    EXPECT_LE(Census::spread(census.holds), 1);
+    EXPECT_LE(Census::spread(census.leads), 2);
+    EXPECT_LE(census.peers_max, count % 3 == 0 ? 2 : 24);
+    EXPECT_EQ(settle(nodes, groups), 0);
+  }
+}
+
+TEST(PlacementTest, EveryGroupSpansThreeZonesEvenIfTheyAreUneven) {
+  for (const size_t count : {3, 4, 8, 80}) {
+    EXPECT_EQ(Census(place_groups(make_nodes(count, 3), 640, 1)).zones_min, 3);
+  }
+}
+
+TEST(PlacementTest, NewNodesTakeTheirShareWithLittleMoreCopyingThanThat) {
+  auto groups = place_groups(make_nodes(81, 3), 648, 0);
+  const size_t copied = settle(make_nodes(102, 3), groups);
+  const Census census(groups);
+  EXPECT_EQ(census.leads.size(), 102);
+  EXPECT_LE(Census::spread(census.holds), 1);
+  EXPECT_LE(Census::spread(census.leads), 2);
+  EXPECT_EQ(census.zones_min, 3);
+  EXPECT_LE(copied, 648 * 3 * 21 / 102 * 5 / 4);
+}
+
+TEST(PlacementTest, ADrainingNodeEndsEmptyOrAtLeastLeadsNothing) {
+  for (const size_t count : {3, 6}) {
+    auto nodes = make_nodes(count, 3);
+    auto groups = place_groups(nodes, 64, 0);
+    nodes[0].state = NodeState::kDraining;
+    settle(nodes, groups);
+    const Census census(groups);
+    EXPECT_FALSE(census.leads.contains(nodes[0].address));
+    EXPECT_EQ(census.holds.contains(nodes[0].address), count == 3);
+    EXPECT_EQ(census.zones_min, 3);
+  }
+}
+
+TEST(PlacementTest, ANewTableAvoidsLostNodesUnlessItWouldLackReplicas) {
+  auto nodes = make_nodes(4, 1);
+  nodes[0].state = NodeState::kLost;
+  EXPECT_FALSE(Census(place_groups(nodes, 8, 0)).holds.contains(nodes[0].address));
+  nodes[1].state = NodeState::kLost;
+  EXPECT_EQ(Census(place_groups(nodes, 8, 0)).holds.size(), 3);
+}
+
+}  // namespace
+}  // namespace millrace::catalog

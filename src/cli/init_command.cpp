@@ -1,0 +1,92 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <random>
+
+#include "catalog/change.h"
+#include "catalog/client.h"
+#include "cli/client.h"
+#include "cli/command.h"
+#include "runtime/descriptor.h"
+
+namespace millrace::cli {
+namespace {
+
+struct Options {
+  std::vector<Address> nodes;
+  std::string secret_file;
+  std::string admin_password_file;
+  std::string ca_file = "millrace-ca.pem";
+  int timeout_seconds = 300;
+  bool if_empty = false;
+};
+
+std::string random_text() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+std::optional<std::string> admin_password(const Options& options) {
+  if (options.admin_password_file.empty())
+    return options.secret_file.empty() ? std::nullopt : std::optional(random_text());
+  std::string password = read_secret(options.admin_password_file);
+  if (password.empty()) throw Error(sqlstate::kInvalidParameter, "{} is empty", options.admin_password_file);
+  return password;
+}
+
+// Written first, so that a path which cannot be written stops the command before it has done anything.
+TlsContext write_authority(const Options& options) {
+  const Authority authority(read_secret(options.secret_file));
+  if (!(std::ofstream(options.ca_file) << authority.certificate() << std::flush))
+    throw_io_error("write", options.ca_file);
+  return authority.node_context();
+}
+
+int init(const Options& options) {
+  const std::optional<std::string> password = admin_password(options);
+  SystemRuntime runtime({.network = {.tls = options.secret_file.empty() ? nullptr : write_authority(options),
+                                     .credentials = {"admin", password.value_or("")}}});
+  Rpc rpc(runtime);
+
+  catalog::Founding founding{.nodes = options.nodes,
+                             .timeout = std::chrono::seconds(options.timeout_seconds)};
+  if (password) founding.admin = {"admin", catalog::Verifier::of(*password, random_text())};
+  founding.on_waiting = [](const Address& node) { fmt::print(stderr, "Waiting for node {}\n", node); };
+  // From here on the cluster may come to exist even if this command fails, so the password must be out.
+  founding.on_committing = [&] {
+    if (password && options.admin_password_file.empty())
+      fmt::print("Password of user admin: {}\n", *password);
+    std::fflush(stdout);
+  };
+
+  const Result<catalog::State> state = runtime.run(catalog::found_cluster(rpc, founding));
+  if (!state && options.if_empty && state.error().is(sqlstate::kDuplicateObject)) return EXIT_SUCCESS;
+  fmt::print("Formed a cluster of {} nodes.\n", or_throw(state).nodes.size());
+  if (!options.secret_file.empty())
+    fmt::print("Clients should trust the certificate in {}.\n", options.ca_file);
+  return EXIT_SUCCESS;
+}
+
+const Command kCommand(
+    "init", "Form a new cluster from three or more empty nodes", [](CLI::App& app) -> Command::Action {
+      const auto options = std::make_shared<Options>();
+      app.add_option("nodes", options->nodes, "Their --listen addresses, with commas")
+          ->required()
+          ->delimiter(',')
+          ->check(address_validator());
+      app.add_option("--secret-file", options->secret_file, "The nodes' secret, if they have one")
+          ->envname("MILLRACE_SECRET_FILE");
+      app.add_option("--admin-password-file", options->admin_password_file,
+                     "The password for the user admin; with a secret, one is otherwise made up and printed");
+      app.add_option("--ca-file", options->ca_file,
+                     "Where to write the certificate that clients should trust")
+          ->capture_default_str();
+      app.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the nodes to start")
+          ->capture_default_str();
+      app.add_flag("--if-empty", options->if_empty,
+                   "Succeed without a change if a node already belongs to a cluster");
+      return [options] { return init(*options); };
+    });
+
+}  // namespace
+}  // namespace millrace::cli

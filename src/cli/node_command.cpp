@@ -1,0 +1,145 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/host_name.hpp>
+
+#include "cli/client.h"
+#include "cli/command.h"
+#include "node/node.h"
+#include "runtime/endpoint.h"
+
+namespace millrace::cli {
+namespace {
+
+constexpr size_t kMemoryBytesMin = size_t{128} << 20;
+
+struct Options {
+  std::string data;
+  Address listen = "127.0.0.1:7400";
+  Address sql = "127.0.0.1:7432";
+  Address http = "127.0.0.1:7480";
+  Address advertise;
+  std::vector<Address> join;
+  std::string zone;
+  size_t threads = 0;
+  size_t memory_bytes = 0;
+  int64_t replace_after_seconds = 300;
+  std::string secret_file;
+  std::string certificate_file;
+  std::string key_file;
+  std::string config_file;
+};
+
+// The command line wins over the file.
+void read_config(CLI::App& app, const std::string& path) {
+  for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(path)) {
+    CLI::Option* option = app.get_option_no_throw("--" + item.fullname());
+    if (!option)
+      throw Error(sqlstate::kInvalidParameter, "{}: there is no option \"{}\"", path, item.fullname());
+    if (option->count() > 0) continue;
+    option->add_result(item.inputs)->run_callback();
+  }
+}
+
+void check(const Options& options) {
+  const auto refuse = [](const std::string& why) { throw Error(sqlstate::kInvalidParameter, "{}", why); };
+  if (options.data.empty()) refuse("--data is required");
+  if (options.memory_bytes > 0 && options.memory_bytes < kMemoryBytesMin)
+    refuse("--memory must be 128MiB or more");
+  if (options.certificate_file.empty() != options.key_file.empty())
+    refuse("--tls-cert and --tls-key go together");
+  for (const Address& address : {options.listen, options.sql, options.http}) {
+    if (options.secret_file.empty() && !resolve_address(address).address().is_loopback()) {
+      refuse(address + " can be reached from other machines, so the node needs --secret-file");
+    }
+  }
+  if (options.advertise.empty() && resolve_address(options.listen).address().is_unspecified()) {
+    refuse("other nodes cannot dial " + options.listen + ", so name this one with --advertise");
+  }
+}
+
+// Where others reach a port that may be open on all of the machine's addresses.
+Address reachable(const Address& port, const Address& self) {
+  if (!resolve_address(port).address().is_unspecified()) return port;
+  return self.substr(0, self.rfind(':')) + port.substr(port.rfind(':'));
+}
+
+[[maybe_unused]] TlsContext tls_for_users(const Options& options, const std::optional<Authority>& authority,
+                                          const catalog::NodeDef& self) {
+  if (!options.key_file.empty()) return server_context(options.certificate_file, options.key_file);
+  if (!authority) return nullptr;
+  std::vector<std::string> hosts = {boost::asio::ip::host_name()};
+  for (const Address& address : {self.address, self.sql, self.http})
+    hosts.push_back(parse_address(address)->host);
+  return authority->server_context(hosts);
+}
+
+[[noreturn]] void run_node(const Options& options) {
+  check(options);
+  std::optional<Authority> authority;
+  if (!options.secret_file.empty()) authority.emplace(read_secret(options.secret_file));
+  SystemRuntime runtime(
+      {.data_directory = options.data,
+       .network = {options.listen, options.advertise, authority ? authority->node_context() : nullptr},
+       .threads = options.threads,
+       .memory_bytes = options.memory_bytes});
+
+  const Address& name = runtime.network().self();
+  const catalog::NodeDef self{.address = name,
+                              .zone = options.zone,
+                              .sql = reachable(options.sql, name),
+                              .http = reachable(options.http, name)};
+  node::Node node(runtime, {.catalog = {self, options.join, authority.has_value(),
+                                        std::chrono::seconds(options.replace_after_seconds)}});
+
+  spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
+  if (!node.ready())
+    spdlog::info("it is empty, and waits for `millrace init` or for a cluster at its --join addresses");
+  runtime.on_interrupt([&] { runtime.stop(); });
+  runtime.run();
+
+  // All that was acknowledged is on disk, so stopping is the same as a crash, and as well tested.
+  spdlog::info("stopping");
+  _exit(EXIT_SUCCESS);
+}
+
+const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) -> Command::Action {
+  const auto options = std::make_shared<Options>();
+  const auto add_address = [&](const char* name, auto& value, const char* help) {
+    return app.add_option(name, value, help)->check(address_validator());
+  };
+  app.add_option("--data", options->data, "The node's own directory, which is created if need be")
+      ->type_name("DIR");
+  add_address("--listen", options->listen, "For other nodes, and for the millrace commands")
+      ->capture_default_str();
+  add_address("--sql", options->sql, "For PostgreSQL clients")->capture_default_str();
+  add_address("--http", options->http, "For HTTP clients and the console")->capture_default_str();
+  add_address("--join", options->join, "The --listen addresses of some nodes of the cluster, with commas")
+      ->delimiter(',');
+  add_address("--advertise", options->advertise, "The node's name, by which others reach its --listen port");
+  app.add_option("--zone", options->zone, "A partition's replicas are put in different zones");
+  app.add_option("--threads", options->threads, "Workers beside the event loop; by default one a core")
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--memory", options->memory_bytes, "Such as 8GiB; by default half of the machine's")
+      ->transform(CLI::AsSizeValue(false).description("SIZE"));
+  app.add_option("--replace-after", options->replace_after_seconds,
+                 "Seconds of silence after which a node's replicas are made anew on others")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->capture_default_str();
+  app.add_option("--secret-file", options->secret_file,
+                 "Shared by all nodes; needed for any address off loopback");
+  app.add_option("--tls-cert", options->certificate_file,
+                 "Your own PEM certificate chain for --sql and --http");
+  app.add_option("--tls-key", options->key_file, "Its private key");
+  app.add_option("--config", options->config_file, "A TOML file of these options, such as: zone = \"east\"");
+  app.footer(
+      "Nodes never form a cluster by themselves: start three or more, then run `millrace init` once.\n"
+      "Restart a node with the same command line, even if its disk is empty.");
+  return [options, &app]() -> int {
+    if (!options->config_file.empty()) read_config(app, options->config_file);
+    run_node(*options);
+  };
+});
+
+}  // namespace
+}  // namespace millrace::cli

@@ -1,0 +1,122 @@
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include "cli/client.h"
+#include "cli/command.h"
+#include "node/survey.h"
+#include "partition/clock/client.h"
+
+namespace millrace::cli {
+namespace {
+
+struct Options {
+  ClientOptions client;
+  int wait_seconds = 0;
+};
+
+void print_nodes(const node::Survey& survey) {
+  std::map<Address, size_t> leads;
+  for (const node::GroupHealth& group : survey.groups) ++leads[group.leader.value_or("")];
+  size_t width = 0;
+  for (const catalog::NodeDef& node : survey.state.nodes) width = std::max(width, node.address.size());
+
+  constexpr std::string_view kRow = "{:{}}  {:10}  {:14}  {:>8}  {:>7}  {:>10}  {:>10}\n";
+  fmt::print(kRow, "NODE", width, "ZONE", "STATE", "REPLICAS", "LEADERS", "MEMORY", "FREE DISK");
+  for (const catalog::NodeDef& node : survey.state.nodes) {
+    const auto report = survey.nodes.find(node.address);
+    const bool is_up = report != survey.nodes.end();
+    std::string state = is_up ? "up" : "down";
+    if (node.state != catalog::NodeState::kActive) state += fmt::format(", {}", name_of(node.state));
+    fmt::print(kRow, node.address, width, node.zone.empty() ? "-" : node.zone, state,
+               is_up ? std::to_string(report->second.replicas.size()) : "-", leads[node.address],
+               is_up ? fmt::format("{} MiB", report->second.memory_bytes >> 20) : "-",
+               is_up ? fmt::format("{} GiB", report->second.free_disk_bytes >> 30) : "-");
+  }
+}
+
+std::string list_briefly(const std::vector<std::string>& names) {
+  const size_t shown = std::min<size_t>(names.size(), 3);
+  const std::string text = fmt::format("{}", fmt::join(names.begin(), names.begin() + shown, ", "));
+  return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
+}
+
+// Groups with the same trouble share a line.
+void print_health(const node::Survey& survey) {
+  if (survey.is_settled())
+    return fmt::print("Healthy: every partition has a leader and all of its replicas.\n");
+
+  std::map<std::string, std::vector<std::string>> troubles;
+  for (const node::GroupHealth& group : survey.groups) {
+    if (!group.leader) troubles["No leader, so no writes and no finals"].push_back(group.name);
+    if (group.moving) troubles["Moving to other nodes"].push_back(group.name);
+    for (const auto& [node, why] : group.absent) {
+      troubles[fmt::format("Replica on {} ({})", node, why)].push_back(group.name);
+    }
+  }
+  for (const auto& [trouble, groups] : troubles) fmt::print("{}: {}\n", trouble, list_briefly(groups));
+}
+
+std::string describe(const partition::ClockReading& reading) {
+  if (!reading.marks.watermark) return "no watermark yet";
+  const Timestamp watermark = *reading.marks.watermark;
+  std::string text =
+      fmt::format("watermark {:%F %T} UTC, {} s behind the clock",
+                  fmt::gmtime(std::chrono::floor<std::chrono::seconds>(watermark).time_since_epoch().count()),
+                  (reading.now - watermark) / 1s);
+  if (!reading.holding_feeds.empty())
+    text += fmt::format(", held by feed {}", fmt::join(reading.holding_feeds, ", "));
+  if (!reading.unavailable.empty())
+    text += fmt::format(", waiting for {} partitions", reading.unavailable.size());
+  return text;
+}
+
+Task<std::string> describe_clock(partition::Router& router, const node::Survey& survey,
+                                 partition::TableId table) {
+  const consensus::GroupId clock{table, partition::kClock};
+  if (!std::ranges::find(survey.groups, clock, &node::GroupHealth::id)->leader)
+    co_return "its clock has no leader";
+  try {
+    co_return describe(co_await partition::read_clock(router, table));
+  } catch (const Error& error) {
+    co_return error.message();
+  }
+}
+
+Task<int> status(Client& client, Duration wait) {
+  const Instant deadline = client.runtime.now() + wait;
+  node::Survey survey = co_await node::survey(client.rpc, client.seeds, std::max<Duration>(wait, 2s));
+  while (!survey.is_settled() && client.runtime.now() < deadline) {
+    co_await sleep(client.runtime, 100ms);
+    survey = co_await node::survey(client.rpc, client.seeds);
+  }
+
+  print_nodes(survey);
+  partition::Router router(client.rpc,
+                           [&](partition::TableId id) { return catalog::find(survey.state.tables, id); });
+  if (!survey.state.tables.empty()) fmt::print("\n");
+  for (const auto& [name, table] : survey.state.tables) {
+    const auto views = std::ranges::count(survey.state.views, table->id,
+                                          [](const auto& view) { return view.second->table; });
+    fmt::print("Table {}: {} partitions, {} views; {}\n", name, table->partitions.size(), views,
+               co_await describe_clock(router, survey, table->id));
+  }
+  fmt::print("\n");
+  print_health(survey);
+  co_return wait == 0s || survey.is_settled() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+const Command kCommand("status", "Show the cluster's health, and what holds each watermark",
+                       [](CLI::App& app) -> Command::Action {
+                         const auto options = std::make_shared<Options>();
+                         app.add_option("--wait", options->wait_seconds,
+                                        "Wait up to this many seconds for full health, and fail without it");
+                         options->client.add_to(app);
+                         return [options] {
+                           Client client(options->client);
+                           return client.runtime.run(
+                               status(client, std::chrono::seconds(options->wait_seconds)));
+                         };
+                       });
+
+}  // namespace
+}  // namespace millrace::cli

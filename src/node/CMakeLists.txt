@@ -1,0 +1,1 @@
+millrace_layer(node USES millrace_catalog millrace_feed TEST_USES millrace_sim)

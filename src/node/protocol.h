@@ -1,0 +1,22 @@
+// What `millrace status` asks of each node.
+#pragma once
+
+#include "base/access.h"
+#include "consensus/group.h"
+
+namespace millrace::node {
+
+struct Inspect {
+  struct Reply {
+    uint64_t catalog_version = 0;
+    uint64_t memory_bytes = 0;  // Counted against its budget.
+    uint64_t free_disk_bytes = 0;
+    std::map<consensus::GroupId, consensus::GroupStatus> replicas;
+  };
+
+  static constexpr std::string_view kName = "node.inspect";
+
+  Permission permission() const { return {}; }
+};
+
+}  // namespace millrace::node

@@ -1,0 +1,46 @@
+// The half of a node that holds data: its log, its catalog and its partitions.
+#pragma once
+
+#include "catalog/gate.h"
+#include "catalog/replicated_service.h"
+#include "feed/client.h"
+#include "node/protocol.h"
+#include "partition/host.h"
+
+namespace millrace::node {
+
+struct Options {
+  catalog::ServiceOptions catalog;
+  consensus::HostOptions log;
+  lsm::Tuning trees;
+};
+
+// Opens and deletes replicas as the catalog says. It starts from the catalog on its own disk, so it needs no
+// other node to do so.
+class Storage {
+ public:
+  // Blocks while it reads the disk. Throws Error if that fails, or has a newer format.
+  Storage(Runtime& runtime, const Options& options);
+
+  // Whether the node belongs to a cluster.
+  bool ready() const { return catalog.state()->cluster != 0; }
+
+  Rpc rpc;
+  consensus::Host groups;
+  catalog::ReplicatedService catalog;
+  lsm::Scheduler scheduler;
+  partition::Router router;
+  partition::Host partitions;
+  feed::Client feeds;
+
+ private:
+  void follow(const catalog::State& state);
+  Inspect::Reply inspect() const;
+
+  catalog::Gate gate_;
+  std::map<partition::TableId, partition::TablePtr> tables_;
+  bool strays_dropped_ = false;
+  std::shared_ptr<void> serving_;
+};
+
+}  // namespace millrace::node

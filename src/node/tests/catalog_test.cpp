@@ -1,0 +1,136 @@
+#include "node/tests/simulated_cluster.h"
+
+namespace millrace::node {
+namespace {
+
+using partition::Outcome;
+
+TEST(CatalogTest, NodesNeverFormAClusterByThemselvesAndInitWorksOnce) {
+  SimulatedCluster cluster(3);
+  cluster.world.run_for(30s);
+  EXPECT_FALSE(cluster[0].ready());
+  EXPECT_FALSE(cluster.world.run(catalog::found_cluster(cluster.client, {{"n0:1", "n1:1"}})));
+  EXPECT_FALSE(cluster.world.run(catalog::found_cluster(cluster.client, {{"n0:1", "n1:1", "n1:1"}})));
+  EXPECT_EQ(cluster.found().value().nodes.size(), 3);
+  EXPECT_TRUE(cluster[2].ready());
+  EXPECT_TRUE(cluster.found().error().is(sqlstate::kDuplicateObject));
+}
+
+TEST(CatalogTest, InitWaitsForANodeThatStartsLate) {
+  SimulatedCluster cluster(3);
+  cluster.machine(2).kill();
+  cluster.world.schedule(20s, [&] { cluster.restart(2); });
+  EXPECT_TRUE(cluster.found());
+  EXPECT_TRUE(cluster.settle());
+}
+
+TEST(CatalogTest, AChangeMadeThroughOneNodeIsSeenThroughAnotherAfterSync) {
+  SimulatedCluster cluster(5);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(3, cluster.table("t", 4)));
+  EXPECT_TRUE(cluster[3].catalog.state()->has_relation("t"));
+  ASSERT_TRUE(cluster.world.run(cluster[4].catalog.sync()));
+  EXPECT_TRUE(cluster[4].catalog.state()->has_relation("t"));
+  EXPECT_TRUE(cluster.change(4, cluster.table("t", 4)).error().is(sqlstate::kDuplicateTable));
+}
+
+TEST(CatalogTest, EachChangeIsMadeOnceThoughLinksBreakAndKeepersCrash) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SimulatedCluster cluster(4, seed);
+    ASSERT_TRUE(cluster.found());
+    ASSERT_TRUE(cluster.change(3, cluster.table("t", 1)));
+    cluster.world.conditions.break_chance = 0.01;
+    for (size_t view = 0; view < 40; ++view) {
+      if (view % 5 == 0) {
+        cluster.world.schedule(cluster.world.random().between(0ms, 5ms),
+                               [&, view] { cluster.restart(view % 3); });
+      }
+      const Result<> made =
+          cluster.change(3, catalog::CreateView{{.name = std::to_string(view), .table = 1}});
+      ASSERT_TRUE(made) << "seed " << seed << ": " << made.error().message();
+    }
+    cluster.world.conditions.break_chance = 0;
+    ASSERT_TRUE(cluster.settle());
+    for (size_t node = 0; node < 4; ++node) EXPECT_EQ(cluster[node].catalog.state()->views.size(), 40);
+  }
+}
+
+TEST(CatalogTest, WritesGoOnAndNodesRestartWhileTheCatalogHasNoMajority) {
+  SimulatedCluster cluster(6);
+  ASSERT_EQ(cluster.found().value().keepers, (partition::Replicas{"n0:1", "n1:1", "n2:1"}));
+  ASSERT_TRUE(cluster.change(3, cluster.table("t", 1)));
+  ASSERT_TRUE(cluster.settle());
+  for (const size_t keeper : {0, 1, 2}) cluster.machine(keeper).kill();
+  for (const size_t other : {3, 4, 5}) cluster.restart(other);
+  EXPECT_EQ(cluster.write(4, "t", 0, 100)[Outcome::kSaved], 100);
+  EXPECT_TRUE(cluster.world.run(cluster[4].catalog.sync()).error().is(sqlstate::kUnavailable));
+  EXPECT_TRUE(cluster.change(4, cluster.table("u", 1)).error().is(sqlstate::kUnavailable));
+}
+
+TEST(CatalogTest, EveryNodeInTurnComesBackFromAnEmptyDisk) {
+  SimulatedCluster cluster(3);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(0, cluster.table("t", 4)));
+  ASSERT_EQ(cluster.write(0, "t", 0, 500)[Outcome::kSaved], 500);
+  for (size_t node = 0; node < 3; ++node) {
+    cluster.machine(node).wipe_disk();
+    cluster.restart(node);
+    ASSERT_TRUE(cluster.settle());
+  }
+  EXPECT_EQ(cluster.write(0, "t", 0, 500)[Outcome::kDuplicate], 500);
+}
+
+TEST(CatalogTest, ATableDroppedWhileANodeIsDownLeavesNothingOnIt) {
+  SimulatedCluster cluster(3);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(0, cluster.table("t", 4)));
+  cluster.write(0, "t", 0, 500);
+  cluster.machine(2).kill();
+  ASSERT_TRUE(cluster.change(0, catalog::DropTable{"t"}));
+  cluster.restart(2);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster[2].groups.groups().size(), 1);
+  for (const auto& [path, file] : cluster.machine(2).volume().files())
+    EXPECT_FALSE(path.starts_with("tables")) << path;
+}
+
+TEST(CatalogTest, ANodeOfAnEarlierClusterAtTheSameAddressesIsIgnored) {
+  SimulatedCluster cluster(4);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(0, cluster.table("old", 8)));
+  cluster.world.run_for(1s);
+  cluster.machine(3).pause();
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).wipe_disk();
+  for (const size_t node : {0, 1, 2}) cluster.restart(node);
+  ASSERT_TRUE(cluster.world.run(catalog::found_cluster(cluster.client, {{"n0:1", "n1:1", "n2:1"}})));
+  cluster.machine(3).resume();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster[0].catalog.state()->tables.empty());
+  EXPECT_EQ(cluster[0].catalog.state()->nodes.size(), 3);
+}
+
+TEST(CatalogTest, OnceThereAreUsersClientsNeedAPasswordAndRights) {
+  SimulatedCluster cluster(3);
+  ASSERT_TRUE(cluster.found());
+  for (const std::string name : {"admin", "ann"}) {
+    ASSERT_TRUE(cluster.change(0, catalog::CreateUser{{name, catalog::Verifier::of(name + "'s", "salt")}}));
+  }
+  const auto outcome = [&](Credentials credentials, const auto& request) {
+    sim::Machine& laptop = cluster.world.add_client(std::move(credentials));
+    const auto reply = cluster.world.run(laptop.emplace<Rpc>(laptop.runtime()).call("n0:1", request, 5s));
+    return reply ? "" : reply.error().code();
+  };
+  const catalog::ChangeNodes resume{catalog::SetNodeState{"n0:1", catalog::NodeState::kActive}};
+  EXPECT_EQ(outcome({}, catalog::Describe{}), sqlstate::kWrongPassword);
+  EXPECT_EQ(outcome({"ann", "ann's"}, catalog::Describe{}), "");
+  EXPECT_EQ(outcome({"ann", "wrong"}, catalog::Describe{}), sqlstate::kWrongPassword);
+  EXPECT_EQ(outcome({"ann", "ann's"}, resume), sqlstate::kNotAllowed);
+  EXPECT_EQ(outcome({"admin", "admin's"}, resume), "");
+  EXPECT_EQ(outcome({"admin", "admin's"}, catalog::Consult{}), sqlstate::kNotAllowed);
+  ASSERT_TRUE(cluster.change(0, catalog::SetPassword{"ann", catalog::Verifier::of("new", "salt")}));
+  EXPECT_EQ(outcome({"ann", "ann's"}, catalog::Describe{}), sqlstate::kWrongPassword);
+  EXPECT_FALSE(cluster.change(0, catalog::DropUser{"admin"}));
+}
+
+}  // namespace
+}  // namespace millrace::node

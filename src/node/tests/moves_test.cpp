@@ -1,0 +1,97 @@
+#include "node/tests/simulated_cluster.h"
+
+namespace millrace::node {
+namespace {
+
+using catalog::NodeState;
+using partition::Outcome;
+
+class MovesTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void found_with_records(size_t nodes) {
+    while (cluster.size() < nodes) cluster.add_node();
+    ASSERT_TRUE(cluster.found());
+    ASSERT_TRUE(cluster.change(0, cluster.table("t", 12)));
+    write_more(0);
+  }
+
+  void write_more(size_t via) {
+    const feed::Tally tally = cluster.write(via, "t", written, 200);
+    ASSERT_EQ(tally[Outcome::kSaved] + tally[Outcome::kDuplicate], 200);
+    written += 200;
+  }
+
+  void expect_all_stored(size_t via) {
+    EXPECT_EQ(cluster.write(via, "t", 0, written)[Outcome::kDuplicate], written);
+  }
+
+  SimulatedCluster cluster{3, GetParam()};
+  size_t written = 0;
+};
+
+TEST_P(MovesTest, NodesThatJoinTakeTheirShareThoughOthersCrashMeanwhile) {
+  found_with_records(3);
+  for (int node = 0; node < 3; ++node) cluster.add_node();
+  for (int round = 0; round < 12; ++round) {
+    write_more(0);
+    cluster.world.run_for(cluster.world.random().between(0s, 800ms));
+    if (round % 3 == 0) cluster.restart(cluster.world.random().below(6));
+  }
+  ASSERT_TRUE(cluster.settle());
+  for (size_t node = 0; node < 6; ++node) EXPECT_EQ(cluster[node].partitions.status().size(), 6);
+  expect_all_stored(5);
+}
+
+TEST_P(MovesTest, AllTheFoundersCanBeDrainedAndRemoved) {
+  found_with_records(3);
+  for (int node = 0; node < 3; ++node) cluster.add_node();
+  ASSERT_TRUE(cluster.settle());
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_FALSE(cluster.change(3, catalog::RemoveNode{cluster.address(node)}));
+    ASSERT_TRUE(cluster.change(3, catalog::SetNodeState{cluster.address(node), NodeState::kDraining}));
+    write_more(3);
+  }
+  ASSERT_TRUE(cluster.settle());
+  for (size_t node = 0; node < 3; ++node) {
+    EXPECT_TRUE(cluster[node].groups.groups().empty());
+    EXPECT_TRUE(cluster.change(3, catalog::RemoveNode{cluster.address(node)}));
+    cluster.machine(node).kill();
+  }
+  EXPECT_TRUE(cluster.change(4, cluster.table("u", 1)));
+  expect_all_stored(4);
+}
+
+TEST_P(MovesTest, ADeadNodeIsReplacedAfterTheDelayAndTakesAShareAgainWhenItReturns) {
+  found_with_records(6);
+  cluster.machine(0).lose_power();
+  cluster.world.run_for(25s);
+  EXPECT_EQ(cluster[1].catalog.state()->find_node("n0:1")->state, NodeState::kActive);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster[1].catalog.state()->replicas_on("n0:1"), 0);
+  write_more(1);
+
+  cluster.restart(0);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster[0].partitions.status().size(), 6);
+  expect_all_stored(0);
+}
+
+TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
+  found_with_records(3);
+  cluster.world.run_for(1s);
+  for (const size_t node : {0, 1}) cluster.machine(node).lose_power();
+  cluster.world.run_for(5s);
+  EXPECT_FALSE(cluster.inspect().groups.back().leader);
+  for (const consensus::GroupId group : cluster[2].groups.groups()) {
+    cluster[2].groups.find(group)->accept_loss({"n0:1", "n1:1"});
+  }
+  write_more(2);
+  for (int node = 0; node < 2; ++node) cluster.add_node();
+  ASSERT_TRUE(cluster.settle());
+  expect_all_stored(4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MovesTest, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace millrace::node

@@ -1,0 +1,205 @@
+"""Real Millrace processes on loopback, for tests to drive and to break."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psycopg
+
+ROOT = Path(__file__).resolve().parent.parent
+PROGRAM = Path(os.environ.get("MILLRACE_BIN", ROOT / "build/release/bin/millrace"))
+# Below the ports that the kernel hands out, so that a killed node finds its own still free.
+PORTS = range(*map(int, os.environ.get("MILLRACE_TEST_PORTS", "24000-32000").split("-")))
+
+T = TypeVar("T")
+
+
+def eventually(check: Callable[[], T], seconds: float = 60) -> T:
+    """Repeats `check` until it returns something true, and returns that."""
+    deadline = time.monotonic() + seconds
+    while not (result := check()):
+        assert time.monotonic() < deadline, f"still {result!r} after {seconds} s"
+        time.sleep(0.05)
+    return result
+
+
+def millrace(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+    """Runs a command to its end. `options` go to subprocess.run."""
+    done = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True,
+                          **{"timeout": 180, **options})
+    assert not check or done.returncode == 0, f"millrace {arguments} failed:\n{done.stdout}{done.stderr}"
+    return done
+
+
+class Port:
+    """A free port, which no other test takes while this object lives."""
+
+    def __init__(self) -> None:
+        for self.number in PORTS:
+            self._claim = socket.socket(socket.AF_UNIX)
+            try:
+                self._claim.bind(f"\0millrace-test-port-{self.number}")
+                socket.create_server(("127.0.0.1", self.number)).close()
+                return
+            except OSError:
+                self._claim.close()
+        raise RuntimeError(f"no free port in {PORTS}")
+
+    def __del__(self) -> None:
+        self._claim.close()
+
+    def __str__(self) -> str:
+        return f"127.0.0.1:{self.number}"
+
+
+@dataclass
+class Response:
+    status: int
+    headers: dict[str, str]
+    body: bytes
+
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+
+class Node:
+    def __init__(self, directory: Path, arguments: Sequence[object]) -> None:
+        self._ports = [Port(), Port(), Port()]
+        self.address, self.sql_address, self.http_address = map(str, self._ports)
+        self.sql_port, self.http_port = (port.number for port in self._ports[1:])
+        self.url = f"http://{self.http_address}"
+        self.dsn = f"host=127.0.0.1 port={self.sql_port} dbname=millrace user=millrace"
+        self.data = directory
+        self.log = directory.with_suffix(".log")
+        self.arguments = ["--data", self.data, "--listen", self.address, "--sql", self.sql_address,
+                          "--http", self.http_address, *arguments]
+        self.process: subprocess.Popen[bytes] | None = None
+        self.forget_witness()
+
+    def start(self) -> None:
+        """Returns once the process listens, which may be before it belongs to a cluster."""
+        assert self.process is None
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", PROGRAM, "node", *map(str, self.arguments)],
+                stdout=log, stderr=log)
+        eventually(self._listens)
+
+    def _listens(self) -> bool:
+        self.assert_alive()
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.http_port)) == 0
+
+    def assert_alive(self) -> None:
+        """Fails if the process has ended without being killed."""
+        assert self.process is None or self.process.poll() is None, self.log.read_text()[-8000:]
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+        self.process = None
+
+    def restart(self) -> None:
+        self.kill()
+        self.start()
+
+    def pause(self) -> None:
+        assert self.process
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        assert self.process
+        self.process.send_signal(signal.SIGCONT)
+
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def forget_witness(self) -> None:
+        """What a reboot does to a node that is down."""
+        Path(f"/dev/shm/millrace-{os.geteuid()}-{self.address}").unlink(missing_ok=True)
+
+    def http(self, path: str, body: str | bytes | None = None,
+             headers: dict[str, str] | None = None) -> Response:
+        """A GET, or a POST if there is a body."""
+        data = body.encode() if isinstance(body, str) else body
+        request = urllib.request.Request(self.url + path, data, headers or {})
+        try:
+            reply = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60)
+        except urllib.error.HTTPError as error:
+            reply = error
+        with reply:
+            return Response(reply.status, dict(reply.headers), reply.read())
+
+    def connect(self, **options: Any) -> psycopg.Connection[Any]:
+        return psycopg.connect(self.dsn, **{"autocommit": True, **options})
+
+    def sql(self, statement: str, **options: Any) -> list[tuple[Any, ...]]:
+        """Runs a statement on a new connection. `options` go to connect()."""
+        with self.connect(**options) as connection:
+            cursor = connection.execute(statement.encode())
+            return cursor.fetchall() if cursor.description else []
+
+
+class Cluster:
+    def __init__(self, directory: Path, size: int = 3, arguments: Sequence[object] = ()) -> None:
+        """Starts nothing yet. `arguments` go to every node."""
+        directory.mkdir(exist_ok=True)
+        self.directory = directory
+        self._arguments = [*arguments]
+        for option, default in {"--threads": 2, "--memory": "1GiB"}.items():
+            if option not in arguments:
+                self._arguments += [option, default]
+        self.nodes = [Node(directory / f"node{number}", self._arguments) for number in range(size)]
+        for node in self.nodes:
+            node.arguments += ["--join", self.addresses]
+
+    def __getitem__(self, number: int) -> Node:
+        return self.nodes[number]
+
+    @property
+    def addresses(self) -> str:
+        return ",".join(node.address for node in self.nodes)
+
+    def form(self, *arguments: object) -> str:
+        """Starts the nodes, and returns what `millrace init` prints."""
+        for node in self.nodes:
+            node.start()
+        return millrace("init", self.addresses, *arguments, cwd=self.directory).stdout
+
+    def add_node(self, *arguments: object) -> Node:
+        node = Node(self.directory / f"node{len(self.nodes)}",
+                    [*self._arguments, "--join", self.addresses, *arguments])
+        self.nodes.append(node)
+        node.start()
+        return node
+
+    def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+        """Runs a client command against this cluster."""
+        return millrace(command, "--cluster", self.addresses, *arguments, **options)
+
+    def await_health(self) -> None:
+        self.run("status", "--wait", 120)
+
+    def close(self) -> None:
+        """Stops the nodes and deletes their data, and fails if one has crashed. Their logs stay."""
+        try:
+            for node in self.nodes:
+                node.assert_alive()
+        finally:
+            for node in self.nodes:
+                node.wipe()
+                node.forget_witness()

@@ -1,0 +1,40 @@
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import Cluster
+
+
+@pytest.fixture
+def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """Makes clusters that have not been started, and closes them after the test."""
+    with ExitStack() as cleanup:
+        def make(*arguments: Any, **options: Any) -> Cluster:
+            directory: Path = tmp_path_factory.mktemp("cluster")
+            made = Cluster(directory, *arguments, **options)
+            cleanup.callback(made.close)
+            return made
+
+        yield make
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three nodes for one test, which may break them."""
+    made = make_cluster()
+    made.form()
+    return made
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Three nodes for all the tests of a file, which leave them healthy."""
+    made = Cluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        made.form()
+        yield made
+    finally:
+        made.close()
