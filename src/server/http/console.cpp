@@ -32,7 +32,7 @@ constexpr unsigned char kResults[] = {
 #embed "../console/results.js"
 };
 constexpr unsigned char kChart[] = {
-#embed < chart.min.js>
+#embed "chart.min.js"
 };
 
 const std::map<std::string_view, std::span<const unsigned char>> kFiles = {
