@@ -12,13 +12,17 @@ class Service;
 }
 namespace millrace::partition {
 class Host;
-class Router;
-}  // namespace millrace::partition
+}
+namespace millrace::feed {
+class Client;
+}
 namespace millrace::window {
 class Service;
 }
 
 namespace millrace::query {
+
+struct Engine;
 
 // A table whose rows are computed when a statement reads it.
 struct VirtualTable {
@@ -28,31 +32,20 @@ struct VirtualTable {
   std::function<Task<Batch>(const std::string& user)> rows;
 };
 
-// A statement that is answered outside the SQL engine, as a client's catalog query may be.
-struct CannedStatement {
-  std::vector<Type> parameter_types;
-  Schema columns;
-  std::function<Task<Batch>(const std::string& user, std::vector<Column> parameters)> rows;
-};
-
-// Sees each SELECT before the planner does, on preparing and on running it. Returns nothing to pass.
-using Interceptor = std::function<std::optional<CannedStatement>(const Statement&)>;
-
 class Service {
  public:
-  Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router,
+  Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, feed::Client& feeds,
           window::Service& windows);
   ~Service();
 
+  // Before the first session.
   void add_table(VirtualTable table);
-  void add_interceptor(Interceptor interceptor);
-
-  struct State;
+  const std::vector<VirtualTable>& tables() const;
 
  private:
   friend class Session;
 
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Engine> engine_;
 };
 
 }  // namespace millrace::query

@@ -16,7 +16,8 @@ class Service;
 struct Prepared {
   Statement statement;
   std::vector<Type> parameter_types;
-  std::optional<Schema> columns;  // Only if running it gives Execution::Kind::kRows.
+  std::optional<Schema> columns;        // Only if running it gives Execution::Kind::kRows.
+  std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure

@@ -12,15 +12,18 @@ namespace millrace::query {
 // One parsed statement. Immutable, and cheap to copy.
 class Statement {
  public:
-  static constexpr size_t kTextBytesMax = size_t{16} << 20;
+  static constexpr size_t kTextBytesMax = size_t{8} << 20;
 
   // The statements of `sql`, in order; none if it is blank. Throws on a syntax error anywhere in it, and
-  // kLimitExceeded if it is too long or nested too deeply.
+  // kLimitExceeded if it is too long or nested too deeply. Any thread may call it: parse long texts on a
+  // worker.
   static std::vector<Statement> parse(std::string_view sql);
 
   // Without its semicolon.
   std::string_view text() const { return text_; }
   const PgQuery__Node& tree() const { return *tree_; }
+  // A statement inside this one, as in PREPARE.
+  Statement part(const PgQuery__Node& tree) const;
   // The whole text that was parsed, which the tree's locations refer to.
   std::string_view source() const;
 

@@ -1,0 +1,1 @@
+millrace_layer(query USES millrace_window millrace_feed millrace_catalog millrace_expr millrace_format pg_query)

@@ -1,0 +1,149 @@
+#include "query/bind/binder.h"
+
+#include "expr/evaluator.h"
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+
+void Environment::require(Right right, uint32_t relation, std::string_view name) const {
+  if (catalog->allows(user, right, relation)) return;
+  if (name.empty())
+    throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" is no administrator", user);
+  throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
+}
+
+std::optional<Expr> Binder::constant(const Node& node, Type type, std::string_view clause) {
+  Level level{.binder = *this};
+  Expr value = bind_expr(level, node, {clause});
+  if (!level.subqueries.empty() || !level.scalars.empty())
+    unsupported(fmt::format("a subquery in {}", clause));
+  // A cast keeps a number's fixed scale, which is faster to compute with.
+  value = type == expr::kNumeric ? expr::cast(std::move(value), type)
+                                 : expr::assign(std::move(value), type, environment.context);
+  infer_parameters(value);
+  return value.is_constant() || environment.parameters ? std::optional(expr::evaluate_constant(value))
+                                                       : std::nullopt;
+}
+
+void Binder::infer_parameters(const Expr& value) {
+  if (environment.parameters) return;
+  expr::for_each_node(value, [&](const Expr& node) {
+    if (node.kind != Expr::Kind::kParameter || node.untyped || node.index >= kParametersMax) return;
+    std::optional<Type>& type = environment.parameter_types[node.index];
+    if (!type) type = Type{node.type.id};
+  });
+}
+
+void Binder::infer_parameters(Plan& plan) {
+  if (!environment.parameters) for_each_expr(plan, [this](const Expr& value) { infer_parameters(value); });
+}
+
+Schema Query::columns() const {
+  Schema columns;
+  for (size_t i = 0; i < names.size(); ++i) columns.push_back({names[i], plan.types[i]});
+  return columns;
+}
+
+Query bind_query(Binder& binder, const Node& select) {
+  refuse_if(!is(&select, PG_QUERY__NODE__NODE_SELECT_STMT), "anything but SELECT here");
+  Query query = bind_select(binder, nullptr, *select.select_stmt).close();
+  binder.infer_parameters(query.plan);
+  return query;
+}
+
+Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table) {
+  refuse_if(!insert.select_stmt, "DEFAULT VALUES");
+  std::vector<std::string> names;
+  for (const Node* node : MILLRACE_LIST(insert, cols)) {
+    refuse_if(node->res_target->n_indirection > 0, "writing to part of a column");
+    names.emplace_back(node->res_target->name);
+  }
+  const std::vector<uint32_t> columns = listed_columns(table, names);
+  std::vector<Type> types;
+  for (const uint32_t column : columns) types.push_back(table[column].type);
+
+  Level level{.binder = binder};
+  bind_with(level, insert.with_clause);
+  OpenQuery rows = bind_select(binder, &level, *insert.select_stmt->select_stmt, types);
+  if (rows.values.size() > columns.size())
+    throw Error(code::kSyntax, "INSERT has more expressions than target columns");
+  if (rows.values.size() < names.size())
+    throw Error(code::kSyntax, "INSERT has more target columns than expressions");
+
+  Project whole;
+  for (const Field& field : table) whole.values.push_back(expr::null(field.type));
+  for (size_t i = 0; i < rows.values.size(); ++i) {
+    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], level.context());
+  }
+  rows.plan.add(std::move(whole));
+  binder.infer_parameters(rows.plan);
+  return std::move(rows.plan);
+}
+
+Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
+  Level level{.binder = binder};
+  auto [plan, scope] = bind_table(level, table);
+  level.scope = std::move(scope);
+  Project changed{plan.columns()};
+  Expr chosen = expr::boolean(true);
+  if (where) chosen = lower(level, plan, level.call("is true", {bind_condition(level, *where, {"WHERE"})}));
+
+  std::vector<std::string> names;
+  for (const Node* node : assignments) names.emplace_back(node->res_target->name);
+  const std::vector<uint32_t> columns = listed_columns(plan.source_columns, names);
+  for (size_t i = 0; i < assignments.size(); ++i) {
+    const PgQuery__ResTarget& assignment = *assignments[i]->res_target;
+    refuse_if(assignment.n_indirection > 0, "writing to part of a column");
+    Expr& value = changed.values[columns[i]];
+    const Type type = value.type;
+    const Expr given = expr::assign(bind_expr(level, *assignment.val, {"UPDATE"}), type, level.context());
+    value = expr::assign(level.call("case", {chosen, lower(level, plan, given), value}), type);
+  }
+  changed.values.push_back(chosen);
+  plan.add(std::move(changed));
+  add_scalars(level, plan);
+  binder.infer_parameters(plan);
+  return std::move(plan);
+}
+
+std::string relation_name(std::string_view schema, std::string name) {
+  if (!schema.empty() && schema != "public")
+    unsupported(fmt::format("changing anything in schema \"{}\"", schema));
+  return name;
+}
+
+std::string relation_name(const PgQuery__RangeVar& relation) {
+  return relation_name(relation.schemaname, relation.relname);
+}
+
+Error undefined_relation(std::string_view name) {
+  return {sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name};
+}
+
+std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std::string>& names) {
+  std::vector<uint32_t> columns;
+  for (const std::string& name : names) {
+    const std::optional<size_t> column = find_field(table, name);
+    if (!column) throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", name);
+    if (std::ranges::count(columns, *column) > 0) {
+      throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    columns.push_back(*column);
+  }
+  while (names.empty() && columns.size() < table.size()) columns.push_back(columns.size());
+  return columns;
+}
+
+Duration duration_of(Interval interval, std::string_view what) {
+  constexpr Int128 kMicrosMax = Duration(std::chrono::years(1000)).count();
+  if (interval.months != 0) unsupported(fmt::format("giving {} in months or years", what));
+  const Int128 micros = interval.micros + Int128{interval.days} * Duration(24h).count();
+  if (micros < 0 || micros > kMicrosMax) {
+    throw Error(sqlstate::kInvalidParameter, "{} must be between zero and 1000 years long", what);
+  }
+  return Duration(static_cast<int64_t>(micros));
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,81 @@
+// Turning parse trees into plans: looking up names, checking types and rights. It waits for nothing and
+// touches no node state, so it may run on any thread.
+#pragma once
+
+#include "query/plan/plan.h"
+#include "query/service.h"
+#include "query/settings.h"
+#include "query/syntax.h"
+#include "window/plan.h"
+
+namespace millrace::query {
+
+inline constexpr uint32_t kParametersMax = 65535;
+
+// All that the meaning of a statement depends on.
+struct Environment {
+  std::shared_ptr<const catalog::State> catalog;
+  const std::vector<VirtualTable>* virtual_tables = nullptr;
+  std::string user;
+  Settings settings;
+  expr::Context context;
+  // The values of $1 and so on; or none, while the statement is only being described.
+  std::optional<std::vector<Expr>> parameters;
+  // While it is described: their types, as far as they are known.
+  std::vector<std::optional<Type>> parameter_types;
+
+  // Throws unless the user has `right` on a relation, or on the whole cluster.
+  void require(Right right, uint32_t relation = kEveryRelation, std::string_view name = "") const;
+};
+
+// What is known of one statement while its parts are bound.
+struct Binder {
+  // The value of an expression that uses no column and no subquery. Nothing while describing, if it depends
+  // on a parameter.
+  std::optional<Expr> constant(const Node& node, Type type, std::string_view clause);
+  // Records the types that parameters have taken.
+  void infer_parameters(const Expr& value);
+  void infer_parameters(Plan& plan);
+  // Counts expression nodes that are repeated, and throws before nesting can make them too many.
+  void note_copy(size_t nodes);
+
+  Environment environment;
+  uint32_t next_internal_parameter = kParametersMax;
+  size_t copied_nodes = 0;
+  bool reads_records = false;
+  bool subscribes = false;
+};
+
+// A plan, and the names of its columns.
+struct Query {
+  Schema columns() const;
+
+  Plan plan;
+  std::vector<std::string> names;
+};
+
+Query bind_query(Binder& binder, const Node& select);
+
+// The rows that an INSERT writes, with all of the table's columns.
+Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table);
+
+// A reference table's rows as an UPDATE leaves them, then whether each met the WHERE clause. Without
+// assignments it serves for DELETE.
+Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where);
+
+// The view has no id or name yet.
+catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
+                           std::optional<Duration> revise_every);
+
+// The name of a table or view that a user has made, without "public".
+std::string relation_name(std::string_view schema, std::string name);
+std::string relation_name(const PgQuery__RangeVar& relation);
+Error undefined_relation(std::string_view name);
+
+// The positions in `table` of the columns that an INSERT or COPY lists; all of them if it lists none.
+std::vector<uint32_t> listed_columns(const Schema& table, const std::vector<std::string>& names);
+
+// An interval of a fixed length, in which a day has 24 hours.
+Duration duration_of(Interval interval, std::string_view what);
+
+}  // namespace millrace::query

@@ -1,0 +1,303 @@
+// Scalar expressions: PostgreSQL's syntax onto expr's builders.
+#include <fmt/ranges.h>
+
+#include "query/bind/level.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+// Some forms repeat an operand, so nesting them could double an expression at every level.
+constexpr size_t kCopiedNodesMax = 1'000'000;
+
+Expr bind_constant(const Node& node) {
+  const PgQuery__AConst& value = *node.a_const;
+  if (value.isnull) return expr::null();
+  if (value.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) return expr::boolean(value.boolval->boolval);
+  const std::string text = literal_text(node);
+  return value.val_case == PG_QUERY__A__CONST__VAL_SVAL ? expr::literal(text) : expr::number(text);
+}
+
+Expr bind_parameter(Environment& environment, int32_t number) {
+  const size_t count = environment.parameters ? environment.parameters->size() : kParametersMax;
+  if (number < 1 || std::cmp_greater(number, count)) {
+    throw Error(code::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  if (environment.parameters) return (*environment.parameters)[number - 1];
+  std::vector<std::optional<Type>>& types = environment.parameter_types;
+  types.resize(std::max<size_t>(types.size(), number));
+  return expr::parameter(number - 1, types[number - 1]);
+}
+
+// A value of an enclosing query, as the parameter that stands for it in the subquery.
+Expr capture(Level& owner, const Expr& value) {
+  auto found = std::ranges::find(owner.captured, value, &Join::Correlation::value);
+  if (found == owner.captured.end()) {
+    found = owner.captured.insert(found, {owner.binder.next_internal_parameter++, value});
+  }
+  return expr::parameter(found->parameter, value.type);
+}
+
+Expr bind_column(Level& level, const PgQuery__ColumnRef& reference) {
+  const Nodes fields = MILLRACE_LIST(reference, fields);
+  refuse_if(is(fields.back(), PG_QUERY__NODE__NODE_A_STAR), "a whole row as a value");
+  const std::vector<std::string> parts = strings_of(fields);
+  const std::string table = parts.size() > 1 ? parts[parts.size() - 2] : "";
+  for (Level* owner = &level; owner; owner = owner->outer) {
+    if (const Scope::Name* name = owner->scope.find(table, parts.back())) {
+      return owner == &level ? name->value : capture(*owner, name->value);
+    }
+    if (!table.empty() && owner->scope.has_table(table)) {
+      throw Error(code::kUndefinedColumn, "column {}.{} does not exist", table, parts.back());
+    }
+  }
+  if (!table.empty())
+    throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
+  refuse_if(level.scope.has_table(parts.back()), "a whole row as a value");
+  throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", parts.back());
+}
+
+// The unit in INTERVAL '5' MINUTE, from the grammar's mask of fields.
+std::optional<std::string_view> interval_unit(const PgQuery__TypeName& type) {
+  static const std::map<std::string, std::string_view> kUnits{
+      {"2", "month"}, {"4", "year"}, {"8", "day"}, {"1024", "hour"}, {"2048", "minute"}, {"4096", "second"}};
+  if (type.n_typmods != 1 || builtin_name(MILLRACE_LIST(type, names)) != "interval") return std::nullopt;
+  const auto found = kUnits.find(literal_text(*type.typmods[0]));
+  return found == kUnits.end() ? std::nullopt : std::optional(found->second);
+}
+
+class ExprBinder {
+ public:
+  ExprBinder(Level& level, Clause clause) : level_(level), clause_(clause) {}
+
+  Expr bind(const Node& node) {
+    switch (node.node_case) {
+      case PG_QUERY__NODE__NODE_A_CONST:
+        return bind_constant(node);
+      case PG_QUERY__NODE__NODE_PARAM_REF:
+        return bind_parameter(level_.binder.environment, node.param_ref->number);
+      case PG_QUERY__NODE__NODE_COLUMN_REF:
+        return bind_column(level_, *node.column_ref);
+      case PG_QUERY__NODE__NODE_TYPE_CAST:
+        return cast(*node.type_cast);
+      case PG_QUERY__NODE__NODE_A_EXPR:
+        return operation(*node.a_expr);
+      case PG_QUERY__NODE__NODE_BOOL_EXPR:
+        return logic(*node.bool_expr);
+      case PG_QUERY__NODE__NODE_NULL_TEST:
+        return level_.call(
+            node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? "is null" : "is not null",
+            {bind(*node.null_test->arg)});
+      case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+        return truth_test(*node.boolean_test);
+      case PG_QUERY__NODE__NODE_CASE_EXPR:
+        return choice(*node.case_expr);
+      case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+        return level_.call("coalesce", all(MILLRACE_LIST(*node.coalesce_expr, args)));
+      case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
+        return level_.call(column_name_for(node), all(MILLRACE_LIST(*node.min_max_expr, args)));
+      case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+        return bind_keyword_function(level_, column_name_for(node));
+      case PG_QUERY__NODE__NODE_FUNC_CALL:
+        return bind_function(level_, *node.func_call, clause_);
+      case PG_QUERY__NODE__NODE_SUB_LINK:
+        return bind_subquery(level_, *node.sub_link, clause_);
+      case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+        return collate(*node.collate_clause);
+      case PG_QUERY__NODE__NODE_A_INDIRECTION:
+        return subscript(*node.a_indirection);
+      default:
+        unsupported(describe(node));
+    }
+  }
+
+ private:
+  std::vector<Expr> all(Nodes nodes) { return bind_exprs(level_, nodes, clause_); }
+  std::vector<Expr> row(const Node& node) { return bind_row(level_, node, clause_); }
+  Expr negation(Expr value, bool negated) const {
+    return negated ? level_.call("not", {std::move(value)}) : value;
+  }
+
+  const Expr& again(const Expr& value) const {
+    level_.binder.note_copy(node_count(value));
+    return value;
+  }
+
+  Expr cast(const PgQuery__TypeCast& cast) {
+    Expr value = bind(*cast.arg);
+    const std::optional<std::string_view> unit = interval_unit(*cast.type_name);
+    if (unit && value.untyped && value.value &&
+        value.value->find_first_not_of("-0123456789") == std::string::npos) {
+      return expr::cast(expr::literal(fmt::format("{} {}", *value.value, *unit)), expr::kInterval);
+    }
+    return expr::cast(std::move(value), type_of(*cast.type_name), level_.context());
+  }
+
+  Expr operation(const PgQuery__AExpr& operation) {
+    const std::string name = builtin_name(MILLRACE_LIST(operation, name));
+    const Node& right = *operation.rexpr;
+    if (!operation.lexpr) return level_.call(name, {bind(right)});
+    const Node& left = *operation.lexpr;
+    switch (operation.kind) {
+      case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
+      case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
+      case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+        return compare_rows(level_, name, row(left), row(right));
+      case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
+        return compare_rows(level_, "is distinct from", row(left), row(right));
+      case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
+        return compare_rows(level_, "is not distinct from", row(left), row(right));
+      case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
+        return level_.call("nullif", {bind(left), bind(right)});
+      case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
+        return negation(among(left, items_of(right)), name == "<>");
+      case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
+      case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
+        return quantified(left, name, operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL, right);
+      case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
+        unsupported("SIMILAR TO");
+      default:
+        return negation(between(bind(left), all(items_of(right)), name.ends_with("SYMMETRIC")),
+                        name.starts_with("NOT"));
+    }
+  }
+
+  Expr between(Expr value, const std::vector<Expr>& limits, bool symmetric) const {
+    Expr inside = level_.call("between", {again(value), limits[0], limits[1]});
+    if (!symmetric) return inside;
+    return level_.call("or",
+                       {inside, level_.call("between", {again(value), again(limits[1]), again(limits[0])})});
+  }
+
+  Expr among(const Node& left, Nodes candidates) {
+    std::vector<Expr> args = row(left);
+    if (args.size() == 1) {
+      std::ranges::move(all(candidates), std::back_inserter(args));
+      return level_.call("in", std::move(args));
+    }
+    std::vector<Expr> matches;
+    for (const Node* candidate : candidates) {
+      for (const Expr& field : args) again(field);
+      matches.push_back(compare_rows(level_, "=", args, row(*candidate)));
+    }
+    return level_.call("or", std::move(matches));
+  }
+
+  Expr quantified(const Node& left, const std::string& name, bool for_all, const Node& array) {
+    refuse_if(!is(&array, PG_QUERY__NODE__NODE_A_ARRAY_EXPR),
+              "ANY or ALL over anything but ARRAY[...] or a subquery");
+    const Nodes elements = MILLRACE_LIST(*array.a_array_expr, elements);
+    if (elements.empty()) return expr::boolean(for_all);
+    if (name == (for_all ? "<>" : "=")) return negation(among(left, elements), for_all);
+    const Expr value = bind(left);
+    std::vector<Expr> tests;
+    for (const Node* element : elements) tests.push_back(level_.call(name, {again(value), bind(*element)}));
+    return level_.call(for_all ? "and" : "or", std::move(tests));
+  }
+
+  Expr logic(const PgQuery__BoolExpr& logic) {
+    constexpr std::array kNames{"and", "or", "not"};
+    return level_.call(kNames.at(logic.boolop - PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR),
+                       all(MILLRACE_LIST(logic, args)));
+  }
+
+  Expr truth_test(const PgQuery__BooleanTest& test) {
+    constexpr std::array kNames{"is true",      "is not true", "is false",
+                                "is not false", "is null",     "is not null"};
+    return level_.call(kNames.at(test.booltesttype - PG_QUERY__BOOL_TEST_TYPE__IS_TRUE),
+                       {expr::condition(bind(*test.arg), "IS")});
+  }
+
+  Expr choice(const PgQuery__CaseExpr& choice) {
+    const std::optional<Expr> subject = choice.arg ? std::optional(typed(bind(*choice.arg))) : std::nullopt;
+    std::vector<Expr> args;
+    for (const Node* node : MILLRACE_LIST(choice, args)) {
+      Expr when = bind(*node->case_when->expr);
+      args.push_back(subject ? level_.call("=", {again(*subject), std::move(when)}) : std::move(when));
+      args.push_back(bind(*node->case_when->result));
+    }
+    if (choice.defresult) args.push_back(bind(*choice.defresult));
+    return level_.call("case", std::move(args));
+  }
+
+  Expr collate(const PgQuery__CollateClause& collate) {
+    const std::string name = builtin_name(MILLRACE_LIST(collate, collname));
+    if (name != "C" && name != "POSIX" && name != "default")
+      unsupported(fmt::format("collation \"{}\"", name));
+    return bind(*collate.arg);
+  }
+
+  Expr subscript(const PgQuery__AIndirection& indirection) {
+    Expr value = bind(*indirection.arg);
+    for (const Node* step : MILLRACE_LIST(indirection, indirection)) {
+      refuse_if(!is(step, PG_QUERY__NODE__NODE_A_INDICES), "selecting a field of a row");
+      refuse_if(step->a_indices->is_slice || value.type != expr::kJsonb, "subscripting anything but jsonb");
+      const Expr key = expr::cast(bind(*step->a_indices->uidx), expr::kText);
+      value = level_.call("jsonb_extract_path", {std::move(value), key});
+    }
+    return value;
+  }
+
+  Level& level_;
+  Clause clause_;
+};
+
+}  // namespace
+
+void Binder::note_copy(size_t nodes) {
+  copied_nodes += nodes;
+  if (copied_nodes > kCopiedNodesMax) throw Error(code::kTooComplex, "statement is too complex");
+}
+
+Expr bind_expr(Level& level, const Node& node, Clause clause) { return ExprBinder(level, clause).bind(node); }
+
+std::vector<Expr> bind_exprs(Level& level, Nodes nodes, Clause clause) {
+  std::vector<Expr> values;
+  values.reserve(nodes.size());
+  for (const Node* node : nodes) values.push_back(bind_expr(level, *node, clause));
+  return values;
+}
+
+Expr bind_condition(Level& level, const Node& node, Clause clause) {
+  return expr::condition(bind_expr(level, node, clause), clause.name);
+}
+
+std::vector<Expr> bind_row(Level& level, const Node& node, Clause clause) {
+  if (is(&node, PG_QUERY__NODE__NODE_ROW_EXPR))
+    return bind_exprs(level, MILLRACE_LIST(*node.row_expr, args), clause);
+  std::vector<Expr> one;
+  one.push_back(bind_expr(level, node, clause));
+  return one;
+}
+
+Expr compare_rows(const Level& level, const std::string& name, std::vector<Expr> a, std::vector<Expr> b) {
+  if (a.size() != b.size() || a.empty())
+    throw Error(code::kSyntax, "unequal number of entries in row expressions");
+  if (a.size() == 1) {
+    a.push_back(std::move(b.front()));
+    return level.call(name, std::move(a));
+  }
+  const bool needs_all = name == "=" || name == "is not distinct from";
+  if (needs_all || name == "<>" || name == "is distinct from") {
+    std::vector<Expr> terms;
+    for (size_t i = 0; i < a.size(); ++i) terms.push_back(level.call(name, {a[i], b[i]}));
+    return level.call(needs_all ? "and" : "or", std::move(terms));
+  }
+  if (name != "<" && name != "<=" && name != ">" && name != ">=")
+    unsupported(fmt::format("operator {} on rows", name));
+  // The first pair that is not equal decides.
+  std::vector<Expr> cases;
+  for (size_t i = 0; i + 1 < a.size(); ++i) {
+    level.binder.note_copy(node_count(a[i]) + node_count(b[i]));
+    cases.push_back(level.call("is not true", {level.call("=", {a[i], b[i]})}));
+    cases.push_back(level.call(name, {a[i], b[i]}));
+  }
+  cases.push_back(level.call(name, {a.back(), b.back()}));
+  return level.call("case", std::move(cases));
+}
+
+Expr typed(Expr value) {
+  return value.untyped ? expr::cast(std::move(value), expr::kText) : std::move(value);
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,204 @@
+// FROM clauses: scopes and joins.
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using Kind = Join::Kind;
+
+// Whether a plan may give more rows than should be held in memory.
+bool is_large(const Plan& plan) {
+  const bool reduced = std::ranges::any_of(plan.ops, [](const Op& op) {
+    return std::holds_alternative<Aggregate>(op) || std::holds_alternative<Limit>(op);
+  });
+  if (const auto* append = std::get_if<Append>(&plan.source)) {
+    return !reduced &&
+           std::ranges::any_of(append->inputs, [](const Subplan& input) { return is_large(*input); });
+  }
+  const auto* opaque = std::get_if<Opaque>(&plan.source);
+  return !reduced && (std::holds_alternative<TableScan>(plan.source) ||
+                      std::holds_alternative<ViewScan>(plan.source) || (opaque && opaque->endless));
+}
+
+void shift(Scope& scope, uint32_t distance) {
+  for (Scope::Name& name : scope.names) name.value = shift_columns(name.value, distance);
+  for (Expr& value : scope.record_order) value = shift_columns(value, distance);
+}
+
+Scope side_by_side(Scope left, const Scope& right) {
+  for (const Scope::Name& name : right.names) {
+    if (!name.table.empty() && left.has_table(name.table)) {
+      throw Error(code::kDuplicateAlias, "table name \"{}\" specified more than once", name.table);
+    }
+  }
+  left.names.insert(left.names.end(), right.names.begin(), right.names.end());
+  if (!right.record_order.empty())
+    left.record_order = left.record_order.empty() ? right.record_order : std::vector<Expr>();
+  return left;
+}
+
+std::vector<std::string> using_columns(const PgQuery__JoinExpr& join, const Scope& left, const Scope& right) {
+  if (!join.is_natural) return strings_of(MILLRACE_LIST(join, using_clause));
+  std::vector<std::string> shared;
+  for (const Scope::Name& name : left.names) {
+    if (!name.needs_table && right.find("", name.column)) shared.push_back(name.column);
+  }
+  return shared;
+}
+
+Kind kind_of(const PgQuery__JoinExpr* join) {
+  if (!join || join->jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) return Kind::kInner;
+  if (join->jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) return Kind::kFull;
+  return join->jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT ? Kind::kLeft : Kind::kRight;
+}
+
+class FromBinder {
+ public:
+  explicit FromBinder(Level& level) : level_(level) {}
+
+  Relation item(const Node& node) {
+    switch (node.node_case) {
+      case PG_QUERY__NODE__NODE_RANGE_VAR:
+        return bind_table(level_, *node.range_var);
+      case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
+        return bind_table_function(level_, *node.range_function);
+      case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
+        Query query =
+            bind_select(level_.binder, &level_, *node.range_subselect->subquery->select_stmt).close();
+        return name_relation(std::move(query.plan), "", std::move(query.names), node.range_subselect->alias);
+      }
+      case PG_QUERY__NODE__NODE_JOIN_EXPR:
+        refuse_if(node.join_expr->alias || node.join_expr->join_using_alias, "an alias for a join");
+        return join(item(*node.join_expr->larg), *node.join_expr->rarg, node.join_expr);
+      default:
+        unsupported(describe(node));
+    }
+  }
+
+  // `how` is null for a comma.
+  Relation join(Relation left, const Node& right_item, const PgQuery__JoinExpr* how) {
+    const bool lateral =
+        is(&right_item, PG_QUERY__NODE__NODE_RANGE_FUNCTION) ||
+        (is(&right_item, PG_QUERY__NODE__NODE_RANGE_SUBSELECT) && right_item.range_subselect->lateral);
+    level_.scope = lateral ? left.scope : Scope();
+    Relation right = item(right_item);
+    Join join{.kind = kind_of(how), .correlations = std::exchange(level_.captured, {})};
+    if (!join.correlations.empty() && join.keeps_unmatched_right()) {
+      throw Error(code::kInvalidColumnReference, "a LATERAL reference needs an INNER or LEFT join");
+    }
+
+    // The side that streams past the other should be the large one.
+    const bool swapped = join.correlations.empty() && is_large(right.plan) && !is_large(left.plan);
+    Relation& streamed = swapped ? right : left;
+    Relation& held = swapped ? left : right;
+    shift(held.scope, streamed.plan.width());
+
+    level_.scope = side_by_side(left.scope, right.scope);
+    if (how) join.condition = how->quals ? on(*how->quals, join.kind) : merge(*how, left.scope, right.scope);
+    const Expr afterwards = take_subquery_terms(join);
+    if (swapped && join.kind == Kind::kLeft) {
+      join.kind = Kind::kRight;
+    } else if (swapped && join.kind == Kind::kRight) {
+      join.kind = Kind::kLeft;
+    }
+    join.right_types = held.plan.types;
+    join.right = std::move(held.plan);
+    streamed.plan.add(std::move(join));
+    if (afterwards != expr::boolean(true)) add_filter(level_, streamed.plan, afterwards);
+    return {std::move(streamed.plan), std::exchange(level_.scope, {})};
+  }
+
+ private:
+  Expr on(const Node& condition, Kind kind) {
+    const size_t subqueries = level_.subqueries.size();
+    Expr bound = bind_condition(level_, condition, {"JOIN conditions"});
+    refuse_if(kind != Kind::kInner && level_.subqueries.size() > subqueries,
+              "a correlated subquery, EXISTS or IN (subquery) in an outer join's condition");
+    return bound;
+  }
+
+  static Expr take_subquery_terms(Join& join) {
+    std::vector<Expr> plain;
+    std::vector<Expr> taken;
+    for (Expr& term : expr::conjuncts(join.condition)) {
+      (uses_only(term, 0, Level::kFirstState) ? plain : taken).push_back(std::move(term));
+    }
+    join.condition = expr::conjunction(std::move(plain));
+    return expr::conjunction(std::move(taken));
+  }
+
+  // USING and NATURAL: puts the merged columns first in the level's scope, and returns the condition.
+  Expr merge(const PgQuery__JoinExpr& how, const Scope& left, const Scope& right) {
+    std::vector<Expr> equalities;
+    std::vector<Scope::Name> merged;
+    for (const std::string& column : using_columns(how, left, right)) {
+      const Scope::Name* a = left.find("", column);
+      const Scope::Name* b = right.find("", column);
+      if (!a || !b)
+        throw Error(code::kUndefinedColumn, "column \"{}\" of the USING clause is not in both tables",
+                    column);
+      equalities.push_back(level_.call("=", {a->value, b->value}));
+      const Expr either = level_.call("coalesce", {a->value, b->value});
+      const Expr& kept = kind_of(&how) == Kind::kRight ? b->value : a->value;
+      level_.binder.note_copy(node_count(either));
+      merged.push_back(
+          {"", column,
+           kind_of(&how) == Kind::kFull ? either : expr::assign(kept, either.type, level_.context())});
+      for (Scope::Name& name : level_.scope.names) name.needs_table |= name.column == column;
+    }
+    level_.scope.names.insert(level_.scope.names.begin(), merged.begin(), merged.end());
+    return expr::conjunction(std::move(equalities));
+  }
+
+  Level& level_;
+};
+
+}  // namespace
+
+const Scope::Name* Scope::find(std::string_view table, std::string_view column) const {
+  const Name* found = nullptr;
+  for (const Name& name : names) {
+    if (name.column != column || (table.empty() ? name.needs_table : name.table != table)) continue;
+    if (found) throw Error(code::kAmbiguousColumn, "column reference \"{}\" is ambiguous", column);
+    found = &name;
+  }
+  return found;
+}
+
+bool Scope::has_table(std::string_view table) const {
+  return std::ranges::count(names, table, &Name::table) > 0;
+}
+
+Relation bind_from(Level& level, Nodes items) {
+  constexpr size_t kItemsMax = 256;
+  if (items.empty()) return {Plan(Values{{{}}}, {})};
+  if (items.size() > kItemsMax) throw Error(code::kTooComplex, "FROM can have at most {} items", kItemsMax);
+  FromBinder binder(level);
+  Relation all = binder.item(*items.front());
+  for (const Node* item : items.subspan(1)) all = binder.join(std::move(all), *item, nullptr);
+  return all;
+}
+
+void rename_columns(std::vector<std::string>& columns, Nodes aliases) {
+  if (aliases.size() > columns.size()) {
+    throw Error(code::kInvalidColumnReference, "{} column names are given for {} columns", aliases.size(),
+                columns.size());
+  }
+  std::ranges::copy(strings_of(aliases), columns.begin());
+}
+
+Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
+                       const PgQuery__Alias* alias) {
+  if (alias) {
+    table = alias->aliasname;
+    rename_columns(columns, MILLRACE_LIST(*alias, colnames));
+  }
+  Scope scope;
+  for (uint32_t i = 0; i < columns.size(); ++i)
+    scope.names.push_back({table, std::move(columns[i]), plan.column(i)});
+  return {std::move(plan), std::move(scope)};
+}
+
+}  // namespace millrace::query

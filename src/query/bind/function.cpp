@@ -1,0 +1,134 @@
+// Function calls: plain, aggregate, and those that describe the session.
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+std::optional<std::string> session_fact(const Environment& environment, std::string_view name) {
+  if (name == "current_user" || name == "session_user" || name == "user" || name == "current_role") {
+    return environment.user;
+  }
+  if (name == "current_database" || name == "current_catalog") return "millrace";
+  if (name == "current_schema") return "public";
+  if (name == "pg_advisory_unlock_all") return "";  // Connection pools call it, and there are no locks.
+  if (name == "version")
+    return fmt::format("PostgreSQL {} (Millrace)", environment.settings.show("server_version"));
+  return std::nullopt;
+}
+
+// current_setting(name [, missing_ok])
+Expr current_setting(Binder& binder, Nodes args) {
+  const std::optional<Expr> name = binder.constant(*args.front(), expr::kText, "current_setting");
+  if (!name || name->is_null()) return expr::null(expr::kText);
+  const Settings& settings = binder.environment.settings;
+  if (args.size() > 1 &&
+      binder.constant(*args[1], expr::kBoolean, "current_setting") != expr::boolean(false) &&
+      !settings.has(*name->value)) {
+    return expr::null(expr::kText);
+  }
+  return expr::text(settings.show(*name->value));
+}
+
+Expr bind_plain_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
+                          Clause clause) {
+  if (!clause.aggregates)
+    throw Error(code::kGrouping, "aggregate functions are not allowed in {}", clause.name);
+  const expr::AggregateCall aggregate = bind_aggregate(level, call, name, {"the argument of an aggregate"});
+
+  // PostgreSQL counts an aggregate of outer columns alone as the outer query's.
+  bool uses_own = false;
+  bool uses_outer = false;
+  for (const Expr& arg : aggregate.args) {
+    expr::for_each_node(arg, [&](const Expr& node) {
+      uses_own |= node.is_column();
+      for (const Level* outer = level.outer; outer && node.kind == Expr::Kind::kParameter;
+           outer = outer->outer) {
+        uses_outer |= std::ranges::count(outer->captured, node.index, &Join::Correlation::parameter) > 0;
+      }
+    });
+  }
+  refuse_if(uses_outer && !uses_own, "an aggregate of only an outer query's columns");
+  return expr::plan_aggregate(aggregate, level.states, Level::kFirstState);
+}
+
+// In a select list, generate_series joins every row with its values.
+Expr bind_series_as_value(Level& level, Nodes args, Clause clause) {
+  const bool has_another =
+      std::ranges::count(level.subqueries, Join::Kind::kInner, &Level::Subquery::kind) > 0;
+  refuse_if(clause.name != "SELECT" || has_another || !level.scope.names.empty(),
+            "generate_series outside FROM, other than once in a SELECT without FROM,");
+  Plan series = bind_series(level, args);
+  const Type type = series.types.front();
+  level.subqueries.push_back({Join::Kind::kInner, std::move(series)});
+  return expr::column(Level::kFirstSubquery + level.subqueries.size() - 1, type);
+}
+
+}  // namespace
+
+expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
+                                   Clause inside) {
+  expr::AggregateCall aggregate{.name = name, .args = bind_exprs(level, MILLRACE_LIST(call, args), inside)};
+  if (aggregate.args.empty() && !call.agg_star && name == "count") {
+    throw Error(code::kWrongObjectType, "count(*) must be used to call a parameterless aggregate function");
+  }
+  aggregate.distinct = call.agg_distinct;
+  if (call.agg_filter)
+    aggregate.filter = bind_condition(level, *call.agg_filter, {"FILTER", inside.aggregates});
+
+  if (static_cast<bool>(call.agg_within_group) != name.starts_with("percentile_")) {
+    throw Error(code::kWrongObjectType,
+                "WITHIN GROUP goes with percentile_cont and percentile_disc, and only them");
+  }
+  refuse_if(call.n_agg_order > (call.agg_within_group ? 1 : 0), "ORDER BY within an aggregate");
+  if (call.agg_within_group) {
+    const PgQuery__SortBy& how = *call.agg_order[0]->sort_by;
+    const Order order = order_by(bind_expr(level, *how.node, inside), how);
+    aggregate.order = {order.value};
+    aggregate.descending = order.descending;
+  } else if (name == "first" || name == "last") {
+    aggregate.order = level.scope.record_order;
+    refuse_if(aggregate.order.empty(),
+              fmt::format("{}() over anything but the records of one stream table", name));
+  }
+  return aggregate;
+}
+
+Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
+  const std::string name = builtin_name(MILLRACE_LIST(call, funcname));
+  const Nodes args = MILLRACE_LIST(call, args);
+  refuse_if(call.func_variadic, "VARIADIC");
+  if (call.over) {
+    if (!clause.windows) throw Error(code::kWindowing, "window functions are not allowed in {}", clause.name);
+    return bind_window_function(level, call, name);
+  }
+  if (expr::is_aggregate(name)) return bind_plain_aggregate(level, call, name, clause);
+  if (is_window_function(name)) {
+    throw Error(code::kWrongObjectType, "window function {} requires an OVER clause", name);
+  }
+  if (call.agg_star || call.agg_distinct || call.agg_filter || call.n_agg_order > 0) {
+    unsupported(fmt::format("aggregate {}", name));
+  }
+  if (name == "generate_series") return bind_series_as_value(level, args, clause);
+  if (name == "current_setting" && !args.empty() && level.context().now)
+    return current_setting(level.binder, args);
+  if (args.empty()) return bind_keyword_function(level, name);
+  return level.call(name, bind_exprs(level, args, clause));
+}
+
+Expr bind_keyword_function(const Level& level, const std::string& name) {
+  const std::optional<std::string> fact = session_fact(level.binder.environment, name);
+  return fact ? expr::text(*fact) : level.call(name, {});
+}
+
+Order order_by(Expr value, const PgQuery__SortBy& how) {
+  refuse_if(how.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING, "ORDER BY ... USING");
+  const bool descending = how.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  const bool by_default = how.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT;
+  refuse_if(value.type == expr::kJsonb, "ordering by jsonb");
+  return {typed(std::move(value)), descending,
+          by_default ? descending : how.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,138 @@
+// One SELECT while it is being bound.
+//
+// Its expressions are first bound over the columns of its FROM clause, with a stand-in column for each
+// aggregate state, window function and subquery. Lowering then adds the operators that compute those to the
+// plan, and puts their real columns in.
+#pragma once
+
+#include "query/bind/binder.h"
+
+namespace millrace::query {
+
+// The names that a FROM clause gives.
+struct Scope {
+  struct Name {
+    std::string table;
+    std::string column;
+    Expr value;
+    bool needs_table = false;  // As for a column that USING has merged with another.
+  };
+
+  // Throws if there are several.
+  const Name* find(std::string_view table, std::string_view column) const;
+  bool has_table(std::string_view table) const;
+
+  std::vector<Name> names;
+  // The event time and the rest of the key, if the rows are one stream table's: what first() and last() go
+  // by.
+  std::vector<Expr> record_order;
+};
+
+struct Relation {
+  Plan plan;
+  Scope scope;
+};
+
+// A query that still lacks its last projection, so that its literals can take their types from its user.
+struct OpenQuery {
+  // Converts the values to `types` and projects them.
+  Query close(std::span<const Type> types, const expr::Context& context) &&;
+  Query close() &&;
+
+  Plan plan;
+  std::vector<Expr> values;
+  std::vector<std::string> names;
+};
+
+// Where an expression stands, and so what it may contain.
+struct Clause {
+  std::string_view name;
+  bool aggregates = false;
+  bool windows = false;
+};
+
+struct Level {
+  // The stand-in columns begin at these numbers.
+  static constexpr uint32_t kFirstState = 1U << 28;
+  static constexpr uint32_t kFirstWindow = 2U << 28;
+  static constexpr uint32_t kFirstSubquery = 3U << 28;
+
+  struct WindowUse {
+    Window window;  // With one call.
+    std::optional<uint32_t> column;
+  };
+
+  struct Subquery {
+    Join::Kind kind;
+    Plan plan;
+    std::vector<Join::Correlation> correlations;
+    // For kAny: what is compared with the plan's columns, and how.
+    std::vector<Expr> tested;
+    std::string comparison;
+    bool negated = false;
+    std::optional<uint32_t> column;
+  };
+
+  const expr::Context& context() const { return binder.environment.context; }
+  Expr call(std::string_view name, std::vector<Expr> args) const {
+    return expr::call(name, std::move(args), context());
+  }
+
+  Binder& binder;
+  Level* outer = nullptr;
+  Scope scope;
+  std::map<std::string, Query, std::less<>> with_queries;
+  Nodes named_windows;
+
+  std::vector<expr::State> states;
+  std::vector<WindowUse> windows;
+  std::vector<Subquery> subqueries;
+  std::vector<Plan::Scalar> scalars;
+  // The values of this level that the subquery now being bound has used.
+  std::vector<Join::Correlation> captured;
+  // Set once the plan has its Aggregate: the keys as they were bound.
+  std::optional<std::vector<Expr>> group_keys;
+};
+
+// `types`, if given, are those that the columns of a plain VALUES list must have, as in INSERT.
+OpenQuery bind_select(Binder& binder, Level* outer, const PgQuery__SelectStmt& select,
+                      std::span<const Type> types = {});
+void bind_with(Level& level, const PgQuery__WithClause* with);
+
+Relation bind_from(Level& level, Nodes items);
+Relation bind_table(Level& level, const PgQuery__RangeVar& table);
+Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function);
+Plan bind_series(Level& level, Nodes args);
+void rename_columns(std::vector<std::string>& columns, Nodes aliases);
+// Gives a plan's columns their names, as changed by `alias` if there is one.
+Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
+                       const PgQuery__Alias* alias);
+
+Expr bind_expr(Level& level, const Node& node, Clause clause);
+std::vector<Expr> bind_exprs(Level& level, Nodes nodes, Clause clause);
+Expr bind_condition(Level& level, const Node& node, Clause clause);
+Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause);
+// One that takes no arguments, such as now() or CURRENT_USER.
+Expr bind_keyword_function(const Level& level, const std::string& name);
+bool is_window_function(std::string_view name);
+Expr bind_window_function(Level& level, const PgQuery__FuncCall& call, const std::string& name);
+expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
+                                   Clause inside);
+Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause);
+Order order_by(Expr value, const PgQuery__SortBy& how);
+
+// Makes a literal whose type is still open text.
+Expr typed(Expr value);
+// `a` `name` `b` for rows of values, as in (a, b) = (c, d).
+Expr compare_rows(const Level& level, const std::string& name, std::vector<Expr> a, std::vector<Expr> b);
+// The fields of ROW(...), or else the one value.
+std::vector<Expr> bind_row(Level& level, const Node& node, Clause clause);
+
+// `value` over the plan's columns, after adding to the plan whatever it needs.
+Expr lower(Level& level, Plan& plan, const Expr& value);
+void add_filter(Level& level, Plan& plan, const Expr& condition);
+void add_aggregate(Level& level, Plan& plan, std::vector<Expr> keys);
+// Hands the level's scalar subqueries to its finished plan.
+void add_scalars(Level& level, Plan& plan);
+
+}  // namespace millrace::query

@@ -1,0 +1,148 @@
+// Subqueries, and the operators that compute stand-in columns.
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/errors.h"
+#include "query/plan/optimize.h"
+
+namespace millrace::query {
+namespace {
+
+using Kind = Join::Kind;
+
+void keep_first(Plan& plan, int64_t rows) { plan.add(Limit{.count = expr::constant(expr::kBigint, rows)}); }
+
+// Sets the keys or the condition of the join for `tested` ANY (subquery).
+void add_comparison(Level& level, Plan& plan, const Level::Subquery& subquery, Join& join) {
+  std::vector<Expr> tested;
+  for (const Expr& value : subquery.tested) tested.push_back(lower(level, plan, value));
+  std::vector<Expr> candidates;
+  for (const Expr& column : join.right->columns()) candidates.push_back(shift_columns(column, plan.width()));
+  join.right->add(Distinct{join.right->columns()});
+  Expr test = compare_rows(level, subquery.comparison, std::move(tested), std::move(candidates));
+  if (subquery.negated) test = level.call("not", {std::move(test)});
+  if (join.kind == Kind::kAny && join.correlations.empty() && test.is_call("=") &&
+      test.args[0].type == test.args[1].type && uses_only(test.args[0], 0, plan.width())) {
+    join.kind = Kind::kIn;
+    join.left_keys = {test.args[0]};
+    join.right_keys = {test.args[1]};
+  } else {
+    join.condition = std::move(test);
+  }
+}
+
+uint32_t add_subquery(Level& level, Plan& plan, const Level::Subquery& subquery) {
+  Join join{.kind = subquery.kind, .right = subquery.plan, .right_types = subquery.plan.types};
+  for (const auto& [parameter, value] : subquery.correlations) {
+    join.correlations.push_back({parameter, lower(level, plan, value)});
+  }
+  if (!subquery.tested.empty()) add_comparison(level, plan, subquery, join);
+  const uint32_t column = plan.width();
+  const bool is_bare = subquery.tested.empty() && join.kind != Kind::kInner;
+  if (add_decorrelated(plan, join)) return plan.width() - 1;
+  if (is_bare) keep_first(*join.right, join.kind == Kind::kSingle ? 2 : 1);
+  plan.add(std::move(join));
+  return column;
+}
+
+// Adds one operator for all calls that have the same partition and order as `wanted`.
+void add_window(Level& level, Plan& plan, const Window& wanted) {
+  Op op = Window{wanted.partition, wanted.order};
+  std::vector<Level::WindowUse*> uses;
+  for (Level::WindowUse& use : level.windows) {
+    if (use.window.partition != wanted.partition || use.window.order != wanted.order) continue;
+    std::get<Window>(op).calls.push_back(use.window.calls.front());
+    uses.push_back(&use);
+  }
+  for_each_expr(op, [&](Expr& value) { value = lower(level, plan, value); });
+  for (uint32_t column = plan.width(); Level::WindowUse* use : uses) use->column = column++;
+  plan.add(std::move(op));
+}
+
+Error ungrouped(const Level& level, const Expr& column) {
+  const auto name = std::ranges::find(level.scope.names, column, &Scope::Name::value);
+  return {code::kGrouping,
+          "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+          name == level.scope.names.end() ? "?" : name->table + "." + name->column};
+}
+
+uint32_t real_column(Level& level, Plan& plan, const Expr& column) {
+  if (column.index >= Level::kFirstSubquery) {
+    Level::Subquery& subquery = level.subqueries[column.index - Level::kFirstSubquery];
+    if (!subquery.column) subquery.column = add_subquery(level, plan, subquery);
+    return *subquery.column;
+  }
+  if (column.index >= Level::kFirstWindow) {
+    const Level::WindowUse& use = level.windows[column.index - Level::kFirstWindow];
+    if (!use.column) add_window(level, plan, use.window);
+    return *use.column;
+  }
+  if (column.index >= Level::kFirstState) return level.group_keys->size() + column.index - Level::kFirstState;
+  if (level.group_keys) throw ungrouped(level, column);
+  return column.index;
+}
+
+Expr bind_scalar(Level& level, Plan plan) {
+  const Expr value = expr::parameter(level.binder.next_internal_parameter++, plan.types.front());
+  keep_first(plan, 2);
+  level.scalars.push_back({value.index, std::move(plan)});
+  return value;
+}
+
+}  // namespace
+
+Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause) {
+  refuse_if(link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK, "ARRAY(subquery)");
+  Plan plan = bind_select(level.binder, &level, *link.subselect->select_stmt).close().plan;
+  Level::Subquery subquery{Kind::kExists, std::move(plan), std::exchange(level.captured, {})};
+  Type type = expr::kBoolean;
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
+    if (subquery.plan.width() != 1) throw Error(code::kSyntax, "subquery must return only one column");
+    if (subquery.correlations.empty()) return bind_scalar(level, std::move(subquery.plan));
+    subquery.kind = Kind::kSingle;
+    type = subquery.plan.types.front();
+  } else if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) {
+    // x < ALL (q) is NOT (NOT (x < y) for ANY y in q).
+    subquery.kind = Kind::kAny;
+    subquery.tested = bind_row(level, *link.testexpr, clause);
+    subquery.comparison = link.n_oper_name > 0 ? builtin_name(MILLRACE_LIST(link, oper_name)) : "=";
+    subquery.negated = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK;
+  }
+  const bool negated = subquery.negated;
+  level.subqueries.push_back(std::move(subquery));
+  const Expr value = expr::column(Level::kFirstSubquery + level.subqueries.size() - 1, type);
+  return negated ? level.call("not", {value}) : value;
+}
+
+Expr lower(Level& level, Plan& plan, const Expr& value) {
+  return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+    if (level.group_keys && !node.is_constant()) {
+      const auto key = std::ranges::find(*level.group_keys, node);
+      if (key != level.group_keys->end()) return expr::column(key - level.group_keys->begin(), node.type);
+    }
+    if (!node.is_column()) return std::nullopt;
+    return expr::column(real_column(level, plan, node), node.type);
+  });
+}
+
+void add_filter(Level& level, Plan& plan, const Expr& condition) {
+  for (const Expr& term : expr::conjuncts(condition)) {
+    if (!term.is_column() || term.index < Level::kFirstSubquery) continue;
+    // Here NULL is as good as false, which lets the join use keys.
+    Kind& kind = level.subqueries[term.index - Level::kFirstSubquery].kind;
+    if (kind == Kind::kAny) kind = Kind::kExists;
+  }
+  plan.add(Filter{lower(level, plan, condition)});
+}
+
+void add_aggregate(Level& level, Plan& plan, std::vector<Expr> keys) {
+  Op op = Aggregate{keys, level.states};
+  for_each_expr(op, [&](Expr& value) { value = lower(level, plan, value); });
+  plan.add(std::move(op));
+  level.group_keys = std::move(keys);
+}
+
+void add_scalars(Level& level, Plan& plan) {
+  std::ranges::move(std::exchange(level.scalars, {}), std::back_inserter(plan.scalars));
+}
+
+}  // namespace millrace::query

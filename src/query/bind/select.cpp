@@ -1,0 +1,312 @@
+// SELECT, VALUES and set operations.
+#include "expr/rewrite.h"
+#include "query/bind/level.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using Select = PgQuery__SelectStmt;
+
+constexpr size_t kColumnsMax = 1664;
+
+Schema unnamed(std::span<const Type> types) {
+  Schema columns;
+  for (const Type type : types) columns.push_back({fmt::format("column{}", columns.size() + 1), type});
+  return columns;
+}
+
+std::vector<Type> common_types(const std::vector<std::vector<Expr>>& rows, std::string_view clause) {
+  std::vector<Type> types;
+  for (size_t i = 0; i < rows.front().size(); ++i) {
+    std::vector<Expr> column;
+    column.reserve(rows.size());
+    for (const std::vector<Expr>& row : rows) column.push_back(row[i]);
+    types.push_back(expr::common_type(column, clause));
+  }
+  return types;
+}
+
+Query bind_values(Level& level, Nodes lists, std::span<const Type> wanted) {
+  Values values;
+  for (const Node* list : lists) {
+    std::vector<Expr>& row = values.rows.emplace_back();
+    for (const Node* item : items_of(*list)) {
+      const bool is_default = !wanted.empty() && is(item, PG_QUERY__NODE__NODE_SET_TO_DEFAULT);
+      row.push_back(is_default ? expr::null() : bind_expr(level, *item, {"VALUES"}));
+    }
+    if (row.size() != values.rows.front().size())
+      throw Error(code::kSyntax, "VALUES lists must all be the same length");
+  }
+  refuse_if(!level.subqueries.empty(), "EXISTS or IN with a subquery in VALUES");
+  const size_t width = values.rows.front().size();
+  const std::vector<Type> types = wanted.size() >= width ? std::vector(wanted.begin(), wanted.begin() + width)
+                                                         : common_types(values.rows, "VALUES");
+  for (std::vector<Expr>& row : values.rows) {
+    for (size_t i = 0; i < width; ++i) row[i] = expr::assign(std::move(row[i]), types[i], level.context());
+  }
+  Query query{Plan(std::move(values), unnamed(types))};
+  for (const Field& field : query.plan.source_columns) query.names.push_back(field.name);
+  return query;
+}
+
+// INTERSECT and EXCEPT: groups the rows of both sides, noting which sides each group is from.
+Plan compare_sets(const Level& level, Plan left, Plan right, bool intersect) {
+  const std::vector<Expr> columns = left.columns();
+  for (Plan* side : {&left, &right}) {
+    Project marked{columns};
+    marked.values.push_back(expr::boolean(side == &right));
+    side->add(std::move(marked));
+  }
+  const Schema fields = unnamed(left.types);
+  Plan plan(Append{{std::move(left), std::move(right)}}, fields);
+  Aggregate groups{columns};
+  const std::vector<Expr> side{plan.column(columns.size())};
+  const Expr in_right = expr::plan_aggregate({"bool_or", side}, groups.states, columns.size());
+  const Expr in_left =
+      level.call("not", {expr::plan_aggregate({"bool_and", side}, groups.states, columns.size())});
+  plan.add(std::move(groups));
+  plan.add(Filter{intersect ? level.call("and", {in_left, in_right}) : level.call("not", {in_right})});
+  plan.add(Project{columns});
+  return plan;
+}
+
+Query bind_set_operation(Level& level, const Select& select) {
+  OpenQuery left = bind_select(level.binder, &level, *select.larg);
+  OpenQuery right = bind_select(level.binder, &level, *select.rarg);
+  if (left.values.size() != right.values.size()) {
+    throw Error(code::kSyntax, "each query of a set operation must have the same number of columns");
+  }
+  const std::vector<Type> types = common_types({left.values, right.values}, "UNION");
+  Query first = std::move(left).close(types, level.context());
+  Plan second = std::move(right).close(types, level.context()).plan;
+  if (select.op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
+    refuse_if(select.all, "INTERSECT ALL or EXCEPT ALL");
+    const bool intersect = select.op == PG_QUERY__SET_OPERATION__SETOP_INTERSECT;
+    return {compare_sets(level, std::move(first.plan), std::move(second), intersect), first.names};
+  }
+  Append both;
+  both.inputs.emplace_back(std::move(first.plan));
+  both.inputs.emplace_back(std::move(second));
+  Plan plan(std::move(both), unnamed(types));
+  if (!select.all) plan.add(Distinct{plan.columns()});
+  return {std::move(plan), first.names};
+}
+
+class SelectBinder {
+ public:
+  SelectBinder(Binder& binder, Level* outer, const Select& select)
+      : level_{.binder = binder, .outer = outer, .named_windows = MILLRACE_LIST(select, window_clause)},
+        select_(select) {}
+
+  OpenQuery bind(std::span<const Type> wanted) && {
+    refuse_if(select_.into_clause, "SELECT INTO");
+    refuse_if(select_.n_locking_clause > 0, "FOR UPDATE or FOR SHARE");
+    refuse_if(select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
+    bind_with(level_, select_.with_clause);
+    Plan plan = bind_rows(wanted);
+
+    Sort sort = bind_order();
+    const bool plain_distinct = select_.n_distinct_clause > 0 && !select_.distinct_clause[0]->node_case;
+    if (select_.n_distinct_clause > 0 && !plain_distinct) add_distinct_keys(sort);
+    if (plain_distinct) check_order_is_selected(sort);
+    group(plan);
+
+    for (Expr& value : values_) value = lower(level_, plan, value);
+    for (Order& key : sort.keys) key.value = lower(level_, plan, key.value);
+    if (plain_distinct) add_distinct(plan, sort);
+    if (!sort.keys.empty()) plan.add(std::move(sort));
+    if (select_.limit_count || select_.limit_offset) {
+      plan.add(Limit{bind_count(select_.limit_count, "LIMIT"), bind_count(select_.limit_offset, "OFFSET")});
+    }
+    add_scalars(level_, plan);
+    return {std::move(plan), std::move(values_), std::move(names_)};
+  }
+
+ private:
+  // Everything up to WHERE, and the select list.
+  Plan bind_rows(std::span<const Type> wanted) {
+    if (select_.larg || select_.n_values_lists > 0) {
+      Query query = select_.larg ? bind_set_operation(level_, select_)
+                                 : bind_values(level_, MILLRACE_LIST(select_, values_lists), wanted);
+      Relation rows = name_relation(std::move(query.plan), "", std::move(query.names), nullptr);
+      level_.scope = std::move(rows.scope);
+      add_all_columns("");
+      return std::move(rows.plan);
+    }
+    Relation from = bind_from(level_, MILLRACE_LIST(select_, from_clause));
+    level_.scope = std::move(from.scope);
+    if (select_.where_clause)
+      add_filter(level_, from.plan, bind_condition(level_, *select_.where_clause, {"WHERE"}));
+    for (const Node* target : MILLRACE_LIST(select_, target_list)) {
+      add_target(*target->res_target);
+      if (values_.size() > kColumnsMax) {
+        throw Error(sqlstate::kLimitExceeded, "a select list can have at most {} entries", kColumnsMax);
+      }
+    }
+    return std::move(from.plan);
+  }
+
+  void add_target(const PgQuery__ResTarget& target) {
+    if (is(target.val, PG_QUERY__NODE__NODE_COLUMN_REF)) {
+      const Nodes fields = MILLRACE_LIST(*target.val->column_ref, fields);
+      if (is(fields.back(), PG_QUERY__NODE__NODE_A_STAR)) {
+        if (select_.n_from_clause == 0)
+          throw Error(code::kSyntax, "SELECT * with no tables specified is not valid");
+        return add_all_columns(fields.size() > 1 ? fields[fields.size() - 2]->string->sval : "");
+      }
+    }
+    values_.push_back(bind_expr(level_, *target.val, {"SELECT", true, true}));
+    names_.push_back(*target.name ? target.name : column_name_for(*target.val));
+  }
+
+  void add_all_columns(std::string_view table) {
+    if (!table.empty() && !level_.scope.has_table(table)) {
+      throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
+    }
+    for (const Scope::Name& name : level_.scope.names) {
+      if (table.empty() ? name.needs_table : name.table != table) continue;
+      values_.push_back(name.value);
+      names_.push_back(name.column);
+    }
+  }
+
+  // The select list's entry that a key names, by its position or its alias.
+  std::optional<Expr> find_selected(const Node& key, std::string_view clause) const {
+    if (is(&key, PG_QUERY__NODE__NODE_A_CONST)) {
+      if (key.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL)
+        throw Error(code::kSyntax, "non-integer constant in {}", clause);
+      const int32_t position = key.a_const->ival->ival;
+      if (position < 1 || std::cmp_greater(position, values_.size())) {
+        throw Error(code::kInvalidColumnReference, "{} position {} is not in select list", clause, position);
+      }
+      return values_[position - 1];
+    }
+    if (!is(&key, PG_QUERY__NODE__NODE_COLUMN_REF) || key.column_ref->n_fields != 1) return std::nullopt;
+    const std::string name = column_name_for(key);
+    if (clause == "GROUP BY" && level_.scope.find("", name)) return std::nullopt;
+    std::optional<Expr> found;
+    for (size_t i = 0; i < names_.size(); ++i) {
+      if (names_[i] != name) continue;
+      if (found && *found != values_[i])
+        throw Error(code::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
+      found = values_[i];
+    }
+    return found;
+  }
+
+  Expr bind_key(const Node& key, Clause clause) {
+    std::optional<Expr> selected = find_selected(key, clause.name);
+    return typed(selected ? std::move(*selected) : bind_expr(level_, key, clause));
+  }
+
+  Sort bind_order() {
+    Sort sort;
+    for (const Node* node : MILLRACE_LIST(select_, sort_clause)) {
+      Order key = order_by(bind_key(*node->sort_by->node, {"ORDER BY", true, true}), *node->sort_by);
+      if (std::ranges::count(sort.keys, key.value, &Order::value) == 0) sort.keys.push_back(std::move(key));
+    }
+    return sort;
+  }
+
+  void add_distinct_keys(Sort& sort) {
+    std::set<Expr> keys;
+    for (const Node* node : MILLRACE_LIST(select_, distinct_clause)) {
+      keys.insert(bind_key(*node, {"DISTINCT ON", true, true}));
+    }
+    sort.distinct_keys = keys.size();
+    for (size_t i = 0; i < std::min<size_t>(sort.distinct_keys, sort.keys.size()); ++i) {
+      if (keys.erase(sort.keys[i].value) == 0) {
+        throw Error(code::kInvalidColumnReference,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+    }
+    for (const Expr& key : keys) sort.keys.push_back({key});
+  }
+
+  void check_order_is_selected(const Sort& sort) const {
+    for (const Order& key : sort.keys) {
+      if (std::ranges::count(values_, key.value, typed) > 0) continue;
+      throw Error(code::kInvalidColumnReference,
+                  "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+  }
+
+  void add_distinct(Plan& plan, Sort& sort) {
+    for (Expr& value : values_) value = typed(std::move(value));
+    plan.add(Project{values_});
+    for (Order& key : sort.keys)
+      key.value = plan.column(std::ranges::find(values_, key.value) - values_.begin());
+    values_ = plan.columns();
+    plan.add(Distinct{values_});
+  }
+
+  void group(Plan& plan) {
+    std::vector<Expr> keys;
+    for (Node* const& node : MILLRACE_LIST(select_, group_clause)) {
+      const bool is_list = is(node, PG_QUERY__NODE__NODE_ROW_EXPR);
+      for (const Node* item : is_list ? MILLRACE_LIST(*node->row_expr, args) : Nodes(&node, 1)) {
+        refuse_if(is(item, PG_QUERY__NODE__NODE_GROUPING_SET), "GROUPING SETS, ROLLUP or CUBE");
+        Expr key = bind_key(*item, {"GROUP BY"});
+        const std::set<uint32_t> used = expr::columns_used(key);
+        if (used.lower_bound(Level::kFirstState) != used.lower_bound(Level::kFirstSubquery)) {
+          throw Error(code::kGrouping, "aggregate and window functions are not allowed in GROUP BY");
+        }
+        if (std::ranges::count(keys, key) == 0) keys.push_back(std::move(key));
+      }
+    }
+    std::optional<Expr> having;
+    if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
+    if (keys.empty() && !having && level_.states.empty()) return;
+    add_aggregate(level_, plan, std::move(keys));
+    if (having) add_filter(level_, plan, *having);
+  }
+
+  Expr bind_count(const Node* node, std::string_view clause) {
+    if (!node) return expr::null(expr::kBigint);
+    Expr count = expr::assign(bind_expr(level_, *node, {clause}), expr::kBigint);
+    if (!expr::columns_used(count).empty()) {
+      throw Error(code::kInvalidColumnReference, "argument of {} must not contain variables", clause);
+    }
+    return count;
+  }
+
+  Level level_;
+  const Select& select_;
+  std::vector<Expr> values_;
+  std::vector<std::string> names_;
+};
+
+}  // namespace
+
+OpenQuery bind_select(Binder& binder, Level* outer, const Select& select, std::span<const Type> types) {
+  return SelectBinder(binder, outer, select).bind(types);
+}
+
+void bind_with(Level& level, const PgQuery__WithClause* with) {
+  if (!with) return;
+  refuse_if(with->recursive, "WITH RECURSIVE");
+  for (const Node* node : MILLRACE_LIST(*with, ctes)) {
+    const PgQuery__CommonTableExpr& named = *node->common_table_expr;
+    refuse_if(!is(named.ctequery, PG_QUERY__NODE__NODE_SELECT_STMT), "a write in WITH");
+    Query query = bind_select(level.binder, &level, *named.ctequery->select_stmt).close();
+    rename_columns(query.names, MILLRACE_LIST(named, aliascolnames));
+    if (!level.with_queries.emplace(named.ctename, std::move(query)).second) {
+      throw Error(code::kDuplicateAlias, "WITH query name \"{}\" specified more than once", named.ctename);
+    }
+  }
+}
+
+Query OpenQuery::close(std::span<const Type> types, const expr::Context& context) && {
+  for (size_t i = 0; i < values.size(); ++i)
+    values[i] = expr::assign(std::move(values[i]), types[i], context);
+  return std::move(*this).close();
+}
+
+Query OpenQuery::close() && {
+  for (Expr& value : values) value = typed(std::move(value));
+  plan.add(Project{std::move(values)});
+  return {std::move(plan), std::move(names)};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,231 @@
+// What a FROM clause can name: tables, views, and functions that give rows.
+#include <fmt/ranges.h>
+
+#include "query/bind/level.h"
+#include "query/errors.h"
+#include "query/exec/sources.h"
+#include "query/exec/stage.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr std::string_view kAsideSuffix = "_aside";
+
+std::vector<std::string> names_of(const Schema& columns) {
+  std::vector<std::string> names;
+  for (const Field& field : columns) names.push_back(field.name);
+  return names;
+}
+
+Relation named(Plan plan, const std::string& table, const PgQuery__Alias* alias) {
+  std::vector<std::string> columns = names_of(plan.source_columns);
+  return name_relation(std::move(plan), table, std::move(columns), alias);
+}
+
+Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const PgQuery__Alias* alias) {
+  binder.environment.require(Right::kRead, table->id, table->name);
+  binder.reads_records = true;
+  const Schema columns = aside ? partition::aside_schema(*table) : table->schema;
+  Relation relation = named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns),
+                            table->name + std::string(aside ? kAsideSuffix : ""), alias);
+  if (aside) return relation;
+  relation.scope.record_order.push_back(relation.plan.column(table->event_time));
+  for (const uint32_t column : table->key) {
+    if (column != table->event_time) relation.scope.record_order.push_back(relation.plan.column(column));
+  }
+  return relation;
+}
+
+std::optional<Relation> find_with_query(Level& level, const std::string& name, const PgQuery__Alias* alias) {
+  for (Level* owner = &level; owner; owner = owner->outer) {
+    const auto found = owner->with_queries.find(name);
+    if (found == owner->with_queries.end()) continue;
+    Query copy = found->second;
+    for_each_expr(copy.plan, [&](const Expr& value) { level.binder.note_copy(node_count(value)); });
+    return name_relation(std::move(copy.plan), name, std::move(copy.names), alias);
+  }
+  return std::nullopt;
+}
+
+std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
+                                        const PgQuery__Alias* alias) {
+  const catalog::State& state = *binder.environment.catalog;
+  if (const auto table = catalog::find(state.tables, name)) return scan(binder, table, false, alias);
+  if (const auto view = catalog::find(state.views, name)) {
+    binder.environment.require(Right::kRead, view->id, name);
+    binder.reads_records = true;
+    Schema columns = view->columns;
+    columns.push_back({"window_status", expr::kText});
+    return named(Plan(ViewScan{view}, std::move(columns)), name, alias);
+  }
+  if (const auto table = catalog::find(state.reference_tables, name)) {
+    binder.environment.require(Right::kRead, table->id, name);
+    return named(Plan(Opaque{name, [table](Run&) { return open_rows(table->rows); }}, table->columns), name,
+                 alias);
+  }
+  if (!name.ends_with(kAsideSuffix)) return std::nullopt;
+  const auto table =
+      catalog::find(state.tables, std::string_view(name).substr(0, name.size() - kAsideSuffix.size()));
+  return table ? std::optional(scan(binder, table, true, alias)) : std::nullopt;
+}
+
+std::optional<Relation> find_virtual(const Environment& environment, std::string_view schema,
+                                     const std::string& name, const PgQuery__Alias* alias) {
+  for (const VirtualTable& table : *environment.virtual_tables) {
+    if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
+    const auto open = [rows = table.rows](Run& run) {
+      return open_rows([rows, &run] { return rows(run.user); });
+    };
+    return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);
+  }
+  return std::nullopt;
+}
+
+Relation find_relation(Level& level, std::string_view schema, const std::string& name,
+                       const PgQuery__Alias* alias) {
+  std::optional<Relation> found;
+  if (schema.empty()) found = find_with_query(level, name, alias);
+  if (!found && (schema.empty() || schema == "public")) found = find_in_catalog(level.binder, name, alias);
+  if (!found) found = find_virtual(level.binder.environment, schema, name, alias);
+  if (!found) throw undefined_relation(schema.empty() ? name : fmt::format("{}.{}", schema, name));
+  return std::move(*found);
+}
+
+// The arguments of a call, by the names of the function's parameters. Those not given are null.
+std::vector<const Node*> arrange(const PgQuery__FuncCall& call, std::string_view function,
+                                 std::initializer_list<std::string_view> parameters, size_t required) {
+  std::vector<const Node*> args(parameters.size());
+  const auto misused = [&] {
+    return Error(code::kUndefinedFunction, "the arguments of {} are ({})", function,
+                 fmt::join(parameters, ", "));
+  };
+  for (size_t place = 0; const Node* arg : MILLRACE_LIST(call, args)) {
+    if (is(arg, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR)) {
+      place = std::ranges::find(parameters, arg->named_arg_expr->name) - parameters.begin();
+      arg = arg->named_arg_expr->arg;
+    }
+    if (place >= args.size() || args[place]) throw misused();
+    args[place++] = arg;
+  }
+  if (std::count(args.begin(), args.begin() + required, nullptr) > 0) throw misused();
+  return args;
+}
+
+// The parts of a name that is written bare, as a string or as a parameter.
+std::vector<std::string> name_argument(Binder& binder, const Node& node) {
+  if (is(&node, PG_QUERY__NODE__NODE_COLUMN_REF)) return strings_of(MILLRACE_LIST(*node.column_ref, fields));
+  const std::optional<Expr> name = binder.constant(node, expr::kText, "a name");
+  refuse_if(!name, "a parameter as the name of a table or view");
+  return {name->value.value_or("")};
+}
+
+Duration duration_argument(Binder& binder, const Node& node) {
+  const std::optional<Expr> length = binder.constant(node, expr::kInterval, "the length of a window");
+  if (!length) return 1s;  // Any will do for describing the statement.
+  if (length->is_null()) throw Error(code::kNullNotAllowed, "the length of a window must not be null");
+  return duration_of(length->as<Interval>(), "a window");
+}
+
+std::optional<std::string> text_argument(Binder& binder, const Node* node) {
+  const std::optional<Expr> text = node ? binder.constant(*node, expr::kText, "an argument") : std::nullopt;
+  return text ? text->value : std::nullopt;
+}
+
+Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
+  Binder& binder = level.binder;
+  const std::vector<const Node*> args = hops ? arrange(call, "HOP", {"table", "time", "slide", "size"}, 4)
+                                             : arrange(call, "TUMBLE", {"table", "time", "size", "zone"}, 3);
+  const std::vector<std::string> table = name_argument(binder, *args[0]);
+  Relation rows =
+      find_relation(level, table.size() > 1 ? table[table.size() - 2] : "", table.back(), nullptr);
+  const std::string column = name_argument(binder, *args[1]).back();
+  const Scope::Name* time = rows.scope.find("", column);
+  if (!time) throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", column);
+  if (time->value.type != expr::kTimestamp) {
+    throw Error(code::kTypeMismatch, "windows need a timestamp with time zone, and \"{}\" is not one",
+                column);
+  }
+
+  window::WindowSpec spec{.slide = duration_argument(binder, *args[2])};
+  spec.size = hops ? duration_argument(binder, *args[3]) : spec.slide;
+  if (!hops) spec.zone = text_argument(binder, args[3]).value_or("");
+  rows.plan.add(Hop{time->value, window::Windows(spec).spec()});
+
+  std::vector<std::string> columns;
+  for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
+  columns.insert(columns.end(), {"window_start", "window_end"});
+  Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);
+  windowed.scope.record_order = std::move(rows.scope.record_order);
+  return windowed;
+}
+
+Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
+  const std::vector<const Node*> args = arrange(call, "subscribe", {"view", "emit", "after", "since"}, 1);
+  const std::string name = name_argument(binder, *args[0]).back();
+  const auto view = catalog::find(binder.environment.catalog->views, name);
+  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", name);
+  binder.environment.require(Right::kRead, view->id, name);
+
+  const std::string emit = text_argument(binder, args[1]).value_or("all");
+  if (emit != "all" && emit != "final")
+    throw Error(sqlstate::kInvalidParameter, "emit must be 'final' or 'all'");
+  window::SubscribeRequest request{.views = {view}, .finals_only = emit == "final"};
+  if (std::optional<std::string> cursor = text_argument(binder, args[2]))
+    request.after.push_back(std::move(*cursor));
+  const std::optional<Expr> since =
+      args[3] ? binder.constant(*args[3], expr::kTimestamp, "since") : std::nullopt;
+  if (since && !since->is_null()) request.from = timestamp(since->as<int64_t>());
+
+  binder.subscribes = true;
+  const Opaque source{"a subscription to " + name,
+                      [request](Run& run) { return open_subscription(run, request); }, true};
+  return named(Plan(source, subscription_columns(*view)), "subscribe", alias);
+}
+
+}  // namespace
+
+Relation bind_table(Level& level, const PgQuery__RangeVar& table) {
+  return find_relation(level, table.schemaname, table.relname, table.alias);
+}
+
+Plan bind_series(Level& level, Nodes nodes) {
+  // At a level of its own, columns to its left are outer values.
+  Level inner{.binder = level.binder, .outer = &level};
+  std::vector<Expr> args = bind_exprs(inner, nodes, {"functions in FROM"});
+  refuse_if(!inner.subqueries.empty(), "EXISTS or IN with a subquery in generate_series");
+  if (args.size() != 2 && args.size() != 3) {
+    throw Error(code::kUndefinedFunction, "the arguments of generate_series are (start, stop [, step])");
+  }
+  Type type = expr::common_type(std::span(args).first(2), "generate_series");
+  if (type == expr::kDate || type == expr::kText) type = expr::kTimestamp;
+  const bool of_times = type == expr::kTimestamp || type.id == TypeId::kLocalTimestamp;
+  if (!of_times) {
+    if (args.size() == 2) args.push_back(expr::number("1"));
+    type = expr::common_type(args, "generate_series");
+    if (type == expr::kSmallint) type = expr::kInteger;
+    if (type != expr::kInteger && type != expr::kBigint) unsupported("generate_series of " + type.name());
+  } else if (args.size() == 2) {
+    throw Error(code::kUndefinedFunction, "generate_series of timestamps needs a step");
+  }
+  const auto as = [&](size_t i, Type to) { return expr::assign(std::move(args[i]), to, level.context()); };
+  Plan plan(Series{as(0, type), as(1, type), as(2, of_times ? expr::kInterval : type), level.context().zone},
+            {{"generate_series", type}});
+  add_scalars(inner, plan);
+  return plan;
+}
+
+Relation bind_table_function(Level& level, const PgQuery__RangeFunction& function) {
+  refuse_if(function.ordinality, "WITH ORDINALITY");
+  refuse_if(function.is_rowsfrom || function.n_coldeflist > 0, "ROWS FROM or a column definition list");
+  const Node& node = *items_of(*function.functions[0]).front();
+  if (!is(&node, PG_QUERY__NODE__NODE_FUNC_CALL)) unsupported(describe(node) + " in FROM");
+  const PgQuery__FuncCall& call = *node.func_call;
+  const std::string name = builtin_name(MILLRACE_LIST(call, funcname));
+  if (name == "hop" || name == "tumble") return bind_windows(level, call, name == "hop", function.alias);
+  if (name == "subscribe") return bind_subscription(level.binder, call, function.alias);
+  if (name != "generate_series") unsupported(fmt::format("function {} in FROM", name));
+  return name_relation(bind_series(level, MILLRACE_LIST(call, args)), name,
+                       {function.alias ? function.alias->aliasname : name}, function.alias);
+}
+
+}  // namespace millrace::query

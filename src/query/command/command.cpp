@@ -1,0 +1,104 @@
+#include "query/command/command.h"
+
+#include <absl/strings/ascii.h>
+
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr size_t kWarningsMax = 64;
+
+Task<ExecutionPtr> complete(Task<std::string> tag) { co_return completed(co_await tag); }
+
+template <class Tree>
+Command definition(Binder& binder, const Tree& tree,
+                   Task<std::string> (*run)(SessionState&, Binder&, const Tree&)) {
+  return {{}, [&binder, &tree, run](SessionState& session) { return complete(run(session, binder, tree)); }};
+}
+
+// Such as "CREATE INDEX".
+std::string first_words(const Statement& statement) {
+  const std::string_view text = statement.text();
+  if (!absl::ascii_isalpha(text.front())) return describe(statement.tree());
+  constexpr std::string_view kSpace = " \t\r\n(";
+  const std::string first = absl::AsciiStrToUpper(std::string(text.substr(0, text.find_first_of(kSpace))));
+  if (first != "CREATE" && first != "ALTER" && first != "DROP") return first;
+  const size_t second = text.find_first_not_of(kSpace, first.size());
+  return fmt::format(
+      "this form of {} {}", first,
+      absl::AsciiStrToUpper(std::string(text.substr(second, text.find_first_of(kSpace, second) - second))));
+}
+
+}  // namespace
+
+void SessionState::warn(Error warning) {
+  if (warnings.size() < kWarningsMax) warnings.push_back(std::move(warning));
+}
+
+void SessionState::notice_skipping(const Error& cause) {
+  warn(Error(code::kNotice, "{}, skipping", cause.message()));
+}
+
+void SessionState::check_writable() const {
+  if (settings.show(block ? "transaction_read_only" : "default_transaction_read_only") == "on") {
+    throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
+  }
+}
+
+void SessionState::note_write() {
+  if (block) ++block->writes;
+}
+
+std::optional<Instant> SessionState::deadline() const {
+  const std::optional<Duration> timeout = settings.statement_timeout();
+  return timeout ? std::optional(engine.runtime().now() + *timeout) : std::nullopt;
+}
+
+Command bind_command(Binder& binder, const Statement& statement) {
+  const Node& node = statement.tree();
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+      return select_command(binder, node);
+    case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
+      return explain_command(binder, *node.explain_stmt);
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return declare_command(binder, *node.declare_cursor_stmt);
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      return copy_command(binder, *node.copy_stmt);
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return insert_command(binder, *node.insert_stmt);
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return update_command(binder, *node.update_stmt);
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return delete_command(binder, *node.delete_stmt);
+    case PG_QUERY__NODE__NODE_CALL_STMT:
+      return call_command(binder, *node.call_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return definition(binder, *node.create_stmt, create_table);
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return definition(binder, *node.alter_table_stmt, alter_table);
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return definition(binder, statement, create_view);
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return definition(binder, *node.drop_stmt, drop_relations);
+    case PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT:
+      return definition(binder, *node.create_subscription_stmt, create_source);
+    case PG_QUERY__NODE__NODE_DROP_SUBSCRIPTION_STMT:
+      return definition(binder, *node.drop_subscription_stmt, drop_source);
+    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+      return definition(binder, *node.create_role_stmt, create_user);
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return definition(binder, *node.alter_role_stmt, alter_user);
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+      return definition(binder, *node.drop_role_stmt, drop_users);
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return definition(binder, *node.grant_stmt, grant);
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return definition(binder, *node.grant_role_stmt, grant_everywhere);
+    default:
+      unsupported(first_words(statement));
+  }
+}
+
+}  // namespace millrace::query

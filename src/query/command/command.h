@@ -1,0 +1,100 @@
+// Statements, between being bound and being run.
+#pragma once
+
+#include "query/bind/binder.h"
+#include "query/engine.h"
+#include "query/exec/stream.h"
+
+namespace millrace::query {
+
+using ExecutionPtr = std::unique_ptr<Execution>;
+
+struct Cursor;
+
+struct Session::State {
+  // A BEGIN that has not ended. It isolates and undoes nothing.
+  struct Block {
+    Timestamp began;
+    Settings settings_at_begin;
+    Settings settings_at_commit;  // Without what SET LOCAL has changed.
+    uint64_t writes = 0;
+    std::map<std::string, uint64_t> writes_at_savepoint;
+  };
+
+  void warn(Error warning);
+  // For what IF [NOT] EXISTS lets pass.
+  void notice_skipping(const Error& cause);
+  // Throws in a read-only transaction.
+  void check_writable() const;
+  // From here on, ROLLBACK fails.
+  void note_write();
+  // When the statement that starts now must have ended.
+  std::optional<Instant> deadline() const;
+
+  Engine& engine;
+  std::string user;
+  Settings settings;
+  std::map<std::string, std::string> reported_settings;
+  std::optional<Block> block;
+  std::map<std::string, Prepared> prepared;
+  std::map<std::string, std::shared_ptr<Cursor>> cursors;
+  std::vector<Error> warnings;
+};
+
+using SessionState = Session::State;
+
+struct Command {
+  std::optional<Schema> columns;
+  // Called at most once, while the statement's tree and the Binder live.
+  std::move_only_function<Task<ExecutionPtr>(SessionState&)> run;
+};
+
+// A command that has ended.
+ExecutionPtr completed(std::string tag);
+
+// For a statement that is about the session itself, and needs no catalog.
+std::optional<Command> session_command(const SessionState& session, const Node& node);
+// For any other. Like all binding, this may run on a worker.
+Command bind_command(Binder& binder, const Statement& statement);
+
+// The same, for each kind of statement.
+Command select_command(Binder& binder, const Node& select);
+Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain);
+Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declare);
+Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy);
+Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert);
+Command update_command(Binder& binder, const PgQuery__UpdateStmt& update);
+Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal);
+Command call_command(Binder& binder, const PgQuery__CallStmt& call);
+
+Command show_command(const SessionState& session, const PgQuery__VariableShowStmt& show);
+Command fetch_command(const SessionState& session, const PgQuery__FetchStmt& fetch);
+
+// These change the catalog, and return their tags.
+Task<std::string> create_table(SessionState& session, Binder& binder, const PgQuery__CreateStmt& create);
+Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter);
+Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement);
+Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
+Task<std::string> create_source(SessionState& session, Binder& binder,
+                                const PgQuery__CreateSubscriptionStmt& create);
+Task<std::string> drop_source(SessionState& session, Binder& binder,
+                              const PgQuery__DropSubscriptionStmt& drop);
+Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create);
+Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuery__AlterRoleStmt& alter);
+Task<std::string> drop_users(SessionState& session, Binder& binder, const PgQuery__DropRoleStmt& drop);
+Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__GrantStmt& grant);
+Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
+                                   const PgQuery__GrantRoleStmt& grant);
+
+// Makes a change. A failure with the SQLSTATE `tolerated`, as under IF EXISTS, becomes a notice.
+Task<> change_catalog(SessionState& session, catalog::Change change, std::string_view tolerated = "");
+
+// The view that a CREATE MATERIALIZED VIEW defines.
+catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create);
+
+Duration duration_of(const Option& option);
+std::optional<uint32_t> relation_id(const catalog::State& state, std::string_view name);
+// Throws unless `name` is a stream table's.
+partition::TablePtr stream_table(const catalog::State& state, const std::string& name);
+
+}  // namespace millrace::query

@@ -1,0 +1,132 @@
+// COPY. The wire protocol parses and prints; this checks the options and moves the rows.
+#include "format/parse.h"
+#include "query/bind/level.h"
+#include "query/command/rowset.h"
+#include "query/command/writer.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using Format = CopyOptions::Format;
+
+char one_character(const Option& option) {
+  const std::string value = option.value.value_or("");
+  refuse_if(value.size() != 1 || value == "\n" || value == "\r",
+            fmt::format("a COPY {} that is not a single one-byte character within a line", option.name));
+  return value.front();
+}
+
+CopyOptions defaults_for(const std::string& format) {
+  if (format == "csv") return {.format = Format::kCsv, .delimiter = ',', .null_text = ""};
+  if (format == "binary") return {.format = Format::kBinary};
+  if (format == "text") return {};
+  throw Error(sqlstate::kInvalidParameter, "COPY format \"{}\" not recognized", format);
+}
+
+CopyOptions copy_options(Nodes definitions) {
+  const std::vector<Option> given = options_of(definitions);
+  const auto format = std::ranges::find(given, "format", &Option::name);
+  CopyOptions options = defaults_for(format == given.end() ? "text" : format->value.value_or(""));
+  std::optional<char> escape;
+  for (const Option& option : given) {
+    const bool csv = options.format == Format::kCsv;
+    if (option.name == "format") continue;
+    if (option.name == "encoding") {
+      Settings().set("client_encoding", option.value.value_or(""));
+    } else if (options.format == Format::kBinary) {
+      throw Error(code::kSyntax, "cannot specify {} in BINARY mode", option.name);
+    } else if (option.name == "header") {
+      refuse_if(option.value == "match", "HEADER MATCH");
+      options.header = !option.value || format::parse_boolean(*option.value);
+    } else if (option.name == "delimiter") {
+      options.delimiter = one_character(option);
+    } else if (option.name == "null") {
+      options.null_text = option.value.value_or("");
+    } else if (option.name == "quote" && csv) {
+      options.quote = one_character(option);
+    } else if (option.name == "escape" && csv) {
+      escape = one_character(option);
+    } else {
+      unsupported(fmt::format("COPY option \"{}\" with this format", option.name));
+    }
+  }
+  options.escape = escape.value_or(options.quote);
+  if (options.delimiter == (options.format == Format::kCsv ? options.quote : '\\')) {
+    throw Error(sqlstate::kInvalidParameter, "COPY delimiter cannot be \"{}\"", options.delimiter);
+  }
+  return options;
+}
+
+class CopyIn : public Execution {
+ public:
+  CopyIn(SessionState& session, const Target& target, std::vector<uint32_t> listed, CopyOptions options)
+      : table_(target.columns()),
+        listed_(std::move(listed)),
+        options_(std::move(options)),
+        writer_(open_writer(session, target)) {
+    for (const uint32_t column : listed_) columns_.push_back(table_[column]);
+  }
+
+  Kind kind() const override { return Kind::kCopyIn; }
+  const Schema& columns() const override { return columns_; }
+  const CopyOptions& copy_options() const override { return options_; }
+  std::string tag() const override { return fmt::format("COPY {}", count_); }
+
+  Task<> write(Batch rows) override {
+    Batch whole{.rows = rows.rows};
+    for (uint32_t column = 0; column < table_.size(); ++column) {
+      const auto given = std::ranges::find(listed_, column);
+      whole.columns.push_back(given == listed_.end() ? Column::all_null(table_[column].type, rows.rows)
+                                                     : std::move(rows.columns[given - listed_.begin()]));
+    }
+    return writer_->write(std::move(whole));
+  }
+
+  Task<> write_invalid(std::vector<std::string> raw_rows) override {
+    return writer_->write_invalid(std::move(raw_rows));
+  }
+  Task<> finish() override { count_ = co_await writer_->finish(); }
+
+ private:
+  Schema table_;
+  std::vector<uint32_t> listed_;
+  Schema columns_;
+  CopyOptions options_;
+  std::unique_ptr<Writer> writer_;
+  uint64_t count_ = 0;
+};
+
+Query whole_table(Binder& binder, const PgQuery__RangeVar& table, const std::vector<std::string>& names) {
+  Level level{.binder = binder};
+  OpenQuery rows{bind_table(level, table).plan};
+  for (const uint32_t column : listed_columns(rows.plan.source_columns, names)) {
+    rows.values.push_back(rows.plan.column(column));
+    rows.names.push_back(rows.plan.source_columns[column].name);
+  }
+  return std::move(rows).close();
+}
+
+}  // namespace
+
+Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
+  refuse_if(*copy.filename || copy.is_program,
+            "COPY with a file or program on the server (psql's \\copy reads local files)");
+  refuse_if(copy.where_clause, "COPY ... WHERE");
+  CopyOptions options = copy_options(MILLRACE_LIST(copy, options));
+  const std::vector<std::string> names = strings_of(MILLRACE_LIST(copy, attlist));
+  if (copy.is_from) {
+    const Target target(binder, *copy.relation);
+    options.table = copy.relation->relname;
+    return {{}, [target, listed = listed_columns(target.columns(), names), options](SessionState& session) {
+              return at_once(std::make_unique<CopyIn>(session, target, listed, options));
+            }};
+  }
+  Query query = copy.query ? bind_query(binder, *copy.query) : whole_table(binder, *copy.relation, names);
+  return {{},
+          [query = std::move(query), traits = PlanTraits(binder), options](SessionState& session) mutable {
+            return at_once(give_rows(session, std::move(query), traits, "COPY", options));
+          }};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,113 @@
+// Creating views and Kafka subscriptions, and dropping things.
+#include <fmt/ranges.h>
+
+#include "partition/clock/client.h"
+#include "query/command/command.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+
+Task<> change_catalog(SessionState& session, catalog::Change change, std::string_view tolerated) {
+  session.check_writable();
+  const Result<> result = co_await session.engine.catalog.change(std::move(change));
+  if (result) co_return session.note_write();
+  if (!result.error().is(tolerated)) throw Error(result.error());
+  session.notice_skipping(result.error());
+}
+
+catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
+  refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
+  refuse_if(create.into->skip_data, "WITH NO DATA");
+  std::optional<Duration> revise_every;
+  for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
+    if (option.name != "revise_every") {
+      throw Error(sqlstate::kInvalidParameter, "unrecognized view option \"{}\"; there is only revise_every",
+                  option.name);
+    }
+    revise_every = duration_of(option);
+  }
+  catalog::ViewDef view =
+      bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
+  view.name = relation_name(*create.into->rel);
+  return view;
+}
+
+Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement) {
+  const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
+  const catalog::State& state = *binder.environment.catalog;
+  catalog::ViewDef view = define_view(binder, create);
+  view.sql = statement.text();
+  // A view changes its table, by making records late.
+  binder.environment.require(Right::kAdmin, view.table, catalog::find(state.tables, view.table)->name);
+  session.check_writable();
+  if (!state.has_relation(view.name)) {
+    co_await partition::register_view(session.engine.router(), view.table,
+                                      from_bytes<window::ViewPlan>(view.plan).window.size);
+  }
+  co_await change_catalog(session, catalog::CreateView{std::move(view)},
+                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_return "CREATE MATERIALIZED VIEW";
+}
+
+Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
+  const bool tables = drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
+  refuse_if(!tables && drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
+                drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
+            "DROP of anything but a table, materialized view, subscription or user");
+  const catalog::State& state = *binder.environment.catalog;
+  // All are checked before any is dropped.
+  std::vector<catalog::Change> changes;
+  for (const Node* object : MILLRACE_LIST(drop, objects)) {
+    const std::vector<std::string> parts = strings_of(items_of(*object));
+    const std::string name = relation_name(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
+    const std::optional<uint32_t> id = relation_id(state, name);
+    if (!id && !drop.missing_ok) throw undefined_relation(name);
+    if (!id) {
+      session.notice_skipping(undefined_relation(name));
+      continue;
+    }
+    if (tables == state.views.contains(name)) {
+      throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, tables ? "table" : "materialized view");
+    }
+    binder.environment.require(Right::kAdmin, *id, name);
+    const bool cascade = drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+    changes.push_back(tables ? catalog::Change(catalog::DropTable{name, cascade}) : catalog::DropView{name});
+  }
+  for (catalog::Change& change : changes) {
+    co_await change_catalog(session, std::move(change), drop.missing_ok ? sqlstate::kUndefinedTable : "");
+  }
+  co_return tables ? "DROP TABLE" : "DROP MATERIALIZED VIEW";
+}
+
+std::optional<uint32_t> relation_id(const catalog::State& state, std::string_view name) {
+  if (const auto table = catalog::find(state.tables, name)) return table->id;
+  if (const auto table = catalog::find(state.reference_tables, name)) return table->id;
+  if (const auto view = catalog::find(state.views, name)) return view->id;
+  return std::nullopt;
+}
+
+Task<std::string> create_source(SessionState& session, Binder& binder,
+                                const PgQuery__CreateSubscriptionStmt& create) {
+  binder.environment.require(Right::kAdmin);
+  catalog::SourceDef source{.name = create.subname};
+  for (const auto& [name, value] : options_of(MILLRACE_LIST(create, options)))
+    source.options[name] = value.value_or("true");
+  const auto table = source.options.extract("table");
+  if (!table) throw Error(sqlstate::kInvalidParameter, "a subscription needs WITH (table = '...')");
+  source.table = stream_table(*binder.environment.catalog, table.mapped())->id;
+  source.options["connection"] = create.conninfo;
+  source.options["topics"] =
+      fmt::format("{}", fmt::join(strings_of(MILLRACE_LIST(create, publication)), ","));
+  co_await change_catalog(session, catalog::CreateSource{std::move(source)});
+  co_return "CREATE SUBSCRIPTION";
+}
+
+Task<std::string> drop_source(SessionState& session, Binder& binder,
+                              const PgQuery__DropSubscriptionStmt& drop) {
+  binder.environment.require(Right::kAdmin);
+  co_await change_catalog(session, catalog::DropSource{drop.subname},
+                          drop.missing_ok ? sqlstate::kUndefinedObject : "");
+  co_return "DROP SUBSCRIPTION";
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,166 @@
+// Statements that give rows: SELECT, SHOW, EXPLAIN, and cursors.
+#include "format/parse.h"
+#include "query/command/rowset.h"
+#include "query/deadline.h"
+#include "query/errors.h"
+#include "query/exec/sources.h"
+#include "query/plan/explain.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr size_t kCursorsMax = 1000;
+
+// PostgreSQL's CURSOR_OPT_ bits.
+constexpr int kBinaryCursor = 0x1;
+constexpr int kScrollCursor = 0x2;
+constexpr int kHeldCursor = 0x20;
+
+Command rows_command(Query query, PlanTraits traits, std::string tag) {
+  Schema columns = query.columns();
+  return {std::move(columns),
+          [query = std::move(query), traits, tag = std::move(tag)](SessionState& session) mutable {
+            return at_once(give_rows(session, std::move(query), traits, tag));
+          }};
+}
+
+Query plan_table(const std::vector<std::string>& lines) {
+  std::vector<std::vector<std::string>> rows;
+  rows.reserve(lines.size());
+  for (const std::string& line : lines) rows.push_back({line});
+  return text_table({"QUERY PLAN"}, rows);
+}
+
+Task<std::vector<std::string>> analyze(SessionState& session, Plan plan, PlanTraits traits) {
+  const Instant started = session.engine.runtime().now();
+  Rowset rows(session, std::move(plan), traits);
+  uint64_t count = 0;
+  while (const std::optional<Batch> batch = co_await rows.next()) count += batch->rows;
+  const Run::Statistics& counted = rows.run().statistics;
+  co_return std::vector{
+      fmt::format("Rows: {}", count),
+      fmt::format("Scanned: {} rows in {} partitions", counted.rows_scanned, counted.partitions),
+      fmt::format("Received from leaders: {} bytes", counted.bytes_received),
+      fmt::format("Peak memory on this node: {} kB", rows.run().memory->peak_bytes() >> 10),
+      fmt::format("Execution Time: {:.3f} ms", (session.engine.runtime().now() - started) / 1.0ms),
+  };
+}
+
+Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits traits, bool run) {
+  std::vector<std::string> lines = explain(plan);
+  if (const auto* scan = std::get_if<ViewScan>(&plan.source)) {
+    std::ranges::move(session.engine.windows.explain(*scan->view), std::back_inserter(lines));
+  }
+  if (run) std::ranges::move(co_await analyze(session, std::move(plan), traits), std::back_inserter(lines));
+  co_return give_rows(session, plan_table(lines), {}, "EXPLAIN");
+}
+
+class FetchExecution : public Execution {
+ public:
+  FetchExecution(SessionState& session, std::shared_ptr<Cursor> cursor, uint64_t wanted)
+      : runtime_(session.engine.runtime()),
+        deadline_(session.deadline()),
+        cursor_(std::move(cursor)),
+        wanted_(wanted) {}
+
+  Kind kind() const override { return Kind::kRows; }
+  const Schema& columns() const override { return cursor_->columns; }
+  std::string tag() const override { return fmt::format("FETCH {}", count_); }
+  uint64_t count() const { return count_; }
+
+  Task<std::optional<Batch>> next() override {
+    Batch& unread = cursor_->unread;
+    // A subscription's next rows may be long in coming, so it gives those that it has.
+    if (count_ == wanted_ || (count_ > 0 && cursor_->rows.endless())) co_return std::nullopt;
+    if (unread.rows == 0)
+      unread = (co_await within(runtime_, deadline_, cursor_->rows.next())).value_or(Batch());
+    const size_t count = std::min<uint64_t>(unread.rows, wanted_ - count_);
+    if (count == 0) co_return std::nullopt;
+    count_ += count;
+    co_return std::exchange(unread, unread.slice(count, unread.rows)).slice(0, count);
+  }
+
+ private:
+  Runtime& runtime_;
+  std::optional<Instant> deadline_;
+  std::shared_ptr<Cursor> cursor_;
+  uint64_t wanted_;
+  uint64_t count_ = 0;
+};
+
+Task<ExecutionPtr> fetch_rows(SessionState& session, const PgQuery__FetchStmt& fetch) {
+  const auto cursor = session.cursors.find(fetch.portalname);
+  if (cursor == session.cursors.end()) throw undefined_cursor(fetch.portalname);
+  auto rows = std::make_unique<FetchExecution>(session, cursor->second, fetch.how_many);
+  if (!fetch.ismove) co_return rows;
+  while (co_await rows->next()) {
+  }
+  co_return completed(fmt::format("MOVE {}", rows->count()));
+}
+
+}  // namespace
+
+Command select_command(Binder& binder, const Node& select) {
+  Query query = bind_query(binder, select);
+  return rows_command(std::move(query), PlanTraits(binder), "SELECT");
+}
+
+Command show_command(const SessionState& session, const PgQuery__VariableShowStmt& show) {
+  if (std::string_view(show.name) != "all") {
+    return rows_command(text_table({Settings::spelling(show.name)}, {{session.settings.show(show.name)}}), {},
+                        "SHOW");
+  }
+  std::vector<std::vector<std::string>> rows;
+  for (const auto& [name, value] : session.settings.all()) rows.push_back({name, value});
+  return rows_command(text_table({"name", "setting"}, rows), {}, "SHOW");
+}
+
+Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain) {
+  bool run = false;
+  for (const auto& [name, value] : options_of(MILLRACE_LIST(explain, options))) {
+    refuse_if(name == "format" && value != "text", "an EXPLAIN format other than text");
+    if (name == "analyze") run = !value || format::parse_boolean(*value);
+  }
+  const Schema columns = plan_table({}).columns();
+  if (is(explain.query, PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT)) {
+    refuse_if(run, "EXPLAIN ANALYZE CREATE");
+    return {
+        columns, [view = define_view(binder, *explain.query->create_table_as_stmt)](SessionState& session) {
+          return at_once(give_rows(session, plan_table(session.engine.windows.explain(view)), {}, "EXPLAIN"));
+        }};
+  }
+  Query query = bind_query(binder, *explain.query);
+  return {columns,
+          [plan = std::move(query.plan), traits = PlanTraits(binder), run](SessionState& session) mutable {
+            return explain_query(session, std::move(plan), traits, run);
+          }};
+}
+
+Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declare) {
+  refuse_if(declare.options & (kBinaryCursor | kScrollCursor), "a BINARY or SCROLL cursor");
+  Query query = bind_query(binder, *declare.query);
+  return {{},
+          [query = std::move(query), traits = PlanTraits(binder), &declare](SessionState& session) mutable {
+            if (session.cursors.contains(declare.portalname)) {
+              throw Error(code::kDuplicateCursor, "cursor \"{}\" already exists", declare.portalname);
+            }
+            if (session.cursors.size() >= kCursorsMax) {
+              throw Error(sqlstate::kLimitExceeded, "a session can have at most {} cursors", kCursorsMax);
+            }
+            const bool held = (declare.options & kHeldCursor) || !session.block;
+            session.cursors[declare.portalname] =
+                std::make_shared<Cursor>(session, std::move(query), traits, held);
+            return at_once(completed("DECLARE CURSOR"));
+          }};
+}
+
+Command fetch_command(const SessionState& session, const PgQuery__FetchStmt& fetch) {
+  refuse_if(fetch.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || fetch.how_many < 1,
+            "moving a cursor other than forward");
+  const auto cursor = session.cursors.find(fetch.portalname);
+  const bool gives_rows = cursor != session.cursors.end() && !fetch.ismove;
+  return {gives_rows ? std::optional(cursor->second->columns) : std::nullopt,
+          [&fetch](SessionState& session) { return fetch_rows(session, fetch); }};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,120 @@
+#include "query/command/rowset.h"
+
+#include "column/builder.h"
+#include "query/deadline.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+class Completed : public Execution {
+ public:
+  explicit Completed(std::string tag) : tag_(std::move(tag)) {}
+
+  Kind kind() const override { return Kind::kCommand; }
+  std::string tag() const override { return tag_; }
+
+ private:
+  std::string tag_;
+};
+
+class QueryExecution : public Execution {
+ public:
+  QueryExecution(SessionState& session, Query query, PlanTraits traits, std::string tag,
+                 std::optional<CopyOptions> copy)
+      : runtime_(session.engine.runtime()),
+        deadline_(session.deadline()),
+        columns_(query.columns()),
+        tag_(std::move(tag)),
+        copy_(std::move(copy)),
+        rows_(session, std::move(query.plan), traits) {}
+
+  Kind kind() const override { return copy_ ? Kind::kCopyOut : Kind::kRows; }
+  const Schema& columns() const override { return columns_; }
+  const CopyOptions& copy_options() const override { return *copy_; }
+
+  Task<std::optional<Batch>> next() override {
+    std::optional<Batch> batch = co_await within(runtime_, deadline_, rows_.next());
+    if (batch) count_ += batch->rows;
+    co_return batch;
+  }
+
+  std::string tag() const override {
+    return tag_ == "SHOW" || tag_ == "EXPLAIN" ? tag_ : fmt::format("{} {}", tag_, count_);
+  }
+
+ private:
+  Runtime& runtime_;
+  std::optional<Instant> deadline_;
+  Schema columns_;
+  std::string tag_;
+  std::optional<CopyOptions> copy_;
+  Rowset rows_;
+  uint64_t count_ = 0;
+};
+
+}  // namespace
+
+const Schema& Execution::columns() const {
+  static const Schema kNone;
+  return kNone;
+}
+
+const CopyOptions& Execution::copy_options() const { panic("only COPY has options"); }
+Task<std::optional<Batch>> Execution::next() { co_return std::nullopt; }
+Task<> Execution::write(Batch /*rows*/) { panic("only COPY FROM takes rows"); }
+Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/) { panic("only COPY FROM takes rows"); }
+Task<> Execution::finish() { co_return; }
+
+Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
+    : run_{.engine = session.engine,
+           .user = session.user,
+           .memory =
+               std::make_shared<QueryMemory>(session.engine.runtime().memory(), session.engine.memory_pool,
+                                             session.settings.query_memory_bytes()),
+           .allow_incomplete = session.settings.allows_incomplete(),
+           .warn = [&session](Error warning) { session.warn(std::move(warning)); }},
+      traits_(traits),
+      types_(plan.types),
+      rows_(open_plan(run_, std::move(plan))) {}
+
+Task<std::optional<Batch>> Rowset::next() {
+  if (interrupted_) throw Error(sqlstate::kCancelled, "the query was cancelled or has failed");
+  if (!rows_) co_return std::nullopt;
+  // If this call does not return, the stream goes with it, and so does all the work that it has started.
+  std::unique_ptr<Stream> rows = std::move(rows_);
+  interrupted_ = true;
+  std::shared_ptr<void> turn;
+  if (traits_.heavy) turn = co_await run_.engine.admission.enter();
+  std::optional<Batch> batch = co_await rows->next();
+  interrupted_ = false;
+  if (batch) rows_ = std::move(rows);
+  co_return batch;
+}
+
+Task<Batch> Rowset::all() {
+  Holding holding(run_.memory);
+  BatchBuilder rows(types_);
+  while (const std::optional<Batch> batch = co_await next()) {
+    rows.append(*batch);
+    holding.set(rows.memory_bytes());
+  }
+  co_return rows.view();
+}
+
+ExecutionPtr completed(std::string tag) { return std::make_unique<Completed>(std::move(tag)); }
+
+ExecutionPtr give_rows(SessionState& session, Query query, PlanTraits traits, std::string tag,
+                       std::optional<CopyOptions> copy) {
+  return std::make_unique<QueryExecution>(session, std::move(query), traits, std::move(tag), std::move(copy));
+}
+
+Query text_table(std::vector<std::string> names, const std::vector<std::vector<std::string>>& rows) {
+  Values values;
+  for (const std::vector<std::string>& row : rows) {
+    std::ranges::transform(row, std::back_inserter(values.rows.emplace_back()), expr::text);
+  }
+  return {Plan(std::move(values), Schema(names.size(), {"", expr::kText})), std::move(names)};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,61 @@
+// A statement's running query, and the Executions that give rows.
+#pragma once
+
+#include "query/command/command.h"
+
+namespace millrace::query {
+
+// What the binder found out about a plan.
+struct PlanTraits {
+  explicit PlanTraits(const Binder& binder)
+      : endless(binder.subscribes), heavy(binder.reads_records && !endless) {}
+  PlanTraits() = default;
+
+  bool endless = false;
+  bool heavy = false;  // It waits for its turn.
+};
+
+// Must not outlive its session.
+class Rowset {
+ public:
+  Rowset(SessionState& session, Plan plan, PlanTraits traits);
+  Rowset(const Rowset&) = delete;
+
+  const Run& run() const { return run_; }
+  bool endless() const { return traits_.endless; }
+
+  // Never an empty batch. Throws if an earlier call threw or was cancelled.
+  Task<std::optional<Batch>> next();
+  Task<Batch> all();
+
+ private:
+  Run run_;
+  PlanTraits traits_;
+  std::vector<Type> types_;
+  std::unique_ptr<Stream> rows_;
+  bool interrupted_ = false;
+};
+
+struct Cursor {
+  Cursor(SessionState& session, Query query, PlanTraits traits, bool outlasts_block)
+      : columns(query.columns()),
+        rows(session, std::move(query.plan), traits),
+        outlasts_block(outlasts_block) {}
+
+  Schema columns;
+  Rowset rows;
+  Batch unread;
+  bool outlasts_block;
+};
+
+// Gives a query's rows. The tag gets their count, unless it is SHOW's or EXPLAIN's.
+ExecutionPtr give_rows(SessionState& session, Query query, PlanTraits traits, std::string tag,
+                       std::optional<CopyOptions> copy = {});
+
+// A query over rows of text that are at hand.
+Query text_table(std::vector<std::string> names, const std::vector<std::vector<std::string>>& rows);
+
+// A task that has its result already.
+inline Task<ExecutionPtr> at_once(ExecutionPtr execution) { co_return execution; }
+
+}  // namespace millrace::query

@@ -1,0 +1,263 @@
+// CREATE TABLE and ALTER TABLE.
+#include "column/builder.h"
+#include "format/parse.h"
+#include "query/command/command.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using partition::TableDef;
+using partition::TableOptions;
+
+constexpr size_t kTableColumnsMax = 1600;
+
+template <class... Args>
+Error bad_definition(fmt::format_string<Args...> format, Args&&... args) {
+  return {code::kInvalidTableDefinition, format, std::forward<Args>(args)...};
+}
+
+// Columns and primary key, as a statement declares them.
+struct Columns {
+  void add(const PgQuery__ColumnDef& column) {
+    if (find_field(schema, column.colname)) {
+      throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", column.colname);
+    }
+    refuse_if(column.coll_clause, "COLLATE on a column");
+    schema.push_back({column.colname, type_of(*column.type_name)});
+    for (const Node* node : MILLRACE_LIST(column, constraints)) {
+      if (node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL) {
+        schema.back().not_null = true;
+      } else if (node->constraint->contype != PG_QUERY__CONSTR_TYPE__CONSTR_NULL) {
+        add(*node->constraint, {column.colname});
+      }
+    }
+  }
+
+  void add(const PgQuery__Constraint& constraint, std::vector<std::string> columns) {
+    refuse_if(constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT, "DEFAULT");
+    refuse_if(constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY,
+              "a constraint other than PRIMARY KEY and NOT NULL (CHECK, UNIQUE, REFERENCES, GENERATED)");
+    if (!key_names.empty()) throw bad_definition("multiple primary keys are not allowed");
+    key_names = std::move(columns);
+  }
+
+  std::vector<uint32_t> finish_key() {
+    if (key_names.empty()) return {};
+    std::vector<uint32_t> key = listed_columns(schema, key_names);
+    for (const uint32_t column : key) schema[column].not_null = true;
+    return key;
+  }
+
+  Schema schema;
+  std::vector<std::string> key_names;
+};
+
+Columns columns_of(const PgQuery__CreateStmt& create) {
+  Columns columns;
+  for (const Node* element : MILLRACE_LIST(create, table_elts)) {
+    if (is(element, PG_QUERY__NODE__NODE_COLUMN_DEF)) {
+      columns.add(*element->column_def);
+    } else if (is(element, PG_QUERY__NODE__NODE_CONSTRAINT)) {
+      columns.add(*element->constraint, strings_of(MILLRACE_LIST(*element->constraint, keys)));
+    } else {
+      unsupported(describe(*element));
+    }
+    if (columns.schema.size() > kTableColumnsMax) {
+      throw Error(sqlstate::kLimitExceeded, "a table can have at most {} columns", kTableColumnsMax);
+    }
+  }
+  if (columns.schema.empty()) throw bad_definition("a table needs at least one column");
+  return columns;
+}
+
+uint32_t column_of_type(const Schema& schema, const Option& option, Type type) {
+  const uint32_t column = listed_columns(schema, {option.value.value_or("")}).front();
+  if (schema[column].type != type)
+    throw bad_definition("the column in {} must have type {}", option.name, type.name());
+  return column;
+}
+
+// Without a value, the option returns to its default.
+void set_option(TableDef& table, const Option& option) {
+  const TableOptions defaults;
+  TableOptions& options = table.options;
+  const auto positive_or_never = [&](std::optional<Duration> initial) -> std::optional<Duration> {
+    if (!option.value) return initial;
+    if (option.value == "never" || option.value == "forever") return std::nullopt;
+    const Duration length = duration_of(option);
+    if (length == 0s) throw Error(sqlstate::kInvalidParameter, "{} must be longer than zero", option.name);
+    return length;
+  };
+  if (option.name == "lateness") {
+    options.lateness = option.value ? duration_of(option) : defaults.lateness;
+  } else if (option.name == "max_ahead") {
+    options.max_ahead = option.value ? duration_of(option) : defaults.max_ahead;
+  } else if (option.name == "retention") {
+    options.retention = positive_or_never(defaults.retention);
+  } else if (option.name == "feed_timeout") {
+    options.feed_timeout = positive_or_never(defaults.feed_timeout);
+  } else if (option.name == "idle_advance") {
+    options.idle_advance = positive_or_never(defaults.idle_advance);
+  } else if (option.name == "open_column") {
+    options.open_column =
+        option.value ? std::optional(column_of_type(table.schema, option, expr::kJsonb)) : std::nullopt;
+  } else if (option.name == "event_time" || option.name == "partitions") {
+    unsupported(fmt::format("changing a table's {}", option.name));
+  } else {
+    throw Error(sqlstate::kInvalidParameter,
+                "unrecognized table option \"{}\"; there are event_time, lateness, retention, partitions, "
+                "open_column, "
+                "max_ahead, feed_timeout and idle_advance",
+                option.name);
+  }
+}
+
+std::vector<Option> options_with_values(Nodes definitions) {
+  std::vector<Option> options = options_of(definitions);
+  for (const Option& option : options) {
+    if (!option.value) throw Error(sqlstate::kInvalidParameter, "option \"{}\" needs a value", option.name);
+  }
+  return options;
+}
+
+std::vector<uint32_t> hash_key_of(const TableDef& table, const PgQuery__PartitionSpec* spec) {
+  if (!spec) {
+    std::vector<uint32_t> rest = table.key;
+    if (rest.size() > 1) std::erase(rest, table.event_time);
+    return rest;
+  }
+  refuse_if(std::string_view(spec->strategy) != "hash", "partitioning other than by HASH");
+  std::vector<std::string> names;
+  for (const Node* element : MILLRACE_LIST(*spec, part_params)) {
+    refuse_if(element->partition_elem->expr, "partitioning by an expression");
+    names.emplace_back(element->partition_elem->name);
+  }
+  std::vector<uint32_t> columns = listed_columns(table.schema, names);
+  for (const uint32_t column : columns) {
+    if (std::ranges::count(table.key, column) > 0) continue;
+    throw bad_definition("PARTITION BY column \"{}\" is not in the primary key", table.schema[column].name);
+  }
+  return columns;
+}
+
+catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateStmt& create) {
+  std::optional<uint32_t> event_time;
+  int64_t partitions = 0;
+  for (const Option& option : options_with_values(MILLRACE_LIST(create, options))) {
+    if (option.name == "event_time") {
+      event_time = column_of_type(table.schema, option, expr::kTimestamp);
+    } else if (option.name == "partitions") {
+      partitions = format::parse_integer(*option.value, TypeId::kInteger);
+      if (partitions < 1) throw Error(sqlstate::kInvalidParameter, "a table needs at least one partition");
+    } else {
+      set_option(table, option);
+    }
+  }
+  if (!event_time) throw bad_definition("a table with options or partitions needs the option event_time");
+  if (std::ranges::count(table.key, *event_time) == 0) {
+    throw bad_definition("a stream table needs a primary key that includes its event time, \"{}\"",
+                         table.schema[*event_time].name);
+  }
+  table.event_time = *event_time;
+  table.hash_key = hash_key_of(table, create.partspec);
+  return {std::move(table), static_cast<uint32_t>(partitions)};
+}
+
+// Returns whether the column is new.
+bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTableCmd& command) {
+  const PgQuery__ColumnDef& column = *command.def->column_def;
+  if (find_field(schema, column.colname)) {
+    const Error exists(code::kDuplicateColumn, "column \"{}\" already exists", column.colname);
+    if (!command.missing_ok) throw Error(exists);
+    session.notice_skipping(exists);
+    return false;
+  }
+  Columns added;
+  added.add(column);
+  refuse_if(added.schema.front().not_null || !added.key_names.empty(),
+            "adding a column that is NOT NULL or a key");
+  if (schema.size() >= kTableColumnsMax)
+    throw Error(sqlstate::kLimitExceeded, "a table can have at most {} columns", kTableColumnsMax);
+  schema.push_back(added.schema.front());
+  return true;
+}
+
+[[noreturn]] void refuse_alteration() {
+  unsupported("ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table,");
+}
+
+catalog::Change altered(SessionState& session, TableDef table, Nodes commands) {
+  for (const Node* node : commands) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
+      add_column(session, table.schema, command);
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions) {
+      for (const Option& option : options_with_values(items_of(*command.def))) set_option(table, option);
+    } else if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
+      for (const Option& option : options_of(items_of(*command.def))) set_option(table, {option.name});
+    } else {
+      refuse_alteration();
+    }
+  }
+  return catalog::AlterTable{std::move(table)};
+}
+
+catalog::Change altered(SessionState& session, catalog::ReferenceTable table, Nodes commands) {
+  for (const Node* node : commands) {
+    if (node->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) refuse_alteration();
+    if (!add_column(session, table.columns, *node->alter_table_cmd)) continue;
+    table.rows.columns.push_back(Column::all_null(table.columns.back().type, table.rows.rows));
+  }
+  return catalog::ReplaceReferenceTable{std::move(table)};
+}
+
+}  // namespace
+
+Duration duration_of(const Option& option) {
+  return duration_of(format::parse_interval(option.value.value_or("")), option.name);
+}
+
+partition::TablePtr stream_table(const catalog::State& state, const std::string& name) {
+  if (partition::TablePtr table = catalog::find(state.tables, name)) return table;
+  if (!state.has_relation(name)) throw undefined_relation(name);
+  throw Error(code::kWrongObjectType, "\"{}\" is not a stream table", name);
+}
+
+Task<std::string> create_table(SessionState& session, Binder& binder, const PgQuery__CreateStmt& create) {
+  binder.environment.require(Right::kAdmin);
+  refuse_if(create.n_inh_relations > 0 || create.of_typename, "INHERITS, PARTITION OF or OF");
+  refuse_if(std::string_view(create.relation->relpersistence) != "p", "a TEMPORARY or UNLOGGED table");
+  Columns columns = columns_of(create);
+  const std::vector<uint32_t> key = columns.finish_key();
+  const std::string name = relation_name(*create.relation);
+  catalog::Change change;
+  if (create.n_options > 0 || create.partspec) {
+    change = define_stream_table({.name = name, .schema = columns.schema, .key = key}, create);
+  } else {
+    const Batch none = BatchBuilder(types_of(columns.schema)).view();
+    change =
+        catalog::CreateReferenceTable{{.name = name, .columns = columns.schema, .key = key, .rows = none}};
+  }
+  co_await change_catalog(session, std::move(change), create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_return "CREATE TABLE";
+}
+
+Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
+  refuse_if(alter.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER of anything but a table or user");
+  const Environment& environment = binder.environment;
+  const std::string name = relation_name(*alter.relation);
+  if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {
+    environment.require(Right::kAdmin, reference->id, name);
+    co_await change_catalog(session, altered(session, *reference, MILLRACE_LIST(alter, cmds)));
+  } else if (alter.missing_ok && !environment.catalog->has_relation(name)) {
+    session.notice_skipping(undefined_relation(name));
+  } else {
+    const partition::TablePtr table = stream_table(*environment.catalog, name);
+    environment.require(Right::kAdmin, table->id, name);
+    co_await change_catalog(session, altered(session, *table, MILLRACE_LIST(alter, cmds)));
+  }
+  co_return "ALTER TABLE";
+}
+
+}  // namespace millrace::query

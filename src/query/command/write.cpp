@@ -1,0 +1,141 @@
+// INSERT, UPDATE, DELETE and CALL.
+#include "column/kernels.h"
+#include "expr/evaluator.h"
+#include "partition/clock/client.h"
+#include "query/command/rowset.h"
+#include "query/command/writer.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits) {
+  const std::unique_ptr<Writer> writer = open_writer(session, target);
+  Rowset rows(session, std::move(plan), traits);
+  while (std::optional<Batch> batch = co_await rows.next()) co_await writer->write(std::move(*batch));
+  co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
+}
+
+Task<ExecutionPtr> change_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
+                               bool deletes) {
+  session.check_writable();
+  Rowset result(session, std::move(plan), traits);
+  Batch rows = co_await result.all();
+  const Expr chosen = expr::column(rows.columns.size() - 1, expr::kBoolean);
+  const size_t count = true_rows(rows.columns.back()).size();
+  if (deletes) rows = rows.take(expr::Evaluator(expr::call("not", {chosen})).filter(rows));
+  rows.columns.pop_back();
+  if (count > 0) co_await replace_rows(session, *target.reference, std::move(rows));
+  co_return completed(fmt::format("{} {}", deletes ? "DELETE" : "UPDATE", count));
+}
+
+Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
+  const Target target(binder, table);
+  refuse_if(target.stream != nullptr, "UPDATE or DELETE on a stream table, which is append-only,");
+  Plan plan = bind_update(binder, table, assignments, where);
+  return {{},
+          [target, plan = std::move(plan), traits = PlanTraits(binder),
+           deletes = assignments.empty()](SessionState& session) mutable {
+            return change_rows(session, target, std::move(plan), traits, deletes);
+          }};
+}
+
+struct Procedure {
+  std::string_view name;
+  std::string_view signature;
+  std::vector<Type> types;  // After the table's name.
+  Task<> (*run)(partition::Router&, partition::TableId, std::span<const Expr> args);
+};
+
+Timestamp time_of(const Expr& value) { return timestamp(value.as<int64_t>()); }
+
+const Procedure& find_procedure(std::string_view name) {
+  using partition::Router;
+  using partition::TableId;
+  using Args = std::span<const Expr>;
+  static const std::vector<Procedure> kProcedures{
+      {"seal",
+       "table, through",
+       {expr::kTimestamp},
+       [](Router& router, TableId table, Args args) {
+         return partition::seal(router, table, time_of(args[0]));
+       }},
+      {"open_feed",
+       "table, feed",
+       {expr::kText},
+       [](Router& router, TableId table, Args args) {
+         return partition::open_feed(router, table, *args[0].value);
+       }},
+      {"close_feed",
+       "table, feed",
+       {expr::kText},
+       [](Router& router, TableId table, Args args) {
+         return partition::close_feed(router, table, *args[0].value);
+       }},
+      {"restate",
+       "table, from, to",
+       {expr::kTimestamp, expr::kTimestamp},
+       [](Router& router, TableId table, Args args) {
+         return partition::restate(router, table, {time_of(args[0]), time_of(args[1])});
+       }},
+  };
+  const auto found = std::ranges::find(kProcedures, name, &Procedure::name);
+  if (found == kProcedures.end()) throw Error(code::kUndefinedFunction, "procedure {} does not exist", name);
+  return *found;
+}
+
+Task<ExecutionPtr> call_procedure(SessionState& session, const Environment& environment,
+                                  const Procedure& procedure, std::vector<Expr> args) {
+  session.check_writable();
+  if (std::ranges::any_of(args, &Expr::is_null)) {
+    throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
+  }
+  const partition::TablePtr table = stream_table(*environment.catalog, *args.front().value);
+  environment.require(Right::kWrite, table->id, table->name);
+  co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
+  session.note_write();
+  co_return completed("CALL");
+}
+
+}  // namespace
+
+Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
+  refuse_if(insert.on_conflict_clause, "ON CONFLICT");
+  refuse_if(insert.n_returning_list > 0, "RETURNING");
+  const Target target(binder, *insert.relation);
+  Plan plan = bind_insert(binder, insert, target.columns());
+  return {{}, [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
+            return insert_rows(session, target, std::move(plan), traits);
+          }};
+}
+
+Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {
+  refuse_if(update.n_from_clause > 0 || update.n_returning_list > 0 || update.with_clause,
+            "FROM, RETURNING or WITH in UPDATE");
+  return change_command(binder, *update.relation, MILLRACE_LIST(update, target_list), update.where_clause);
+}
+
+Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal) {
+  refuse_if(removal.n_using_clause > 0 || removal.n_returning_list > 0 || removal.with_clause,
+            "USING, RETURNING or WITH in DELETE");
+  return change_command(binder, *removal.relation, {}, removal.where_clause);
+}
+
+Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
+  const Procedure& procedure = find_procedure(strings_of(MILLRACE_LIST(*call.funccall, funcname)).back());
+  const Nodes nodes = MILLRACE_LIST(*call.funccall, args);
+  if (nodes.size() != procedure.types.size() + 1) {
+    throw Error(code::kUndefinedFunction, "the arguments of {} are ({})", procedure.name,
+                procedure.signature);
+  }
+  std::vector<Expr> args;
+  for (const Node* node : nodes) {
+    const Type type = args.empty() ? expr::kText : procedure.types[args.size() - 1];
+    args.push_back(binder.constant(*node, type, "CALL").value_or(expr::null()));
+  }
+  return {{}, [&binder, &procedure, args](SessionState& session) {
+            return call_procedure(session, binder.environment, procedure, args);
+          }};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,34 @@
+// Where the rows of an INSERT or COPY go.
+#pragma once
+
+#include "query/command/command.h"
+
+namespace millrace::query {
+
+// A table that the user may write to.
+struct Target {
+  Target(const Binder& binder, const PgQuery__RangeVar& relation);
+
+  const Schema& columns() const { return stream ? stream->schema : reference->columns; }
+
+  partition::TablePtr stream;
+  std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
+};
+
+class Writer {
+ public:
+  virtual ~Writer() = default;
+
+  // The rows have all of the table's columns. Waits while too much is unacknowledged.
+  virtual Task<> write(Batch rows) = 0;
+  virtual Task<> write_invalid(std::vector<std::string> raw_rows) = 0;
+  // Returns the number of rows that are in the table. Throws, or warns, if that is not all of them.
+  virtual Task<uint64_t> finish() = 0;
+};
+
+std::unique_ptr<Writer> open_writer(SessionState& session, const Target& target);
+
+// Checks a reference table's new rows, and stores them. Throws kChangedMeanwhile if `table` is out of date.
+Task<> replace_rows(SessionState& session, catalog::ReferenceTable table, Batch rows);
+
+}  // namespace millrace::query

@@ -1,0 +1,40 @@
+// What all of a node's statements share.
+#pragma once
+
+#include "catalog/service.h"
+#include "feed/client.h"
+#include "partition/host.h"
+#include "query/exec/admission.h"
+#include "query/exec/memory.h"
+#include "query/service.h"
+#include "window/service.h"
+
+namespace millrace::query {
+
+class Inbox;
+
+struct Engine {
+  Runtime& runtime() const { return rpc.runtime(); }
+  partition::Router& router() const { return feeds.router(); }
+
+  // The catalog with every change that finished before the call; or, while its group is down, this node's
+  // copy.
+  Task<std::shared_ptr<const catalog::State>> fresh_catalog();
+
+  Rpc& rpc;
+  catalog::Service& catalog;
+  partition::Host& partitions;
+  feed::Client& feeds;
+  window::Service& windows;
+
+  std::vector<VirtualTable> virtual_tables;
+
+  std::shared_ptr<QueryMemory::Pool> memory_pool = std::make_shared<QueryMemory::Pool>();
+  Admission admission{runtime()};
+  // Where the rows of running fragments go, by the number that the request carried.
+  std::map<uint64_t, std::shared_ptr<Inbox>> inboxes;
+  Instant catalog_down_until;
+  std::vector<std::shared_ptr<void>> handlers;
+};
+
+}  // namespace millrace::query

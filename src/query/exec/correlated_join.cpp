@@ -1,0 +1,123 @@
+// A correlated subquery, or LATERAL. Each distinct tuple of outer values gets a number and one run of the
+// subplan; an ordinary join on that number does the rest.
+#include "column/builder.h"
+#include "expr/group_table.h"
+#include "expr/rewrite.h"
+#include "query/engine.h"
+#include "query/exec/sources.h"
+#include "query/exec/stage.h"
+
+namespace millrace::query {
+namespace {
+
+class CorrelatedJoin : public Stream {
+ public:
+  CorrelatedJoin(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types, Join join)
+      : run_(run),
+        input_(std::move(input)),
+        types_(std::move(types)),
+        correlations_(std::exchange(join.correlations, {})),
+        right_(std::move(join.right)),
+        holding_(run.memory) {
+    std::vector<Expr> values;
+    for (const Join::Correlation& correlation : correlations_) values.push_back(correlation.value);
+    outer_values_ = expr::Projection(values);
+    value_types_ = types_of_values(values);
+    plan_join(std::move(join));
+    forget();
+  }
+
+  Task<std::optional<Batch>> next() override {
+    while (true) {
+      if (joined_) {
+        if (std::optional<Batch> batch = co_await joined_->next()) co_return batch;
+      }
+      std::optional<Batch> left = co_await input_->next();
+      if (!left) co_return std::nullopt;
+      co_await start(std::move(*left));
+    }
+  }
+
+ private:
+  // Puts the number after the left columns and after the right ones, joins on it, and drops it again.
+  void plan_join(Join join) {
+    const auto width = static_cast<uint32_t>(types_.size());
+    const std::vector<Type> output = types_after(join, types_);
+    const auto past_number = [&](uint32_t index) { return index < width ? index : index + 1; };
+    Op& op = ops_.emplace_back(std::move(join));
+    for_each_expr(op, [&](Expr& value) { value = expr::remap_columns(value, past_number); });
+    Join& numbered = std::get<Join>(op);
+    numbered.left_keys.push_back(expr::column(width, expr::kInteger));
+    numbered.right_keys.push_back(expr::column(width + 1 + numbered.right_types.size(), expr::kInteger));
+    numbered.right_types.push_back(expr::kInteger);
+    types_.push_back(expr::kInteger);
+
+    Project project;
+    for (uint32_t i = 0; i < output.size(); ++i)
+      project.values.push_back(expr::column(past_number(i), output[i]));
+    ops_.emplace_back(std::move(project));
+  }
+
+  void forget() {
+    tuples_.emplace(value_types_);
+    results_.clear();
+    holding_.set(0);
+  }
+
+  Task<> start(Batch left) {
+    if (holding_.bytes() > run_.memory->limit_bytes() / 4) forget();
+    Rows numbers;
+    tuples_->assign(outer_values_.evaluate(left), numbers);
+    while (results_.size() < tuples_->size()) results_.push_back(co_await run_right(results_.size()));
+
+    Join& join = std::get<Join>(ops_.front());
+    BatchBuilder right(join.right_types);
+    for (const uint32_t number : std::set(numbers.begin(), numbers.end())) {
+      Batch rows = results_[number];
+      rows.columns.push_back(expr::repeat(expr::constant(expr::kInteger, number), rows.rows));
+      right.append(rows);
+    }
+    join.right_rows = right.view();
+    ColumnBuilder number_column(expr::kInteger);
+    std::ranges::copy(numbers, number_column.extend<int32_t>(numbers.size()));
+    left.columns.push_back(number_column.view());
+    joined_ = open_pipeline(run_, open_rows(std::move(left)), types_, ops_);
+  }
+
+  Task<Batch> run_right(size_t number) {
+    // A subplan over little data never waits, and thousands in a row would hold up the event loop.
+    const Future<> turn(run_.engine.runtime());
+    run_.engine.runtime().post([turn] { turn.set(); });
+    co_await turn;
+
+    Plan plan = *right_;
+    const Batch tuples = tuples_->keys();
+    for (size_t i = 0; i < correlations_.size(); ++i) {
+      substitute(plan, correlations_[i].parameter, expr::constant(tuples.columns[i], number));
+    }
+    co_return co_await collect(run_, std::move(plan), holding_);
+  }
+
+  Run& run_;
+  std::unique_ptr<Stream> input_;
+  std::vector<Type> types_;
+  std::vector<Join::Correlation> correlations_;
+  Subplan right_;
+  expr::Projection outer_values_;
+  std::vector<Type> value_types_;
+  std::vector<Op> ops_;
+
+  std::optional<expr::GroupTable> tuples_;
+  std::vector<Batch> results_;  // By the tuple's number.
+  Holding holding_;
+  std::unique_ptr<Stream> joined_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> open_correlated_join(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
+                                             Join join) {
+  return std::make_unique<CorrelatedJoin>(run, std::move(input), std::move(types), std::move(join));
+}
+
+}  // namespace millrace::query

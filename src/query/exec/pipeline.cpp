@@ -1,0 +1,96 @@
+#include "query/exec/pipeline.h"
+
+#include "query/overloaded.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr size_t kLightBytes = 32 << 10;
+// Many partial aggregates run side by side for one query.
+constexpr size_t kPartialShare = 32;
+
+size_t weight_of(const Batch& batch) { return batch.rows + batch.memory_bytes(); }
+
+Sort sort_for(const Window& window) {
+  Sort sort;
+  for (const Expr& key : window.partition) sort.keys.push_back({key});
+  sort.keys.insert(sort.keys.end(), window.order.begin(), window.order.end());
+  return sort;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input,
+                   const std::shared_ptr<QueryMemory>& memory)
+    : holding_(memory) {
+  for (const Op& op : ops) {
+    stages_.push_back(std::visit(Overloaded{
+                                     [&](const Aggregate& groups) {
+                                       return make_stage(groups, memory->limit_bytes() / kPartialShare);
+                                     },
+                                     [&](const Sort& sort) { return make_stage(sort, input); },
+                                     [&](const Join& join) {
+                                       weight_ += weight_of(join.right_rows);
+                                       return make_stage(join, input);
+                                     },
+                                     [&](const Window& window) {
+                                       if (const Sort sort = sort_for(window); !sort.keys.empty())
+                                         stages_.push_back(make_stage(sort, input));
+                                       return make_stage(window, input);
+                                     },
+                                     [](const auto& simple) { return make_stage(simple); },
+                                 },
+                                 op));
+    input = types_after(op, std::move(input));
+  }
+}
+
+bool Pipeline::is_light() const { return weight_ <= kLightBytes; }
+
+void Pipeline::feed(std::optional<Batch> input) {
+  needs_input_ = false;
+  input_ended_ = !input;
+  if (input && is_light()) weight_ += weight_of(*input);
+  input_ = std::move(input);
+}
+
+std::optional<Batch> Pipeline::step() {
+  // The stage nearest to the end goes first, so that each is empty before it is given more.
+  size_t first_live = stages_.size();
+  bool exhausted = input_ended_;
+  while (first_live > 0) {
+    Stage& stage = *stages_[--first_live];
+    if (std::optional<Chunk> chunk = stage.pull()) return hand_on(std::move(*chunk), first_live + 1);
+    if (first_live < finished_ || stage.satisfied()) {
+      exhausted = true;
+      ++first_live;
+      break;
+    }
+  }
+  if (exhausted) {
+    ended_ = first_live == stages_.size();
+    finished_ = first_live + 1;
+    if (!ended_) stages_[first_live]->finish();
+  } else if (input_) {
+    return hand_on({*std::exchange(input_, std::nullopt)}, 0);
+  } else {
+    needs_input_ = true;
+  }
+  return std::nullopt;
+}
+
+std::optional<Batch> Pipeline::hand_on(Chunk chunk, size_t stage) {
+  weight_ += chunk.size();
+  std::optional<Batch> output;
+  if (chunk.size() > 0 && stage == stages_.size()) {
+    output = std::move(chunk).dense();
+  } else if (chunk.size() > 0) {
+    stages_[stage]->push(std::move(chunk));
+  }
+  size_t bytes = 0;
+  for (const std::unique_ptr<Stage>& each : stages_) bytes += each->memory_bytes();
+  if (bytes != holding_.bytes()) holding_.set(bytes);
+  return output;
+}
+
+}  // namespace millrace::query

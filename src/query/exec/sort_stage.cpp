@@ -1,0 +1,163 @@
+// Sorts in runs and merges them, so that no step is long. With a limit or DISTINCT ON it drops, as it goes,
+// the rows that can no longer be part of the result.
+#include <algorithm>
+
+#include "column/builder.h"
+#include "column/kernels.h"
+#include "query/exec/stage.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr size_t kRunRows = size_t{1} << 17;
+
+class SortStage : public Stage {
+ public:
+  SortStage(const Sort& sort, std::span<const Type> input)
+      : sort_(sort), width_(input.size()), limit_(sort.limit.value_or(UINT64_MAX)) {
+    std::vector<Expr> held;
+    for (const Type type : input) held.push_back(expr::column(held.size(), type));
+    for (const Order& key : sort.keys) {
+      const auto place = static_cast<uint32_t>(std::ranges::find(held, key.value) - held.begin());
+      if (place == held.size()) held.push_back(key.value);
+      keys_.push_back({place, key.descending, key.nulls_first});
+    }
+    types_ = types_of_values(held);
+    with_keys_ = expr::Projection(held);
+    rows_.emplace(types_);
+  }
+
+  void push(Chunk input) override {
+    if (contender_) input.rows = contender_->filter(input.batch, input.selection());
+    if (input.size() == 0) return;
+    rows_->append(with_keys_.evaluate(input.batch, input.selection()));
+    if (sort_.batches_in_order && rows_->size() >= limit_) return finish();
+    if (rows_->size() / 2 >= std::max<uint64_t>(limit_, 128) && limit_ <= kRunRows) return shrink();
+    if (rows_->size() - sorted_ < kRunRows) return;
+    end_run();
+    if (sort_.distinct_keys > 0 && rows_->size() >= 4 * shrunk_to_) shrink();
+  }
+
+  void finish() override {
+    start_merge();
+    merging_ = true;
+  }
+
+  std::optional<Chunk> pull() override {
+    if (!merging_ || runs_.empty() || given_ == limit_) return std::nullopt;
+    const Batch payload{{all_.columns.begin(), all_.columns.begin() + width_}, all_.rows};
+    return Chunk{payload.take(merge(kStepRows))};
+  }
+
+  bool satisfied() const override { return merging_; }
+  size_t memory_bytes() const override { return rows_->memory_bytes() + sorted_ * sizeof(uint32_t); }
+
+ private:
+  // Row numbers in reverse order, so that the next is at the back.
+  using Run = Rows;
+
+  void end_run() {
+    if (sorted_ == rows_->size()) return;
+    Run run = sorted_rows(rows_->view().slice(sorted_, rows_->size()), keys_);
+    for (uint32_t& row : run) row += sorted_;
+    std::ranges::reverse(run);
+    runs_.push_back(std::move(run));
+    sorted_ = rows_->size();
+  }
+
+  // Orders the heap of runs.
+  auto comes_later() const {
+    return [this](const Run& a, const Run& b) {
+      for (const SortKey& key : keys_) {
+        const Column& column = all_.columns[key.column];
+        const int order = compare_values(column, a.back(), column, b.back());
+        if (order == 0) continue;
+        const bool has_null = column.is_null(a.back()) || column.is_null(b.back());
+        return (order > 0) != (has_null ? key.nulls_first : key.descending);
+      }
+      return a.back() > b.back();
+    };
+  }
+
+  void start_merge() {
+    end_run();
+    all_ = rows_->view();
+    distinct_columns_.clear();
+    for (size_t i = 0; i < sort_.distinct_keys; ++i)
+      distinct_columns_.push_back(all_.columns[keys_[i].column]);
+    std::ranges::make_heap(runs_, comes_later());
+    previous_.reset();
+    given_ = 0;
+  }
+
+  // Those of the next `count` rows that belong to the result.
+  Rows merge(size_t count) {
+    Rows merged;
+    for (; count > 0 && !runs_.empty() && given_ < limit_; --count) {
+      std::ranges::pop_heap(runs_, comes_later());
+      const uint32_t row = runs_.back().back();
+      runs_.back().pop_back();
+      if (runs_.back().empty()) {
+        runs_.pop_back();
+      } else {
+        std::ranges::push_heap(runs_, comes_later());
+      }
+      if (sort_.distinct_keys > 0 && previous_ && rows_equal(distinct_columns_, *previous_, row)) continue;
+      merged.push_back(row);
+      previous_ = row;
+      ++given_;
+    }
+    return merged;
+  }
+
+  void shrink() {
+    start_merge();
+    const Rows kept = merge(SIZE_MAX);
+    if (!kept.empty() && kept.size() == limit_) set_contender(kept.back());
+    rows_.emplace(types_);
+    rows_->append(all_, kept);
+    all_ = {};
+    sorted_ = shrunk_to_ = kept.size();
+    runs_.clear();
+    if (kept.empty()) return;
+    runs_.push_back(row_range(0, kept.size()));
+    std::ranges::reverse(runs_.back());
+  }
+
+  // From now on a row matters only if its first key is no worse than that of the last row kept.
+  void set_contender(uint32_t last) {
+    const Order& key = sort_.keys.front();
+    const Column& values = all_.columns[keys_.front().column];
+    if (values.is_null(last)) return;
+    Expr good = expr::call(key.descending ? ">=" : "<=", {key.value, expr::constant(values, last)});
+    if (key.nulls_first) good = expr::call("is not false", {std::move(good)});
+    contender_.emplace(good);
+  }
+
+  Sort sort_;
+  size_t width_;
+  uint64_t limit_;
+  std::vector<SortKey> keys_;
+  std::vector<Type> types_;  // The input's, then those of the keys that are computed.
+  expr::Projection with_keys_;
+  std::optional<expr::Evaluator> contender_;
+
+  std::optional<BatchBuilder> rows_;
+  size_t sorted_ = 0;  // The rows before this are in runs.
+  size_t shrunk_to_ = 0;
+  std::vector<Run> runs_;
+
+  bool merging_ = false;
+  Batch all_;
+  std::vector<Column> distinct_columns_;
+  std::optional<uint32_t> previous_;
+  uint64_t given_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input) {
+  return std::make_unique<SortStage>(sort, input);
+}
+
+}  // namespace millrace::query

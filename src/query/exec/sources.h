@@ -1,0 +1,29 @@
+// The streams that plans start from.
+#pragma once
+
+#include "query/exec/stream.h"
+#include "query/plan/fragment.h"
+#include "window/service.h"
+
+namespace millrace::query {
+
+std::unique_ptr<Stream> open_rows(Batch rows);
+std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute);
+std::unique_ptr<Stream> open_values(Values values, std::vector<Type> types);
+std::unique_ptr<Stream> open_series(const Series& series);
+std::unique_ptr<Stream> open_append(Run& run, Append append);
+
+// Runs a fragment on the leaders of its partitions, and gives each partition's results exactly once.
+std::unique_ptr<Stream> open_fragment(Run& run, Fragment fragment);
+
+// Gives one batch for each window: the view's columns, then window_status.
+std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
+
+Schema subscription_columns(const catalog::ViewDef& view);
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request);
+
+// Runs a join's right side once for each distinct value of its correlations.
+std::unique_ptr<Stream> open_correlated_join(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types,
+                                             Join join);
+
+}  // namespace millrace::query

@@ -1,0 +1,55 @@
+// Operators as they run: plain computation, which works the same on any node and any thread.
+#pragma once
+
+#include "expr/evaluator.h"
+#include "query/plan/op.h"
+
+namespace millrace::query {
+
+// The most rows that a stage makes in one step.
+inline constexpr size_t kStepRows = 8192;
+
+// Rows of a batch. A filter passes on its choice, so that only the columns still needed are copied.
+struct Chunk {
+  Batch batch;
+  std::optional<Rows> rows;
+
+  size_t size() const { return rows ? rows->size() : batch.rows; }
+  expr::Selection selection() const { return rows ? expr::Selection(*rows) : std::nullopt; }
+  Batch dense() && { return rows ? batch.take(*rows) : std::move(batch); }
+};
+
+// Each call is one short step.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  // Only after pull() has given nothing. The chunk has rows.
+  virtual void push(Chunk input) = 0;
+  // There is no more input.
+  virtual void finish() {}
+  // Nothing if it needs input or has ended. A chunk without rows means that it is still at work.
+  virtual std::optional<Chunk> pull() = 0;
+  // Whether more input would make no difference.
+  virtual bool satisfied() const { return false; }
+  virtual size_t memory_bytes() const { return 0; }
+};
+
+std::unique_ptr<Stage> make_stage(const Filter& filter);
+std::unique_ptr<Stage> make_stage(const Project& project);
+std::unique_ptr<Stage> make_stage(const Limit& limit);
+std::unique_ptr<Stage> make_stage(const Distinct& distinct);
+std::unique_ptr<Stage> make_stage(const Hop& hop);
+// A partial aggregate hands over what it has whenever that exceeds `partial_bytes_max`.
+std::unique_ptr<Stage> make_stage(const Aggregate& aggregate, size_t partial_bytes_max);
+std::unique_ptr<Stage> make_stage(const Sort& sort, std::span<const Type> input);
+std::unique_ptr<Stage> make_stage(const Join& join, std::span<const Type> input);
+// Its input must be sorted by the window's partition and order.
+std::unique_ptr<Stage> make_stage(const Window& window, std::span<const Type> input);
+
+// `begin`, `begin` + 1, ... up to `end`.
+Rows row_range(size_t begin, size_t end);
+// Whether two rows agree in the given columns.
+bool rows_equal(std::span<const Column> columns, size_t a, size_t b);
+
+}  // namespace millrace::query

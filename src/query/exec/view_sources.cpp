@@ -1,0 +1,120 @@
+// A view's history, and subscriptions to it, as rows.
+#include <fmt/ranges.h>
+
+#include <deque>
+
+#include "column/builder.h"
+#include "query/engine.h"
+#include "query/errors.h"
+#include "query/exec/sources.h"
+#include "window/plan.h"
+
+namespace millrace::query {
+namespace {
+
+void add_constant(Batch& batch, const Expr& value) {
+  batch.columns.push_back(expr::repeat(value, batch.rows));
+}
+
+Expr text_or_null(std::string_view text) { return text.empty() ? expr::null(expr::kText) : expr::text(text); }
+
+class ViewStream : public Stream {
+ public:
+  ViewStream(Run& run, window::ReadRequest request)
+      : run_(run), reading_(run.engine.windows.read(std::move(request))) {}
+
+  Task<std::optional<Batch>> next() override {
+    std::optional<window::WindowResult> result = co_await reading_->next();
+    if (const std::optional<Error> missing = reading_->warning(); missing && !std::exchange(warned_, true)) {
+      run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
+    }
+    if (!result) co_return std::nullopt;
+    add_constant(result->rows, expr::text(name_of(result->status)));
+    co_return std::move(result->rows);
+  }
+
+ private:
+  Run& run_;
+  std::unique_ptr<window::Reading> reading_;
+  bool warned_ = false;
+};
+
+class SubscriptionStream : public Stream {
+ public:
+  SubscriptionStream(Run& run, window::SubscribeRequest request)
+      : outputs_(from_bytes<window::ViewPlan>(request.views.front()->plan).outputs),
+        subscription_(run.engine.windows.subscribe(std::move(request))) {}
+
+  Task<std::optional<Batch>> next() override {
+    while (ready_.empty()) {
+      const std::vector<window::EventPtr> events = co_await subscription_->next();
+      for (const window::EventPtr& event : events) {
+        if (event->type == window::Event::Type::kWindow) add(*event);
+      }
+    }
+    Batch rows = std::move(ready_.front());
+    ready_.pop_front();
+    co_return rows;
+  }
+
+ private:
+  void add(const window::Event& event) {
+    if (event.error) return add_rows(event, window_alone(event.window), false, true);
+    add_rows(event, event.removed, true, event.rows.rows == 0);
+    add_rows(event, event.rows, false, true);
+  }
+
+  // A row that is NULL except for the window's edges.
+  Batch window_alone(TimeRange window) const {
+    Batch row{.rows = 1};
+    for (const Expr& output : outputs_) {
+      const bool is_edge = output.is_column() && output.index < window::ViewPlan::kFirstKey;
+      const Timestamp edge = output.index == window::ViewPlan::kWindowStart ? window.begin : window.end;
+      add_constant(row, is_edge ? expr::constant(expr::kTimestamp, micros(edge)) : expr::null(output.type));
+    }
+    return row;
+  }
+
+  void add_rows(const window::Event& event, Batch rows, bool removed, bool ends_event) {
+    if (rows.rows == 0) return;
+    add_constant(rows, expr::text(name_of(event.status)));
+    add_constant(rows, expr::constant(expr::kBigint, int64_t{event.revision}));
+    add_constant(rows, expr::boolean(removed));
+    add_constant(rows, text_or_null(fmt::format("{}", fmt::join(event.missing_feeds, ","))));
+    add_constant(rows, text_or_null(event.error ? event.error->message() : ""));
+    // Resuming from a cursor skips its whole window, so only the window's last row has it.
+    ColumnBuilder cursors(expr::kText);
+    cursors.add_nulls(rows.rows - 1);
+    cursors.append(expr::repeat(text_or_null(ends_event ? event.cursor : "")), 0, 1);
+    rows.columns.push_back(cursors.view());
+    ready_.push_back(std::move(rows));
+  }
+
+  std::vector<Expr> outputs_;
+  std::unique_ptr<window::Subscription> subscription_;
+  std::deque<Batch> ready_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request) {
+  request.allow_incomplete = run.allow_incomplete;
+  return std::make_unique<ViewStream>(run, std::move(request));
+}
+
+Schema subscription_columns(const catalog::ViewDef& view) {
+  Schema columns = view.columns;
+  columns.insert(columns.end(), {{"window_status", expr::kText},
+                                 {"revision", expr::kBigint},
+                                 {"removed", expr::kBoolean},
+                                 {"missing_feeds", expr::kText},
+                                 {"error", expr::kText},
+                                 {"cursor", expr::kText}});
+  return columns;
+}
+
+std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request) {
+  return std::make_unique<SubscriptionStream>(run, std::move(request));
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,190 @@
+#include "query/exec/window_functions.h"
+
+#include <algorithm>
+
+#include "column/kernels.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using Edge = Frame::Edge;
+
+}  // namespace
+
+WindowBlock::WindowBlock(const Window& window, Batch sorted) : rows(std::move(sorted)), order(window.order) {
+  const Batch keys = expr::Projection(window.partition).evaluate(rows);
+  for (const Order& key : order) order_values.push_back(expr::Evaluator(key.value).evaluate(rows));
+  for (uint32_t row = 0; row < rows.rows; ++row) {
+    const bool new_partition = row == 0 || !rows_equal(keys.columns, row - 1, row);
+    if (new_partition) partition_starts.push_back(row);
+    if (new_partition || !rows_equal(order_values, row - 1, row)) group_starts.push_back(row);
+    partition_of.push_back(partition_starts.size() - 1);
+    group_of.push_back(group_starts.size() - 1);
+  }
+  partition_starts.push_back(rows.rows);
+  group_starts.push_back(rows.rows);
+}
+
+WindowFunction::WindowFunction(const WindowCall& call, const WindowBlock& block)
+    : call_(call),
+      block_(block),
+      args_(expr::Projection(call.args).evaluate(block.rows).columns),
+      offsets_{expr::Evaluator(call.frame.start.offset).evaluate(block.rows),
+               expr::Evaluator(call.frame.end.offset).evaluate(block.rows)} {
+  for (const bool is_end : {false, true}) {
+    const Edge edge = (is_end ? call.frame.end : call.frame.start).edge;
+    if (call.frame.unit != Frame::Unit::kRange || edge == Edge::kUnbounded || edge == Edge::kCurrent)
+      continue;
+    const Expr key = expr::assign(block.order.front().value, offsets_[is_end].type);
+    edge_keys_[is_end] = expr::Evaluator(key).evaluate(block.rows);
+  }
+  for (const expr::State& state : call.states) {
+    running_.emplace_back(state);
+    leaving_.emplace_back(state);
+  }
+}
+
+Column WindowFunction::compute(uint32_t begin, uint32_t end) {
+  if (!call_.states.empty()) return aggregate(begin, end);
+  auto add = &WindowFunction::add_position;
+  if (call_.name == "ntile") add = &WindowFunction::add_tile;
+  if (call_.name == "lag" || call_.name == "lead") add = &WindowFunction::add_neighbour;
+  if (call_.name.ends_with("_value")) add = &WindowFunction::add_from_frame;
+  ColumnBuilder out(call_.type);
+  for (uint32_t row = begin; row < end; ++row) (this->*add)(row, out);
+  return out.view();
+}
+
+WindowFunction::Span WindowFunction::partition(uint32_t row) const {
+  const uint32_t number = block_.partition_of[row];
+  return {block_.partition_starts[number], block_.partition_starts[number + 1]};
+}
+
+WindowFunction::Span WindowFunction::frame(uint32_t row) const {
+  const uint32_t begin = frame_edge(row, false);
+  return {begin, std::max(begin, frame_edge(row, true))};
+}
+
+uint32_t WindowFunction::frame_edge(uint32_t row, bool is_end) const {
+  const Edge edge = (is_end ? call_.frame.end : call_.frame.start).edge;
+  const Span all = partition(row);
+  if (edge == Edge::kUnbounded) return is_end ? all.end : all.begin;
+  if (edge != Edge::kCurrent && call_.frame.unit == Frame::Unit::kRange) return edge_by_value(row, is_end);
+
+  int64_t steps =
+      edge == Edge::kCurrent ? 0 : std::min<int64_t>(offsets_[is_end].as<int64_t>()[row], UINT32_MAX);
+  steps = (edge == Edge::kPreceding ? -steps : steps) + is_end;
+  if (call_.frame.unit == Frame::Unit::kRows) return std::clamp<int64_t>(row + steps, all.begin, all.end);
+  return block_.group_starts[std::clamp<int64_t>(block_.group_of[row] + steps, block_.group_of[all.begin],
+                                                 block_.group_of[all.end - 1] + 1)];
+}
+
+uint32_t WindowFunction::edge_by_value(uint32_t row, bool is_end) const {
+  const Column& values = block_.order_values.front();
+  if (values.is_null(row)) return block_.group_starts[block_.group_of[row] + is_end];
+  const Order& order = block_.order.front();
+  const auto is_before_edge = [&](uint32_t other) {
+    if (values.is_null(other)) return order.nulls_first;
+    const int difference = compare_values(edge_keys_[is_end], other, offsets_[is_end], row);
+    return difference == 0 ? is_end : (difference > 0) == order.descending;
+  };
+  Span unsure = partition(row);
+  while (unsure.begin < unsure.end) {
+    const uint32_t middle = unsure.begin + (unsure.end - unsure.begin) / 2;
+    if (is_before_edge(middle)) {
+      unsure.begin = middle + 1;
+    } else {
+      unsure.end = middle;
+    }
+  }
+  return unsure.begin;
+}
+
+void WindowFunction::add_position(uint32_t row, ColumnBuilder& out) const {
+  const Span all = partition(row);
+  const uint32_t group = block_.group_of[row];
+  const int64_t before_peers = block_.group_starts[group] - all.begin;
+  const double size = all.end - all.begin;
+  if (call_.name == "row_number") return out.add<int64_t>(row - all.begin + 1);
+  if (call_.name == "rank") return out.add<int64_t>(before_peers + 1);
+  if (call_.name == "dense_rank") return out.add<int64_t>(group - block_.group_of[all.begin] + 1);
+  if (call_.name == "percent_rank") return out.add<double>(size > 1 ? before_peers / (size - 1) : 0);
+  out.add<double>((block_.group_starts[group + 1] - all.begin) / size);  // cume_dist
+}
+
+void WindowFunction::add_tile(uint32_t row, ColumnBuilder& out) const {
+  const Span all = partition(row);
+  if (args_[0].is_null(all.begin)) return out.add_null();
+  const int64_t tiles = args_[0].as<int32_t>()[all.begin];
+  if (tiles <= 0) throw Error(code::kInvalidNtile, "argument of ntile must be greater than zero");
+  // The first tiles have one row more than the others.
+  const int64_t small = (all.end - all.begin) / tiles;
+  const int64_t large_tiles = (all.end - all.begin) % tiles;
+  const int64_t place = row - all.begin;
+  const int64_t past_large = place - large_tiles * (small + 1);
+  out.add<int32_t>(1 + (past_large < 0 ? place / (small + 1) : large_tiles + past_large / small));
+}
+
+void WindowFunction::add_neighbour(uint32_t row, ColumnBuilder& out) const {
+  if (args_[1].is_null(row)) return out.add_null();
+  const int64_t distance = args_[1].as<int32_t>()[row];
+  const int64_t other = row + (call_.name == "lag" ? -distance : distance);
+  const Span all = partition(row);
+  if (other < all.begin || other >= all.end) return out.append(args_[2], row, row + 1);
+  out.append(args_[0], other, other + 1);
+}
+
+void WindowFunction::add_from_frame(uint32_t row, ColumnBuilder& out) const {
+  const Span rows = frame(row);
+  int64_t chosen = call_.name == "last_value" ? int64_t{rows.end} - 1 : rows.begin;
+  if (call_.name == "nth_value") {
+    if (args_[1].is_null(row)) return out.add_null();
+    const int64_t nth = args_[1].as<int32_t>()[row];
+    if (nth <= 0) throw Error(code::kInvalidNthValue, "argument of nth_value must be greater than zero");
+    chosen += nth - 1;
+  }
+  if (chosen < rows.begin || chosen >= rows.end) return out.add_null();
+  out.append(args_[0], chosen, chosen + 1);
+}
+
+Column WindowFunction::aggregate(uint32_t begin, uint32_t end) {
+  std::vector<ColumnBuilder> states;
+  for (const expr::State& state : call_.states) states.emplace_back(state.type());
+  Rows frame_of_row;
+  for (uint32_t row = begin; row < end; ++row) {
+    const Span rows = frame(row);
+    if (row == begin || rows.begin != covered_.begin || rows.end != covered_.end) {
+      for (size_t i = 0; i < states.size(); ++i) {
+        slide(i, covered_, rows);
+        states[i].append(running_[i].finish(), 0, 1);
+      }
+      covered_ = rows;
+    }
+    frame_of_row.push_back(states.front().size() - 1);
+  }
+  Batch finished{.rows = states.front().size()};
+  for (const ColumnBuilder& state : states) finished.columns.push_back(state.view());
+  return expr::Evaluator(call_.result).evaluate(finished).take(frame_of_row);
+}
+
+// Changes a running state from covering one span of rows to covering another.
+void WindowFunction::slide(size_t state, Span from, Span to) {
+  expr::Accumulator& running = running_[state];
+  const auto add = [&](expr::Accumulator& into, uint32_t begin, uint32_t end) {
+    into.grow(1);
+    if (begin < end) into.update(block_.rows.slice(begin, end), Rows(end - begin, 0));
+  };
+  const bool moves_on = to.begin >= from.begin && to.begin < from.end && to.end >= from.end;
+  if (!moves_on || (to.begin > from.begin && !running.state().invertible())) {
+    running.clear();
+    return add(running, to.begin, to.end);
+  }
+  add(running, from.end, to.end);
+  if (to.begin == from.begin) return;
+  leaving_[state].clear();
+  add(leaving_[state], from.begin, to.begin);
+  running.subtract(leaving_[state]);
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,31 @@
+// The part of a plan that runs where a table's records are.
+#pragma once
+
+#include "lsm/snapshot.h"
+#include "query/plan/plan.h"
+
+namespace millrace::query {
+
+struct Fragment {
+  std::vector<Type> output_types() const;
+
+  partition::TableId table = 0;
+  uint32_t table_width = 0;
+  bool aside = false;
+  lsm::ScanSpec scan;
+  std::vector<Type> scan_types;
+  std::vector<Op> ops;
+  // Whether the operators gather rows that are all in one partition, and so can finish after each.
+  bool per_partition = false;
+  // The partitions that can have matching records. Only the coordinator uses them.
+  std::vector<partition::PartitionId> partitions;
+};
+
+// Takes the first operators off a plan whose source is a TableScan, and leaves those that combine the
+// fragment's results. A join goes along only if `can_send` says that its right side is at hand and small.
+Fragment split_off_fragment(Plan& plan, const std::function<bool(const Join&)>& can_send);
+
+// The times that a condition's terms leave for a timestamp column. Removes the terms that say no more.
+TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column);
+
+}  // namespace millrace::query

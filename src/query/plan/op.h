@@ -1,0 +1,186 @@
+// The operators of a plan. Each is a plain value, so that it can be sent to the nodes that hold the data.
+//
+// An operator's expressions number the columns of its input first, then any that it adds. Project and
+// Aggregate make new columns; the others pass their input's columns on, and may add some at the end.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "expr/aggregate.h"
+#include "window/spec.h"
+
+namespace millrace::query {
+
+using expr::Expr;
+
+struct Plan;
+
+// A plan inside another. Copies are deep.
+class Subplan {
+ public:
+  Subplan();
+  Subplan(Plan plan);
+  Subplan(const Subplan& other);
+  Subplan(Subplan&&) noexcept;
+  Subplan& operator=(Subplan other) noexcept;
+  ~Subplan();
+
+  Plan& operator*() const { return *plan_; }
+  Plan* operator->() const { return plan_.get(); }
+
+  // A subplan never travels: it is run first, and its rows go in its place.
+  void encode(Buffer& /*out*/) const {}
+  static Subplan decode(Reader& /*in*/) { return {}; }
+
+ private:
+  std::unique_ptr<Plan> plan_;
+};
+
+struct Filter {
+  Expr condition;
+};
+
+struct Project {
+  std::vector<Expr> values;
+};
+
+// Gives the keys, then the finished states.
+struct Aggregate {
+  // A kPartial gives encoded groups in one column instead, which a kMerge takes.
+  enum class Phase : uint8_t { kWhole, kPartial, kMerge };
+
+  std::vector<Expr> keys;
+  std::vector<expr::State> states;
+  Phase phase = Phase::kWhole;
+};
+
+struct Order {
+  Expr value;
+  bool descending = false;
+  bool nulls_first = false;
+
+  bool operator==(const Order&) const = default;
+};
+
+struct Sort {
+  std::vector<Order> keys;
+  // For DISTINCT ON: of the rows that agree in this many leading keys, only the first is kept.
+  uint32_t distinct_keys = 0;
+  // Rows past this many are not needed.
+  std::optional<uint64_t> limit;
+  // Each input batch comes wholly after those before it, so the input can stop at the limit.
+  bool batches_in_order = false;
+};
+
+// Both are bigints that use no column. NULL means that the clause is absent.
+struct Limit {
+  Expr count = expr::null(expr::kBigint);
+  Expr offset = expr::null(expr::kBigint);
+};
+
+// Keeps the first row of each key.
+struct Distinct {
+  std::vector<Expr> keys;
+};
+
+// Repeats each row for every window that it is in, and adds window_start and window_end.
+struct Hop {
+  Expr time;
+  window::WindowSpec spec;
+};
+
+struct Frame {
+  enum class Unit : uint8_t { kRows, kRange, kGroups };
+  enum class Edge : uint8_t { kUnbounded, kCurrent, kPreceding, kFollowing };
+
+  struct Bound {
+    Edge edge = Edge::kUnbounded;
+    // A count of rows or groups; or, for kRange, the value of the ordering key at which the frame stops.
+    Expr offset = expr::null(expr::kBigint);
+
+    bool operator==(const Bound&) const = default;
+  };
+
+  Unit unit = Unit::kRange;
+  Bound start;
+  Bound end{Edge::kCurrent};
+
+  bool operator==(const Frame&) const = default;
+};
+
+struct WindowCall {
+  std::string name;
+  Type type;
+  std::vector<Expr> args;
+  Frame frame;
+  // Of an aggregate: its states, and its result as an expression over just those, once finished.
+  std::vector<expr::State> states;
+  Expr result;
+
+  bool operator==(const WindowCall&) const = default;
+};
+
+// Adds a column for each window function.
+struct Window {
+  std::vector<Expr> partition;
+  std::vector<Order> order;
+  std::vector<WindowCall> calls;
+
+  bool operator==(const Window&) const = default;
+};
+
+// Pairs each input row with the rows of `right`, which are held in memory, whose keys are equal and not NULL
+// and that meet `condition`.
+struct Join {
+  enum class Kind : uint8_t {
+    // These add the right side's columns.
+    kInner,
+    kLeft,
+    kRight,
+    kFull,
+    kSingle,  // As kLeft, but a second match is an error.
+    // These add one boolean.
+    kExists,  // Whether there is a match.
+    kAny,     // As kExists, but NULL if there is none and the condition was NULL for some pair.
+    kIn,      // SQL's IN over the one key.
+  };
+
+  // A value of the input row that `right` uses as a parameter, so that it is run for each.
+  struct Correlation {
+    uint32_t parameter;
+    Expr value;
+  };
+
+  Kind kind = Kind::kInner;
+  Subplan right;
+  std::vector<Type> right_types;
+  std::vector<Expr> left_keys;
+  std::vector<Expr> right_keys;
+  Expr condition = expr::boolean(true);
+  std::vector<Correlation> correlations;
+  Batch right_rows;  // Filled in just before it runs.
+
+  bool adds_mark() const { return kind >= Kind::kExists; }
+  bool keeps_unmatched_left() const { return kind != Kind::kInner && kind != Kind::kRight; }
+  bool keeps_unmatched_right() const { return kind == Kind::kRight || kind == Kind::kFull; }
+};
+
+using Op = std::variant<Filter, Project, Aggregate, Sort, Limit, Distinct, Hop, Window, Join>;
+
+using ExprVisitor = std::function<void(Expr&)>;
+
+// Visits the expressions that `op` evaluates over its input, but not those of its subplan.
+void for_each_expr(Op& op, const ExprVisitor& visit);
+void for_each_expr(expr::State& state, const ExprVisitor& visit);
+
+std::vector<Type> types_after(const Op& op, std::vector<Type> input);
+std::vector<Type> types_of_values(std::span<const Expr> values);
+
+std::vector<Expr> distinct_keys(const Sort& sort);
+
+// The value of a count in LIMIT or OFFSET, if it is a constant and not NULL. Throws if it is negative.
+std::optional<uint64_t> row_count(const Limit& limit);
+uint64_t row_offset(const Limit& limit);
+
+}  // namespace millrace::query

@@ -1,0 +1,28 @@
+// Rewrites that make a plan cheaper and leave its result alone.
+//
+// Each looks at one plan and no deeper: what concerns a subplan is added to the end of that, and takes effect
+// when its own turn comes. By then the values of its parameters are known.
+#pragma once
+
+#include "query/plan/plan.h"
+
+namespace millrace::query {
+
+// Moves conditions as near to the source as they can go, and turns a join's equalities into its keys.
+void push_down_filters(Plan& plan);
+// Tells each sort how many rows a later LIMIT needs.
+void push_down_limits(Plan& plan);
+// Drops the columns that nothing reads.
+void prune_columns(Plan& plan);
+
+// Adds a correlated subquery to `plan` as an ordinary join, if it has a form that allows that. Its value is
+// then the plan's last column.
+bool add_decorrelated(Plan& plan, const Join& join);
+
+inline void optimize(Plan& plan) {
+  push_down_filters(plan);
+  push_down_limits(plan);
+  prune_columns(plan);
+}
+
+}  // namespace millrace::query

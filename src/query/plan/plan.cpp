@@ -1,0 +1,68 @@
+#include "query/plan/plan.h"
+
+#include "expr/rewrite.h"
+
+namespace millrace::query {
+
+Plan::Plan(Source source, Schema columns)
+    : source(std::move(source)), source_columns(std::move(columns)), types(types_of(source_columns)) {}
+
+void Plan::add(Op op) {
+  types = types_after(op, std::move(types));
+  ops.push_back(std::move(op));
+}
+
+std::vector<Expr> Plan::columns() const {
+  std::vector<Expr> all;
+  all.reserve(width());
+  for (uint32_t i = 0; i < width(); ++i) all.push_back(column(i));
+  return all;
+}
+
+void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit) {
+  for (const Plan::Scalar& scalar : plan.scalars) visit(*scalar.plan);
+  if (const auto* append = std::get_if<Append>(&plan.source)) {
+    for (const Subplan& input : append->inputs) visit(*input);
+  }
+  for (const Op& op : plan.ops) {
+    if (const auto* join = std::get_if<Join>(&op)) visit(*join->right);
+  }
+}
+
+void for_each_expr(Plan& plan, const ExprVisitor& visit) {
+  if (auto* values = std::get_if<Values>(&plan.source)) {
+    for (std::vector<Expr>& row : values->rows) std::ranges::for_each(row, visit);
+  } else if (auto* series = std::get_if<Series>(&plan.source)) {
+    for (Expr* value : {&series->start, &series->stop, &series->step}) visit(*value);
+  }
+  for (Op& op : plan.ops) for_each_expr(op, visit);
+  for_each_subplan(plan, [&](Plan& inner) { for_each_expr(inner, visit); });
+}
+
+Expr substitute(const Expr& value, uint32_t parameter, const Expr& replacement) {
+  return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+    if (node.kind != Expr::Kind::kParameter || node.index != parameter) return std::nullopt;
+    return replacement;
+  });
+}
+
+void substitute(Plan& plan, uint32_t parameter, const Expr& replacement) {
+  for_each_expr(plan, [&](Expr& value) { value = substitute(value, parameter, replacement); });
+}
+
+bool uses_only(const Expr& value, uint32_t begin, uint32_t end) {
+  const std::set<uint32_t> used = expr::columns_used(value);
+  return used.empty() || (*used.begin() >= begin && *used.rbegin() < end);
+}
+
+size_t node_count(const Expr& value) {
+  size_t count = 0;
+  expr::for_each_node(value, [&](const Expr&) { ++count; });
+  return count;
+}
+
+Expr shift_columns(const Expr& value, int64_t distance) {
+  return expr::remap_columns(value, [&](uint32_t index) { return static_cast<uint32_t>(index + distance); });
+}
+
+}  // namespace millrace::query

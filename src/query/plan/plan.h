@@ -1,0 +1,85 @@
+// A query plan: one source of rows, then a line of operators.
+#pragma once
+
+#include "catalog/state.h"
+#include "query/plan/op.h"
+
+namespace millrace::query {
+
+class Stream;
+struct Run;
+
+struct TableScan {
+  partition::TablePtr table;
+  std::vector<uint32_t> columns;
+  bool aside = false;  // Reads the records that were set aside instead.
+};
+
+struct ViewScan {
+  std::shared_ptr<const catalog::ViewDef> view;
+};
+
+// Rows of expressions that use no column.
+struct Values {
+  std::vector<std::vector<Expr>> rows;
+};
+
+// generate_series. `step` is an integer like the bounds, or an interval between timestamps.
+struct Series {
+  Expr start;
+  Expr stop;
+  Expr step;
+  std::string zone;
+};
+
+// UNION ALL.
+struct Append {
+  std::vector<Subplan> inputs;
+};
+
+// Rows that the planner knows nothing about, such as a system view's.
+struct Opaque {
+  std::string label;
+  std::function<std::unique_ptr<Stream>(Run&)> open;
+  bool endless = false;
+};
+
+using Source = std::variant<TableScan, ViewScan, Values, Series, Append, Opaque>;
+
+struct Plan {
+  // A subquery that is run first. Its one value replaces a parameter throughout the plan.
+  struct Scalar {
+    uint32_t parameter;
+    Subplan plan;
+  };
+
+  Plan(Source source, Schema columns);
+
+  void add(Op op);
+  uint32_t width() const { return static_cast<uint32_t>(types.size()); }
+  Expr column(uint32_t index) const { return expr::column(index, types[index]); }
+  std::vector<Expr> columns() const;
+
+  Source source;
+  Schema source_columns;
+  std::vector<Op> ops;
+  std::vector<Scalar> scalars;
+  std::vector<Type> types;  // Of its result.
+};
+
+// Visits the plans directly inside `plan`.
+void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit);
+// Visits every expression of `plan` and of the plans inside it.
+void for_each_expr(Plan& plan, const ExprVisitor& visit);
+
+Expr substitute(const Expr& value, uint32_t parameter, const Expr& replacement);
+void substitute(Plan& plan, uint32_t parameter, const Expr& replacement);
+
+// Whether all columns that `value` uses are in [begin, end).
+bool uses_only(const Expr& value, uint32_t begin, uint32_t end);
+size_t node_count(const Expr& value);
+
+// Adds `distance` to the number of every column.
+Expr shift_columns(const Expr& value, int64_t distance);
+
+}  // namespace millrace::query

@@ -1,0 +1,199 @@
+#include "query/session.h"
+
+#include "expr/evaluator.h"
+#include "query/command/command.h"
+#include "query/deadline.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+// Longer statements are bound on a worker.
+constexpr size_t kShortStatementBytes = 8192;
+// How often a statement is run again after another changed the same definition or reference table.
+constexpr int kRetriesMax = 50;
+
+using ParameterTypes = std::vector<std::optional<Type>>;
+
+// A command, with all that it refers to.
+struct Bound {
+  Statement statement;
+  Binder binder;
+  Command command;
+};
+
+Task<Binder> make_binder(SessionState& session) {
+  Engine& engine = session.engine;
+  std::shared_ptr<const catalog::State> catalog = co_await engine.fresh_catalog();
+  const Timestamp now = session.block ? session.block->began : engine.runtime().wall_time();
+  co_return Binder{{.catalog = std::move(catalog),
+                    .virtual_tables = &engine.virtual_tables,
+                    .user = session.user,
+                    .settings = session.settings,
+                    .context = {session.settings.show("TimeZone"), now}}};
+}
+
+Task<std::shared_ptr<Bound>> bind(Runtime& runtime, Binder binder, Statement statement) {
+  const auto bound = std::make_shared<Bound>(std::move(statement), std::move(binder));
+  const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
+  if (bound->statement.text().size() > kShortStatementBytes) {
+    co_await offload(runtime, Priority::kIntake, work);
+  } else {
+    work();
+  }
+  co_return bound;
+}
+
+const Prepared& find_prepared(const SessionState& session, const char* name) {
+  const auto found = session.prepared.find(name);
+  if (found == session.prepared.end()) throw undefined_statement(name);
+  return found->second;
+}
+
+std::vector<Type> text_by_default(const ParameterTypes& known) {
+  std::vector<Type> types;
+  for (const std::optional<Type>& type : known) types.push_back(type.value_or(expr::kText));
+  return types;
+}
+
+std::vector<Expr> as_constants(const std::vector<Column>& parameters) {
+  std::vector<Expr> values;
+  for (const Column& parameter : parameters) {
+    const bool is_number = parameter.type == expr::kNumeric && !parameter.is_null(0);
+    // Written as a literal, a number gets a fixed scale, and so compares with a column without converting it.
+    values.push_back(is_number ? expr::cast(expr::number(parameter.string(0)), expr::kNumeric)
+                               : expr::constant(parameter));
+  }
+  return values;
+}
+
+// Numbers may differ in scale, since that can depend on the values of parameters.
+bool same_types(const Schema& a, const Schema& b) {
+  return std::ranges::equal(a, b, [](const Field& x, const Field& y) { return x.type.id == y.type.id; });
+}
+
+Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types) {
+  const Node& node = statement.tree();
+  Prepared prepared{statement, text_by_default(types)};
+  if (std::optional<Command> command = session_command(session, node)) {
+    prepared.columns = std::move(command->columns);
+  } else if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) {
+    prepared.columns = find_prepared(session, node.execute_stmt->name).columns;
+  } else if (!is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT)) {
+    Binder binder = co_await make_binder(session);
+    binder.environment.parameter_types = types;
+    std::shared_ptr<Bound> bound = co_await bind(session.engine.runtime(), binder, statement);
+    prepared.parameter_types = text_by_default(bound->binder.environment.parameter_types);
+    // A parameter's type holds wherever it is used, which may change the result's.
+    binder.environment.parameter_types.assign(prepared.parameter_types.begin(),
+                                              prepared.parameter_types.end());
+    if (binder.environment.parameter_types != types)
+      bound = co_await bind(session.engine.runtime(), binder, statement);
+    prepared.columns = std::move(bound->command.columns);
+  }
+  co_return prepared;
+}
+
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, std::vector<Column> parameters);
+
+Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
+  const PgQuery__PrepareStmt& prepare = *statement.tree().prepare_stmt;
+  if (session.prepared.contains(prepare.name)) {
+    throw Error(code::kDuplicateStatement, "prepared statement \"{}\" already exists", prepare.name);
+  }
+  ParameterTypes types;
+  for (const Node* type : MILLRACE_LIST(prepare, argtypes))
+    types.emplace_back(Type{type_of(*type->type_name).id});
+  session.prepared.emplace(prepare.name,
+                           co_await describe(session, statement.part(*prepare.query), std::move(types)));
+  co_return completed("PREPARE");
+}
+
+Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt& execute) {
+  Binder binder = co_await make_binder(session);
+  binder.environment.parameters.emplace();
+  const Prepared prepared = find_prepared(session, execute.name);
+  if (execute.n_params != prepared.parameter_types.size()) {
+    throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
+  }
+  std::vector<Column> parameters;
+  for (const Node* node : MILLRACE_LIST(execute, params)) {
+    parameters.push_back(
+        expr::repeat(*binder.constant(*node, prepared.parameter_types[parameters.size()], "EXECUTE")));
+  }
+  co_return co_await run(session, prepared, std::move(parameters));
+}
+
+Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
+                                const std::vector<Column>& parameters) {
+  Binder binder = co_await make_binder(session);
+  binder.environment.parameters = as_constants(parameters);
+  const std::shared_ptr<Bound> bound =
+      co_await bind(session.engine.runtime(), std::move(binder), prepared.statement);
+  if (prepared.columns && !same_types(*prepared.columns, bound->command.columns.value_or(Schema()))) {
+    throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
+  }
+  co_return co_await bound->command.run(session);
+}
+
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, std::vector<Column> parameters) {
+  const Node& node = prepared.statement.tree();
+  if (std::optional<Command> command = session_command(session, node))
+    co_return co_await command->run(session);
+  if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
+    co_return co_await run_prepare(session, prepared.statement);
+  if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT))
+    co_return co_await run_execute(session, *node.execute_stmt);
+  for (int retries = 0;; ++retries) {
+    try {
+      co_return co_await bind_and_run(session, prepared, parameters);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kChangedMeanwhile) || retries == kRetriesMax) throw;
+    }
+  }
+}
+
+}  // namespace
+
+Session::Session(Service& service, std::string user)
+    : state_(std::make_unique<State>(*service.engine_, std::move(user))) {}
+
+Session::~Session() = default;
+
+Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_types) {
+  return describe(*state_, std::move(statement), std::move(parameter_types));
+}
+
+Task<ExecutionPtr> Session::execute(Prepared prepared, std::vector<Column> parameters) {
+  Runtime& runtime = state_->engine.runtime();
+  ++runtime.metrics()["sql_statements_total"];
+  return within(runtime, state_->deadline(), run(*state_, std::move(prepared), std::move(parameters)));
+}
+
+Task<ExecutionPtr> Session::execute(Statement statement) {
+  return execute(Prepared{std::move(statement)}, {});
+}
+
+std::map<std::string, Prepared>& Session::prepared_statements() { return state_->prepared; }
+std::vector<Error> Session::take_warnings() { return std::exchange(state_->warnings, {}); }
+const std::string& Session::user() const { return state_->user; }
+Session::Transaction Session::transaction() const {
+  return state_->block ? Transaction::kOpen : Transaction::kIdle;
+}
+std::string Session::show(std::string_view name) const { return state_->settings.show(name); }
+bool Session::sets_invalid_aside() const { return state_->settings.expects_aside(); }
+
+void Session::set(std::string_view name, std::string_view value, bool as_default) {
+  state_->settings.set(name, value, as_default);
+}
+
+std::map<std::string, std::string> Session::take_changed_settings() {
+  std::map<std::string, std::string> changed;
+  for (const auto& [name, value] : state_->settings.all(true)) {
+    const auto [reported, is_new] = state_->reported_settings.emplace(name, value);
+    if (is_new || std::exchange(reported->second, value) != value) changed.emplace(name, value);
+  }
+  return changed;
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,180 @@
+#include "query/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <span>
+
+#include "format/parse.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+// Gives the value as SHOW prints it, or nothing if it is not valid.
+using Check = std::optional<std::string> (*)(std::string_view value);
+
+struct Definition {
+  std::string_view name;
+  std::string_view initial;
+  Check check;  // Null if it cannot be changed.
+  bool reported = false;
+};
+
+struct Unit {
+  std::string_view suffix;
+  int64_t factor;
+};
+
+// Largest first. The last is what a bare number counts.
+constexpr std::array<Unit, 5> kMilliseconds{
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}}};
+constexpr std::array<Unit, 3> kKilobytes{{{"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}}};
+
+std::optional<int64_t> parse_amount(std::string_view text, std::span<const Unit> units) {
+  double number = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
+  std::string_view suffix(rest, text.end());
+  while (suffix.starts_with(' ')) suffix.remove_prefix(1);
+  const auto unit = suffix.empty() ? units.end() - 1 : std::ranges::find(units, suffix, &Unit::suffix);
+  if (error != std::errc() || unit == units.end()) return std::nullopt;
+  number *= unit->factor;
+  return number >= 0 && number <= INT32_MAX ? std::optional(std::llround(number)) : std::nullopt;
+}
+
+template <const auto& kUnits>
+std::optional<std::string> amount(std::string_view text) {
+  const std::optional<int64_t> count = parse_amount(text, kUnits);
+  if (!count) return std::nullopt;
+  if (*count == 0) return "0";
+  const auto unit = std::ranges::find_if(kUnits, [&](const Unit& each) { return *count % each.factor == 0; });
+  return fmt::format("{}{}", *count / unit->factor, unit->suffix);
+}
+
+std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
+
+std::optional<std::string> anything(std::string_view text) { return std::string(text); }
+std::optional<std::string> on_or_off(std::string_view text) {
+  return format::parse_boolean(text) ? "on" : "off";
+}
+
+std::optional<std::string> one_of(std::string_view text, std::initializer_list<std::string_view> allowed) {
+  return std::ranges::count(allowed, lower(text)) > 0 ? std::optional(lower(text)) : std::nullopt;
+}
+
+std::optional<std::string> zone(std::string_view text) {
+  format::find_zone(text);
+  return lower(text) == "utc" ? "UTC" : std::string(text);
+}
+
+std::optional<std::string> encoding(std::string_view text) {
+  if (one_of(text, {"sql_ascii"})) return "SQL_ASCII";
+  return one_of(text, {"utf8", "utf-8", "'utf-8'", "unicode"}) ? std::optional("UTF8") : std::nullopt;
+}
+
+std::optional<std::string> date_style(std::string_view text) {
+  return lower(text).starts_with("iso") ? std::optional("ISO, MDY") : std::nullopt;
+}
+
+std::optional<std::string> isolation(std::string_view text) {
+  return one_of(text, {"read committed", "read uncommitted"});
+}
+
+constexpr auto kDefinitions = std::to_array<Definition>({
+    {"application_name", "", anything, true},
+    {"bytea_output", "hex", anything},
+    {"client_encoding", "UTF8", encoding, true},
+    {"client_min_messages", "notice", anything},
+    {"DateStyle", "ISO, MDY", date_style, true},
+    {"default_transaction_isolation", "read committed", isolation},
+    {"default_transaction_read_only", "off", on_or_off, true},
+    {"extra_float_digits", "1", anything},
+    {"idle_in_transaction_session_timeout", "0", amount<kMilliseconds>},
+    {"in_hot_standby", "off", nullptr, true},
+    {"integer_datetimes", "on", nullptr, true},
+    {"IntervalStyle", "postgres", [](std::string_view text) { return one_of(text, {"postgres"}); }, true},
+    {"jit", "off", on_or_off},
+    {"lc_collate", "C", nullptr},
+    {"lock_timeout", "0", amount<kMilliseconds>},
+    {"max_identifier_length", "63", nullptr},
+    {"millrace.allow_incomplete", "off", on_or_off},
+    {"millrace.feed", "", anything},
+    {"millrace.on_error", "error", [](std::string_view text) { return one_of(text, {"error", "aside"}); }},
+    {"millrace.query_memory", "0", amount<kKilobytes>},
+    {"search_path", "\"$user\", public", anything},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", "15.0", nullptr, true},
+    {"server_version_num", "150000", nullptr},
+    {"standard_conforming_strings", "on", [](std::string_view text) { return one_of(text, {"on"}); }, true},
+    {"statement_timeout", "0", amount<kMilliseconds>},
+    {"TimeZone", "UTC", zone, true},
+    {"transaction_isolation", "read committed", isolation},
+    {"transaction_read_only", "off", on_or_off},
+});
+
+const Definition* find_definition(std::string_view name) {
+  const auto found = std::ranges::find_if(kDefinitions, [&](const Definition& each) {
+    return absl::EqualsIgnoreCase({each.name.data(), each.name.size()}, {name.data(), name.size()});
+  });
+  return found == kDefinitions.end() ? nullptr : &*found;
+}
+
+const Definition& definition_of(std::string_view name) {
+  const Definition* found = find_definition(name);
+  if (!found) throw Error(code::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+  return *found;
+}
+
+}  // namespace
+
+void Settings::set(std::string_view name, std::string_view value, bool as_default) {
+  constexpr size_t kValueBytesMax = 1024;
+  const Definition& definition = definition_of(name);
+  if (!definition.check)
+    throw Error(code::kFixedSetting, "parameter \"{}\" cannot be changed", definition.name);
+  std::optional<std::string> checked =
+      value.size() <= kValueBytesMax ? definition.check(value) : std::nullopt;
+  if (!checked) {
+    throw Error(sqlstate::kInvalidParameter, "invalid or unsupported value for parameter \"{}\": \"{}\"",
+                definition.name, value.substr(0, kValueBytesMax));
+  }
+  (as_default ? defaults_ : values_)[std::string(definition.name)] = std::move(*checked);
+}
+
+void Settings::reset(std::string_view name) { values_.erase(spelling(name)); }
+
+bool Settings::has(std::string_view name) const { return find_definition(name) != nullptr; }
+
+std::string Settings::show(std::string_view name) const {
+  const Definition& definition = definition_of(name);
+  for (const auto* layer : {&values_, &defaults_}) {
+    if (const auto found = layer->find(std::string(definition.name)); found != layer->end())
+      return found->second;
+  }
+  return std::string(definition.initial);
+}
+
+std::map<std::string, std::string> Settings::all(bool only_reported) const {
+  std::map<std::string, std::string> settings;
+  for (const Definition& definition : kDefinitions) {
+    if (definition.reported || !only_reported) settings.emplace(definition.name, show(definition.name));
+  }
+  return settings;
+}
+
+std::string Settings::spelling(std::string_view name) { return std::string(definition_of(name).name); }
+
+std::optional<Duration> Settings::statement_timeout() const {
+  const int64_t millis = *parse_amount(show("statement_timeout"), kMilliseconds);
+  return millis > 0 ? std::optional<Duration>(millis * 1ms) : std::nullopt;
+}
+
+std::optional<size_t> Settings::query_memory_bytes() const {
+  const int64_t kilobytes = *parse_amount(show("millrace.query_memory"), kKilobytes);
+  return kilobytes > 0 ? std::optional<size_t>(kilobytes << 10) : std::nullopt;
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,36 @@
+// A session's settings, as SET and SHOW see them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace millrace::query {
+
+// Names ignore case. Unknown names and bad values throw, so a stored value is always valid.
+class Settings {
+ public:
+  // With `as_default`, reset() returns to this value.
+  void set(std::string_view name, std::string_view value, bool as_default = false);
+  void reset(std::string_view name);
+  void reset_all() { values_.clear(); }
+
+  bool has(std::string_view name) const;
+  std::string show(std::string_view name) const;
+  // By the names that PostgreSQL spells them with. `only_reported` keeps those that clients are told of.
+  std::map<std::string, std::string> all(bool only_reported = false) const;
+  static std::string spelling(std::string_view name);
+
+  bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
+  bool expects_aside() const { return show("millrace.on_error") == "aside"; }
+  std::optional<Duration> statement_timeout() const;
+  std::optional<size_t> query_memory_bytes() const;
+
+ private:
+  std::map<std::string, std::string> values_;
+  std::map<std::string, std::string> defaults_;
+};
+
+}  // namespace millrace::query

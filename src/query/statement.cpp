@@ -1,0 +1,156 @@
+#include "query/statement.h"
+
+#include <pg_query.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "query/errors.h"
+#include "query/syntax.h"
+
+namespace millrace::query {
+namespace {
+
+// The parser recurses over its tree without looking at the stack, as do the planner and the evaluator.
+constexpr size_t kDepthMax = 600;
+
+template <class T, auto kFree>
+using Unpacked = std::unique_ptr<T, decltype([](T* message) { kFree(message, nullptr); })>;
+
+const uint8_t* bytes_of(const PgQueryProtobuf& buffer) {
+  return reinterpret_cast<const uint8_t*>(buffer.data);
+}
+
+// An upper bound on the depth of a statement's tree, from its tokens alone.
+class DepthGauge {
+ public:
+  void feed(int token) {
+    Level& level = levels_.back();
+    switch (token) {
+      case '(':
+      case '[':
+      case PG_QUERY__TOKEN__CASE:
+        levels_.emplace_back();
+        break;
+      case ')':
+      case ']':
+      case PG_QUERY__TOKEN__END_P:
+        close();
+        break;
+      case ';':
+        if (levels_.size() == 1) level = {};
+        break;
+      case PG_QUERY__TOKEN__UNION:
+      case PG_QUERY__TOKEN__INTERSECT:
+      case PG_QUERY__TOKEN__EXCEPT:
+      case PG_QUERY__TOKEN__JOIN:
+        ++level.combined;
+        level.end_item();
+        break;
+      case PG_QUERY__TOKEN__AND:
+        if (std::exchange(level.in_between, false)) break;
+        [[fallthrough]];
+      case ',':
+      case PG_QUERY__TOKEN__OR:
+      case PG_QUERY__TOKEN__WHEN:
+        level.end_item();
+        break;
+      case PG_QUERY__TOKEN__IDENT:
+      case PG_QUERY__TOKEN__ICONST:
+      case PG_QUERY__TOKEN__FCONST:
+      case PG_QUERY__TOKEN__SCONST:
+      case PG_QUERY__TOKEN__SQL_COMMENT:
+      case PG_QUERY__TOKEN__C_COMMENT:
+        break;
+      default:
+        level.in_between |= token == PG_QUERY__TOKEN__BETWEEN;
+        ++level.operators;
+    }
+    if (levels_.size() + levels_.back().depth() > kDepthMax) {
+      throw Error(code::kTooComplex, "statement is nested more than {} levels deep", kDepthMax);
+    }
+  }
+
+ private:
+  // The inside of a pair of brackets: a list of items, each a chain of operators.
+  struct Level {
+    size_t operators = 0;
+    size_t nested = 0;
+    size_t deepest_item = 0;
+    size_t combined = 0;  // Joins and set operations, which nest across items.
+    bool in_between = false;
+
+    size_t depth() const { return combined + std::max(deepest_item, operators + nested); }
+    void end_item() {
+      deepest_item = std::max(deepest_item, std::exchange(operators, 0) + std::exchange(nested, 0));
+    }
+  };
+
+  void close() {
+    if (levels_.size() == 1) return;
+    const size_t depth = levels_.back().depth() + 1;
+    levels_.pop_back();
+    levels_.back().nested = std::max(levels_.back().nested, depth);
+  }
+
+  std::vector<Level> levels_{1};
+};
+
+void check_depth(const std::string& sql) {
+  if (sql.size() < kDepthMax) return;
+  const PgQueryScanResult scan = pg_query_scan(sql.c_str());
+  const Unpacked<PgQuery__ScanResult, pg_query__scan_result__free_unpacked> scanned(
+      scan.error ? nullptr : pg_query__scan_result__unpack(nullptr, scan.pbuf.len, bytes_of(scan.pbuf)));
+  pg_query_free_scan_result(scan);
+  if (!scanned) return;  // The parser stops at the same error.
+  DepthGauge gauge;
+  for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens))
+    gauge.feed(token->token);
+}
+
+}  // namespace
+
+struct Statement::Script {
+  std::string text;
+  Unpacked<PgQuery__ParseResult, pg_query__parse_result__free_unpacked> tree;
+};
+
+std::vector<Statement> Statement::parse(std::string_view sql) {
+  if (sql.size() > kTextBytesMax) {
+    throw Error(sqlstate::kLimitExceeded, "SQL text is longer than {} MiB; load data with COPY",
+                kTextBytesMax >> 20);
+  }
+  if (sql.contains('\0')) throw Error(code::kSyntax, "SQL text contains a zero byte");
+  const auto script = std::make_shared<Script>(std::string(sql));
+  check_depth(script->text);
+
+  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(script->text.c_str());
+  const std::string problem = parsed.error ? parsed.error->message : "statement could not be parsed";
+  if (!parsed.error) {
+    script->tree.reset(
+        pg_query__parse_result__unpack(nullptr, parsed.parse_tree.len, bytes_of(parsed.parse_tree)));
+  }
+  pg_query_free_protobuf_parse_result(parsed);
+  if (!script->tree) throw Error(code::kSyntax, "{}", problem);
+
+  std::vector<Statement> statements;
+  for (const PgQuery__RawStmt* raw : std::span(script->tree->stmts, script->tree->n_stmts)) {
+    Statement& statement = statements.emplace_back();
+    statement.script_ = script;
+    statement.tree_ = raw->stmt;
+    statement.text_ = std::string_view(script->text)
+                          .substr(raw->stmt_location, raw->stmt_len > 0 ? raw->stmt_len : std::string::npos);
+    statement.text_.remove_prefix(statement.text_.find_first_not_of(" \t\r\n"));
+  }
+  return statements;
+}
+
+Statement Statement::part(const PgQuery__Node& tree) const {
+  Statement inner = *this;
+  inner.tree_ = &tree;
+  return inner;
+}
+
+std::string_view Statement::source() const { return script_->text; }
+
+}  // namespace millrace::query

@@ -1,0 +1,238 @@
+#include "query/system_views.h"
+
+#include "column/builder.h"
+#include "partition/clock/client.h"
+#include "query/deadline.h"
+#include "query/engine.h"
+#include "window/plan.h"
+
+namespace millrace::query {
+namespace {
+
+using expr::Expr;
+using partition::ReplicaStatus;
+
+// These views are read most when things are broken, so they don't wait long for anyone.
+constexpr Duration kPatience = 1500ms;
+
+struct ListReplicas {
+  static constexpr std::string_view kName = "query.list_replicas";
+  using Reply = std::vector<ReplicaStatus>;
+
+  bool wanted = true;  // Otherwise it only asks whether the node is up.
+};
+
+// What the nodes that answered said.
+using Census = std::map<Address, ListReplicas::Reply>;
+
+Task<ListReplicas::Reply> list_replicas(Engine& engine, ListReplicas request) {
+  co_return request.wanted ? engine.partitions.status() : ListReplicas::Reply();
+}
+
+Task<> ask_node(Rpc& rpc, Address node, ListReplicas request, Census& census) {
+  if (auto reply = co_await rpc.call(node, request, kPatience)) census[node] = std::move(*reply);
+}
+
+Task<Census> take_census(Engine& engine, ListReplicas request) {
+  Census census;
+  std::vector<Task<>> calls;
+  for (const catalog::NodeDef& node : engine.catalog.state()->nodes)
+    calls.push_back(ask_node(engine.rpc, node.address, request, census));
+  co_await when_all(engine.runtime(), std::move(calls));
+  co_return census;
+}
+
+using ReplicaKey = std::tuple<partition::TableId, partition::PartitionId, Address>;
+
+Task<std::map<ReplicaKey, ReplicaStatus>> find_replicas(Engine& engine) {
+  std::map<ReplicaKey, ReplicaStatus> replicas;
+  const Census census = co_await take_census(engine, {});
+  for (const auto& [node, held] : census) {
+    for (const ReplicaStatus& replica : held) replicas[{replica.table, replica.partition, node}] = replica;
+  }
+  co_return replicas;
+}
+
+std::vector<partition::TablePtr> readable_tables(const Engine& engine, const std::string& user) {
+  const std::shared_ptr<const catalog::State> state = engine.catalog.state();
+  std::vector<partition::TablePtr> tables;
+  for (const auto& [name, table] : state->tables) {
+    if (state->allows(user, Right::kRead, table->id)) tables.push_back(table);
+  }
+  return tables;
+}
+
+Expr number(uint64_t value) { return expr::constant(expr::kBigint, static_cast<int64_t>(value)); }
+Expr integer(size_t value) { return expr::constant(expr::kInteger, static_cast<int32_t>(value)); }
+Expr time(std::optional<Timestamp> value) {
+  return value ? expr::constant(expr::kTimestamp, micros(*value)) : expr::null(expr::kTimestamp);
+}
+
+Expr interval(std::optional<Duration> value) {
+  if (!value) return expr::null(expr::kInterval);
+  return expr::constant(expr::kInterval,
+                        Interval{(*value % 24h).count(), static_cast<int32_t>(*value / 24h), 0});
+}
+
+using Table = std::vector<std::vector<Expr>>;
+
+Task<Table> nodes(Engine& engine, std::string /*user*/) {
+  const Census census = co_await take_census(engine, {.wanted = false});
+  Table rows;
+  for (const catalog::NodeDef& node : engine.catalog.state()->nodes) {
+    const bool draining = node.state == catalog::NodeState::kDraining;
+    const std::string_view state = !census.contains(node.address) ? "down" : draining ? "draining" : "up";
+    rows.push_back({expr::text(node.address), expr::text(node.zone), expr::text(state)});
+  }
+  co_return rows;
+}
+
+Task<Table> replicas(Engine& engine, std::string user) {
+  const auto found = co_await find_replicas(engine);
+  Table rows;
+  for (const partition::TablePtr& table : readable_tables(engine, user)) {
+    for (const partition::PartitionId id : table->partition_ids()) {
+      for (const Address& node : table->replicas(id)) {
+        const auto entry = found.find({table->id, id, node});
+        const ReplicaStatus replica = entry == found.end() ? ReplicaStatus{.role = "down"} : entry->second;
+        rows.push_back({expr::text(table->name), integer(id), expr::text(node), expr::text(replica.role),
+                        expr::text(replica.waiting_for), number(replica.records), number(replica.bytes)});
+      }
+    }
+  }
+  co_return rows;
+}
+
+// What a table's clock answers in time.
+template <class T>
+Task<std::optional<T>> ask_clock(Engine& engine, Task<T> question) {
+  try {
+    co_return co_await within(engine.runtime(), engine.runtime().now() + kPatience, std::move(question));
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
+}
+
+// One copy of each partition: its leader's, or else the fullest.
+ReplicaStatus sum_partitions(const partition::TableDef& table,
+                             const std::map<ReplicaKey, ReplicaStatus>& replicas) {
+  const auto rank = [](const ReplicaStatus& replica) {
+    return std::pair(replica.role == "leader", replica.records);
+  };
+  ReplicaStatus total{};
+  for (const partition::PartitionId id : table.partition_ids()) {
+    ReplicaStatus best{};
+    for (const Address& node : table.replicas(id)) {
+      const auto entry = replicas.find({table.id, id, node});
+      if (entry != replicas.end() && rank(entry->second) > rank(best)) best = entry->second;
+    }
+    total.records += best.records;
+    total.bytes += best.bytes;
+    total.components += best.components;
+    total.merge_backlog_bytes += best.merge_backlog_bytes;
+  }
+  return total;
+}
+
+Task<Table> tables(Engine& engine, std::string user) {
+  const auto found = co_await find_replicas(engine);
+  Table rows;
+  for (const partition::TablePtr& table : readable_tables(engine, user)) {
+    const partition::ClockReading last_heard = engine.partitions.clock(table->id)->reading();
+    const auto reading = co_await ask_clock(engine, partition::read_clock(engine.router(), table->id));
+    const ReplicaStatus total = sum_partitions(*table, found);
+    rows.push_back({expr::text(table->name), time(reading.value_or(last_heard).marks.watermark),
+                    number(total.records), number(total.bytes), number(total.components),
+                    number(total.merge_backlog_bytes), integer(table->partitions.size()),
+                    expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
+                    interval(table->options.retention)});
+  }
+  co_return rows;
+}
+
+Task<Table> feeds(Engine& engine, std::string user) {
+  Table rows;
+  for (const partition::TablePtr& table : readable_tables(engine, user)) {
+    const std::vector<partition::FeedStatus> feeds =
+        co_await partition::list_feeds(engine.router(), table->id);
+    for (const partition::FeedStatus& feed : feeds) {
+      rows.push_back({expr::text(table->name), expr::text(feed.feed), expr::text(feed.state),
+                      time(feed.progress), expr::boolean(feed.holds_watermark)});
+    }
+  }
+  co_return rows;
+}
+
+Task<Table> views(Engine& engine, std::string user) {
+  const std::vector<window::ViewStatus> all = co_await engine.windows.status();
+  const std::shared_ptr<const catalog::State> state = engine.catalog.state();
+  Table rows;
+  for (const window::ViewStatus& status : all) {
+    const partition::TablePtr table = catalog::find(state->tables, status.view->table);
+    if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
+    rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
+                    number(status.subscribers), expr::text(table->name), expr::text(status.merger),
+                    expr::text(status.view->sql)});
+  }
+  co_return rows;
+}
+
+Task<Batch> as_batch(Task<Table> table, std::vector<Type> types) {
+  const Table rows = co_await table;
+  BatchBuilder batch(types);
+  for (const std::vector<Expr>& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) batch[i].append(expr::repeat(row[i]), 0, 1);
+  }
+  co_return batch.view();
+}
+
+void add(Engine& engine, std::string name, Task<Table> (*rows)(Engine&, std::string), const Schema& columns) {
+  engine.virtual_tables.push_back({"millrace", std::move(name), columns,
+                                   [&engine, rows, types = types_of(columns)](const std::string& user) {
+                                     return as_batch(rows(engine, user), types);
+                                   }});
+}
+
+}  // namespace
+
+void add_system_views(Engine& engine) {
+  using namespace expr;
+  engine.handlers.push_back(engine.rpc.serve<ListReplicas>(
+      [&engine](Caller /*caller*/, ListReplicas request) { return list_replicas(engine, request); }));
+  add(engine, "nodes", nodes, {{"node", kText}, {"zone", kText}, {"state", kText}});
+  add(engine, "replicas", replicas,
+      {{"table_name", kText},
+       {"partition_id", kInteger},
+       {"node", kText},
+       {"role", kText},
+       {"waiting_for", kText},
+       {"records", kBigint},
+       {"bytes", kBigint}});
+  add(engine, "tables", tables,
+      {{"table_name", kText},
+       {"watermark", kTimestamp},
+       {"records", kBigint},
+       {"bytes", kBigint},
+       {"components", kBigint},
+       {"merge_backlog_bytes", kBigint},
+       {"partitions", kInteger},
+       {"event_time", kText},
+       {"lateness", kInterval},
+       {"retention", kInterval}});
+  add(engine, "feeds", feeds,
+      {{"table_name", kText},
+       {"feed", kText},
+       {"state", kText},
+       {"progress", kTimestamp},
+       {"holds_watermark", kBoolean}});
+  add(engine, "views", views,
+      {{"view_name", kText},
+       {"pane_set", kText},
+       {"final_through", kTimestamp},
+       {"subscribers", kBigint},
+       {"table_name", kText},
+       {"merger", kText},
+       {"definition", kText}});
+}
+
+}  // namespace millrace::query
