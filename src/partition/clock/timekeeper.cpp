@@ -14,6 +14,10 @@ constexpr Duration kHoldRenewal = 600ms;
 // A sender's clock may be this far ahead of the cluster's before its stated progress is refused.
 constexpr Duration kSkewTolerated = 1s;
 
+// Retention keeps out of a window for this long after the watermark has passed it, so that its final can be
+// computed even across a failover.
+constexpr Duration kPublishingTime = 20s;
+
 // An empty time is before every other, so std::max never moves back and std::min waits for a first word.
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
 
@@ -245,19 +249,24 @@ std::optional<Timestamp> Timekeeper::limited_by_holds(std::optional<Timestamp> w
 }
 
 void Timekeeper::move_cutoff(const Moment& moment) {
+  if (!moment.partitions_available) recent_watermarks_.clear();
   if (!moment.options.retention) return;
   const Duration retention = *moment.options.retention;
-  if (moment.now - cutoff_moved_at_ < std::clamp<Duration>(retention / 20, 2s, 10s)) return;
+  if (moment.now - cutoff_moved_at_ < std::clamp<Duration>(retention / 20, 1s, 10s)) return;
   cutoff_moved_at_ = moment.now;
 
-  // Going by the watermark of the step before leaves time to publish the windows that it has passed since.
   Marks& marks = record_.marks;
-  const std::optional<Timestamp> finished = std::exchange(watermark_at_last_cutoff_, marks.watermark);
   Timestamp cutoff = moment.cluster_time - retention;
   if (record_.window_size_max > Duration::zero()) {
-    if (!finished) return;
-    cutoff = std::min(cutoff, *finished - record_.window_size_max);
+    if (marks.watermark) recent_watermarks_.emplace_back(moment.now, *marks.watermark);
+    Timestamp published = kBeginningOfTime;
+    while (!recent_watermarks_.empty() && moment.now - recent_watermarks_.front().first >= kPublishingTime) {
+      published = recent_watermarks_.front().second;
+      recent_watermarks_.pop_front();
+    }
+    cutoff = std::min(cutoff, published - record_.window_size_max);
   }
+  if (cutoff <= marks.cutoff) return;
   marks.cutoff = std::max(marks.cutoff, floor_to(cutoff, 1s));
   std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < marks.cutoff; });
 }

@@ -109,7 +109,7 @@ class Timekeeper {
   Instant delivered_at_;
 
   Instant cutoff_moved_at_;
-  std::optional<Timestamp> watermark_at_last_cutoff_;
+  std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;
 };
 
 }  // namespace millrace::partition

@@ -131,8 +131,8 @@ TEST_F(TimekeeperTest, OnlyIdleAdvanceMovesASilentTable) {
 TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   moment_.options.retention = 1min;
   perform(ClockCommand::RegisterView{5min});
-  for (int i = 0; i < 3; ++i, pass(10s)) state("north", 1'000);
-  EXPECT_EQ(marks().cutoff, at(700));
+  for (int i = 0; i < 4; ++i, pass(10s)) state("north", 1'000 + i);
+  EXPECT_EQ(marks().cutoff, at(701));
 }
 
 TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
