@@ -91,6 +91,10 @@ void Batch::encode(Buffer& out) const {
   for (const Column& column : columns) encode_typed(column, out);
 }
 
+size_t Batch::encoded_rows(std::string_view encoded) {
+  return Reader(Bytes(nullptr, encoded)).get<uint32_t>();
+}
+
 Batch Batch::decode(Reader& in) {
   Batch batch{.rows = in.get<uint32_t>()};
   const size_t count = in.get<uint16_t>();

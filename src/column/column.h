@@ -66,6 +66,8 @@ struct Batch {
 
   void encode(Buffer& out) const;
   static Batch decode(Reader& in);
+  // How many rows an encoded batch has.
+  static size_t encoded_rows(std::string_view encoded);
 };
 
 }  // namespace millrace

@@ -144,7 +144,7 @@ ComponentPtr ComponentWriter::finish() {
   BatchBuilder key_range(order_types(shape_));
   key_range.append(root.first_keys, Rows{0});
   key_range.append(last_key_, Rows{0});
-  component_->info.key_range = key_range.view();
+  component_->info.key_range = to_bytes(key_range.view()).view();
   return component_;
 }
 

@@ -70,11 +70,12 @@ std::vector<Verdict> Snapshot::find(const Batch& batch, RowSpan rows) const {
   for (const ComponentPtr& component : *state_->components) {
     const ComponentInfo& info = component->info;
     if (!info.extent.overlaps(extent)) continue;
-    size_t first = count_through(keys, info.key_range, 0);
-    while (first > 0 && compare_keys(keys, first - 1, info.key_range, 0) == 0) --first;
+    const auto key_range = from_bytes<Batch>(Bytes(nullptr, info.key_range));
+    size_t first = count_through(keys, key_range, 0);
+    while (first > 0 && compare_keys(keys, first - 1, key_range, 0) == 0) --first;
     Search search(component, order);
     for (const uint32_t offset :
-         rows_within(times.slice(first, count_through(keys, info.key_range, 1)), info.extent)) {
+         rows_within(times.slice(first, count_through(keys, key_range, 1)), info.extent)) {
       const size_t key = first + offset;
       Verdict& verdict = verdicts[places[key]];
       if (verdict == Verdict::kAbsent)

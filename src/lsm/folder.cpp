@@ -49,10 +49,10 @@ std::shared_ptr<File> Folder::open(uint64_t file) {
   }
 }
 
-std::shared_ptr<File> Folder::create(uint64_t file) {
+std::shared_ptr<File> Folder::create(uint64_t file, OpenMode mode) {
   const std::shared_lock lock(mutex_);
   prepare_to_write();
-  return disk().open(path_of(file), OpenMode::kWrite);
+  return disk().open(path_of(file), mode);
 }
 
 void Folder::move_in(const std::string& path, uint64_t file) {

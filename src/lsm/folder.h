@@ -47,7 +47,7 @@ class Folder : public std::enable_shared_from_this<Folder> {
 
   // A missing file is kDamaged.
   std::shared_ptr<File> open(uint64_t file);
-  std::shared_ptr<File> create(uint64_t file);
+  std::shared_ptr<File> create(uint64_t file, OpenMode mode = OpenMode::kWrite);
   void move_in(const std::string& path, uint64_t file);
   void discard(uint64_t file);
   // Discards all that a crash left behind.

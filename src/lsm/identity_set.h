@@ -11,7 +11,8 @@ namespace millrace::lsm {
 // prefetches for a whole batch first, since nearly every probe misses the processor's caches.
 class IdentitySet {
  public:
-  // The part of a hash that is kept. Never zero.
+  // The part of a hash that is kept: the low half, since the high one may have chosen the partition. Never
+  // zero.
   using Tag = uint32_t;
 
   struct Slot {
@@ -21,7 +22,7 @@ class IdentitySet {
     bool taken() const { return tag != 0; }
   };
 
-  static Tag tag_of(uint64_t hash) { return hash >> 32 | 1; }
+  static Tag tag_of(uint64_t hash) { return static_cast<Tag>(hash) | 1; }
 
   size_t memory_bytes() const { return slots_.size() * sizeof(Slot); }
 

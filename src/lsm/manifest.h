@@ -18,13 +18,14 @@ struct Location {
 };
 
 struct ComponentInfo {
+  uint64_t identity = 0;  // Shared by its copies on other replicas.
   uint64_t file = 0;
   uint64_t bytes = 0;
   uint32_t checksum = 0;  // Of the whole file.
   Location root;
   uint64_t rows = 0;
   TimeRange extent;
-  Batch key_range;             // The sort columns of its first and its last row.
+  std::string key_range;       // An encoded Batch: the sort columns of its first and its last row.
   Position last_position = 0;  // No row in it was logged later.
   bool merged = false;
 };
@@ -45,11 +46,13 @@ struct Checkpoint {
   Commit durable;  // The last before any unsaved row.
   Position through = 0;
   std::vector<UnsavedSlice> unsaved;
-  Bytes carried;  // An encoded Batch of stray rows, too few for a file.
+  Bytes carried;                // An encoded Batch of stray rows, too few for a file.
+  uint64_t unflushed_rows = 0;  // Unsaved or carried.
   std::vector<Type> types;
 };
 
 struct Manifest {
+  uint64_t version = 0;  // Random, and new with every change.
   Checkpoint checkpoint;
   Timestamp cutoff = kBeginningOfTime;
   std::vector<ComponentInfo> components;

@@ -126,16 +126,20 @@ std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batc
 // Decides the rows of one batch. Rows with one key have one time and so one route, where they are in order.
 class MemoryTable::Admission {
  public:
-  Admission(MemoryTable& table, const Batch& batch, TimeRange insertable, const FlushedTimes& flushed,
-            std::span<Verdict> verdicts)
+  Admission(MemoryTable& table, const Batch& batch, RowSpan rows, TimeRange insertable,
+            const FlushedTimes& flushed, std::span<Verdict> verdicts)
       : table_(table),
         key_(table.shape_.key),
         batch_(batch),
         times_(batch.columns[table.shape_.time].as<int64_t>()),
-        hashes_(hash_rows(batch, key_)),
+        first_row_(rows.front()),
+        hashes_(rows.back() + 1 - first_row_),
         insertable_(insertable),
         flushed_(flushed),
-        verdicts_(verdicts) {}
+        verdicts_(verdicts) {
+    for (const uint32_t column : key_)
+      mix_hashes(batch.columns[column].slice(first_row_, rows.back() + 1), hashes_);
+  }
 
   IdentitySet& prepare(const Route& route) {
     IdentitySet& set = route.slice->identity(key_, route.rows.size(), table_.expected_rows(*route.slice));
@@ -182,7 +186,7 @@ class MemoryTable::Admission {
     std::optional<Batch> rows;
   };
 
-  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row]); }
+  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row - first_row_]); }
   static size_t bit_of(IdentitySet::Tag tag) { return (tag >> 1) % Slice::StrayFilter().size(); }
 
   // If `row` has the key of the held row `other`, gives it its verdict.
@@ -221,6 +225,7 @@ class MemoryTable::Admission {
   std::span<const uint32_t> key_;
   const Batch& batch_;
   std::span<const int64_t> times_;
+  size_t first_row_;
   std::vector<uint64_t> hashes_;
   TimeRange insertable_;
   const FlushedTimes& flushed_;
@@ -230,8 +235,10 @@ class MemoryTable::Admission {
 void MemoryTable::admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
                         const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
+  if (rows.empty()) return;
+  invariant(std::ranges::is_sorted(rows), "admitted rows ascend");
   std::vector<Route> routes = route(position, batch, rows, insertable);
-  Admission admission(*this, batch, insertable, flushed, verdicts);
+  Admission admission(*this, batch, rows, insertable, flushed, verdicts);
   std::vector<IdentitySet*> sets;
   sets.reserve(routes.size());
   for (const Route& route : routes) sets.push_back(route.rows.empty() ? nullptr : &admission.prepare(route));

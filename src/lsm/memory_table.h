@@ -45,6 +45,7 @@ class MemoryTable {
   // As in Tree.
   void admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
              const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now);
+  // `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
   Batch staged(Position position) const;
   void commit(Position position, const Commit& preceding);

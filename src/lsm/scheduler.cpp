@@ -96,7 +96,7 @@ void Scheduler::start_flushes() {
 void Scheduler::start_merges() {
   while (!merges_held_ && merges_running_ < std::max<size_t>(1, runtime_.worker_count() / 2)) {
     Member* smallest = nullptr;
-    uint64_t smallest_bytes = free_disk_bytes_ / 2;
+    uint64_t smallest_bytes = spare_disk_bytes();
     for (Member* member : members_) {
       const uint64_t bytes = member->next_merge_bytes();
       if (bytes != 0 && bytes < smallest_bytes) std::tie(smallest, smallest_bytes) = std::pair(member, bytes);

@@ -44,6 +44,8 @@ class Scheduler {
   };
 
   const std::shared_ptr<Storage>& storage() const { return storage_; }
+  // How much may be written before the old is deleted.
+  uint64_t spare_disk_bytes() const { return free_disk_bytes_ / 2; }
   // Until the returned handle is destroyed.
   [[nodiscard]] std::shared_ptr<void> enrol(Member& member);
   // Has the members asked again soon, rather than at the next tick.

@@ -39,7 +39,7 @@ void Slice::append(Position position, const Batch& batch, RowSpan rows, size_t e
   if (rows.empty()) return;
   invariant(position >= last_position(), "rows are staged in the order of the log");
   if (const size_t room = room_for(size_, size_ + rows.size(), expected_rows)) columns_.reserve(room);
-  if (rows.back() - rows.front() + 1 == rows.size() && std::ranges::is_sorted(rows)) {
+  if (rows.back() - rows.front() + 1 == rows.size()) {
     columns_.append(batch, rows.front(), rows.back() + 1);
   } else {
     columns_.append(batch, rows);

@@ -40,7 +40,7 @@ class Slice {
   const Commit& preceding() const { return preceding_; }
   size_t memory_bytes() const { return memory_bytes_ + identity_.memory_bytes(); }
 
-  // Once the slice has grown a little, it makes room for `expected_rows` in one step.
+  // `rows` ascend. Once the slice has grown a little, it makes room for `expected_rows` in one step.
   void append(Position position, const Batch& batch, RowSpan rows, size_t expected_rows);
   void copy_staged(Position position, BatchBuilder& out) const;
   void commit(Position position, const Commit& preceding);

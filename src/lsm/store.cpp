@@ -8,31 +8,35 @@ namespace millrace::lsm {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
-constexpr size_t kVerifyStepBytes = 4 << 20;
+constexpr size_t kChecksumStepBytes = 4 << 20;
 
-Bytes encode_manifest(const Checkpoint& checkpoint, Timestamp cutoff, const Components& components) {
-  Manifest manifest{checkpoint, cutoff};
+void encode_manifest(Buffer& out, Manifest manifest, const Components& components) {
   manifest.components.reserve(components.size());
   for (const ComponentPtr& component : components) manifest.components.push_back(component->info);
-  return to_bytes(manifest);
-}
-
-Task<> verify_copy(Runtime& runtime, std::string path, ComponentInfo info) {
-  Disk& disk = runtime.disk();
-  const auto file =
-      co_await offload(runtime, Priority::kScan, [&disk, path] { return disk.open(path, OpenMode::kRead); });
-  uint32_t sum = 0;
-  for (uint64_t offset = 0; offset < info.bytes; offset += kVerifyStepBytes) {
-    sum = co_await offload(runtime, Priority::kScan,
-                           [=] { return checksum(file->read(offset, kVerifyStepBytes).view(), sum); });
-  }
-  if (sum != info.checksum) throw Error(sqlstate::kDamaged, "the copy {} fails its checksum", path);
+  encode(out, manifest);
 }
 
 }  // namespace
 
+Manifest decode_meta(Bytes meta) {
+  Reader in(std::move(meta));
+  if (const auto format = in.get<uint32_t>(); format > kFormatVersion) {
+    throw Error(sqlstate::kUnsupported, "a peer sent components in the newer format {}", format);
+  }
+  return decode<Manifest>(in);
+}
+
+Task<uint32_t> checksum_of(Runtime& runtime, std::shared_ptr<File> file) {
+  uint32_t sum = 0;
+  for (uint64_t offset = 0, size = file->size(); offset < size; offset += kChecksumStepBytes) {
+    sum = co_await offload(runtime, Priority::kScan,
+                           [=] { return checksum(file->read(offset, kChecksumStepBytes).view(), sum); });
+  }
+  co_return sum;
+}
+
 Store::Store(std::shared_ptr<Storage> storage, std::string directory, Tree::OnDamage on_damage)
-    : runtime_(storage->runtime), written_(runtime_) {
+    : runtime_(storage->runtime), applied_(runtime_) {
   auto if_present = [this, on_damage = std::move(on_damage)](uint64_t file, const Error& error) {
     if (std::ranges::any_of(*components_, [file](const ComponentPtr& c) { return c->info.file == file; }))
       on_damage(error);
@@ -45,54 +49,69 @@ void Store::load() {
   auto manifest = stored ? from_bytes<Manifest>(*stored) : Manifest();
   std::vector<uint64_t> files;
   Components components;
-  for (ComponentInfo& info : manifest.components) {
+  for (ComponentInfo& info : std::exchange(manifest.components, {})) {
     files.push_back(info.file);
     components.push_back(std::make_shared<Component>(folder_, std::move(info), generation_));
   }
-  adopt(std::move(manifest.checkpoint), manifest.cutoff, std::move(components));
+  show(std::move(manifest), std::move(components));
   folder_->discard_all_but(files);
+}
+
+std::shared_ptr<void> Store::on_change(std::function<void()> listener) {
+  on_change_ = std::move(listener);
+  return on_release([this] { on_change_ = nullptr; });
 }
 
 // Numbers are random, so that none is used twice, whatever was installed, destroyed or lost in a crash.
 std::shared_ptr<Component> Store::new_component(uint64_t generation, Position last_position,
                                                 bool merged) const {
+  const uint64_t number = runtime_.random();
   return std::make_shared<Component>(
-      folder_, ComponentInfo{.file = runtime_.random(), .last_position = last_position, .merged = merged},
+      folder_,
+      ComponentInfo{.identity = number, .file = number, .last_position = last_position, .merged = merged},
       generation);
 }
 
-void Store::adopt(Checkpoint checkpoint, Timestamp cutoff, Components components) {
-  for (const ComponentPtr& component : *components_) {
-    if (!std::ranges::binary_search(components, component->place(), {}, &Component::place))
-      component->in_manifest = false;
-  }
+ComponentPtr Store::new_copy(ComponentInfo info) const {
+  info.file = runtime_.random();
+  return std::make_shared<Component>(folder_, std::move(info), generation_ + 1);
+}
+
+void Store::show(Manifest head, Components components) {
+  maybe_named_.insert(maybe_named_.end(), components_->begin(), components_->end());
+  for (const ComponentPtr& component : std::exchange(maybe_named_, {})) component->in_manifest = false;
   for (const ComponentPtr& component : components) {
     component->in_manifest = true;
     generation_ = std::max(generation_, component->generation);
   }
-  checkpoint_ = std::move(checkpoint);
-  cutoff_ = cutoff;
+  head_ = std::move(head);
   components_ = std::make_shared<Components>(std::move(components));
+  if (on_change_) on_change_();
 }
 
-Task<> Store::replace(Checkpoint checkpoint, Timestamp cutoff, Components components) {
+Task<> Store::adopt(Manifest manifest, Components components) {
+  manifest.components = {};
   std::ranges::sort(components, {}, &Component::place);
-  // A write that fails or is abandoned may still have reached the disk.
-  for (const ComponentPtr& component : components) component->in_manifest = true;
-  co_await offload(runtime_, Priority::kFlush,
-                   [folder = folder_, serial = ++writes_, checkpoint, cutoff, components] {
-                     folder->write_manifest(serial, encode_manifest(checkpoint, cutoff, components).view());
-                   });
-  adopt(std::move(checkpoint), cutoff, std::move(components));
+  for (const ComponentPtr& component : components) {
+    if (!component->in_manifest.exchange(true)) maybe_named_.push_back(component);
+  }
+  co_await offload(runtime_, Priority::kFlush, [folder = folder_, serial = ++writes_, manifest, components] {
+    Buffer contents;
+    encode_manifest(contents, manifest, components);
+    folder->write_manifest(serial, contents.view());
+  });
+  show(std::move(manifest), std::move(components));
 }
 
 Task<> Store::apply(Edit edit) {
-  while (writing_) co_await written_.wait();
-  writing_ = true;
+  while (applying_) co_await applied_.wait();
+  applying_ = true;
   const auto turn = on_release([this] {
-    writing_ = false;
-    written_.notify();
+    applying_ = false;
+    applied_.notify();
   });
+  const Manifest head{runtime_.random(), edit.checkpoint.value_or(checkpoint()),
+                      std::max(cutoff(), edit.cutoff)};
   Components components = *components_;
   std::erase_if(components, [&](const ComponentPtr& c) {
     return std::ranges::find(edit.removed, c) != edit.removed.end();
@@ -100,8 +119,7 @@ Task<> Store::apply(Edit edit) {
   components.insert(components.end(), edit.added.begin(), edit.added.end());
   for (;;) {
     try {
-      co_return co_await replace(edit.checkpoint.value_or(checkpoint_), std::max(cutoff_, edit.cutoff),
-                                 components);
+      co_return co_await adopt(head, components);
     } catch (const Error& error) {
       spdlog::warn("cannot write a manifest: {}", error.message());
       ++runtime_.metrics()["lsm_failed_writes_total"];
@@ -110,9 +128,15 @@ Task<> Store::apply(Edit edit) {
   }
 }
 
+Bytes Store::export_meta() const {
+  Buffer meta;
+  meta.put(kFormatVersion);
+  encode_manifest(meta, head_, *components_);
+  return meta.share();
+}
+
 Export Store::export_all() const {
-  Export all{checkpoint_.durable.position,
-             to_bytes(std::pair(kFormatVersion, encode_manifest(checkpoint_, cutoff_, *components_)))};
+  Export all{checkpoint().durable.position, export_meta()};
   for (const ComponentPtr& component : *components_) {
     all.files.push_back(export_file(component));
     all.names.push_back(Folder::name_of(component->info.file));
@@ -121,27 +145,21 @@ Export Store::export_all() const {
 }
 
 Task<> Store::install(Bytes meta, std::vector<std::string> paths) {
-  const auto [version, contents] = from_bytes<std::pair<uint32_t, Bytes>>(std::move(meta));
-  if (version > kFormatVersion)
-    throw Error(sqlstate::kUnsupported, "a peer sent components in the newer format {}", version);
-  auto manifest = from_bytes<Manifest>(contents);
+  Manifest manifest = decode_meta(std::move(meta));
   if (paths.size() != manifest.components.size())
     throw Error(sqlstate::kDamaged, "a peer's manifest does not match its files");
-
   Components components;
   for (size_t i = 0; i < paths.size(); ++i) {
-    ComponentInfo& info = manifest.components[i];
-    co_await verify_copy(runtime_, paths[i], info);
-    info.file = runtime_.random();
-    const auto component = std::make_shared<const Component>(folder_, std::move(info), generation_ + 1);
-    co_await offload(runtime_, Priority::kFlush, [component, path = paths[i]] {
+    const ComponentPtr component = components.emplace_back(new_copy(manifest.components[i]));
+    const auto file = co_await offload(runtime_, Priority::kFlush, [component, path = paths[i]] {
       component->folder->move_in(path, component->info.file);
+      return component->folder->open(component->info.file);
     });
-    components.push_back(component);
+    if (co_await checksum_of(runtime_, file) != component->info.checksum) {
+      throw Error(sqlstate::kDamaged, "the copy {} fails its checksum", paths[i]);
+    }
   }
-  // The decoded parts share the message that they came in.
-  co_await replace(from_bytes<Checkpoint>(to_bytes(manifest.checkpoint)), manifest.cutoff,
-                   std::move(components));
+  co_await adopt(std::move(manifest), std::move(components));
 }
 
 }  // namespace millrace::lsm

@@ -7,7 +7,8 @@
 
 namespace millrace::lsm {
 
-// What it reports is always on disk. Use it only on the event loop.
+// What it reports is always on disk. Use it only on the event loop. A task may be abandoned at any point, and
+// its awaiter resumes in the same turn of the loop as its change shows.
 class Store {
  public:
   // A change to the manifest.
@@ -25,38 +26,50 @@ class Store {
   // Reads the manifest, if there is one. Throws, and stays empty, if it cannot.
   void load();
 
-  const Checkpoint& checkpoint() const { return checkpoint_; }
-  Timestamp cutoff() const { return cutoff_; }
+  uint64_t version() const { return head_.version; }
+  const Checkpoint& checkpoint() const { return head_.checkpoint; }
+  Timestamp cutoff() const { return head_.cutoff; }
   // In the order of their beginnings.
   const std::shared_ptr<const Components>& components() const { return components_; }
   // The greatest of the components', or of any that there have been.
   uint64_t generation() const { return generation_; }
+  // Has one listener, until the returned handle is destroyed.
+  [[nodiscard]] std::shared_ptr<void> on_change(std::function<void()> listener);
 
   // For a writer to fill in.
   std::shared_ptr<Component> new_component(uint64_t generation, Position last_position, bool merged) const;
+  // For the bytes of another replica's component.
+  ComponentPtr new_copy(ComponentInfo info) const;
 
-  // Waits its turn, and tries until the disk takes it. The awaiter resumes in the same turn of the loop as
-  // the change shows.
+  // Waits its turn, and tries until the disk takes it.
   Task<> apply(Edit edit);
 
+  Bytes export_meta() const;
   Export export_all() const;
-  // As Tree::install. No apply() may be running.
+  // These two replace everything, so no apply() may be running. `components` are copies of the manifest's.
+  Task<> adopt(Manifest manifest, Components components);
   Task<> install(Bytes meta, std::vector<std::string> paths);
   void destroy() { folder_->destroy(); }
 
  private:
-  Task<> replace(Checkpoint checkpoint, Timestamp cutoff, Components components);
-  void adopt(Checkpoint checkpoint, Timestamp cutoff, Components components);
+  void show(Manifest head, Components components);
 
   Runtime& runtime_;
   std::shared_ptr<Folder> folder_;
-  Checkpoint checkpoint_;
-  Timestamp cutoff_ = kBeginningOfTime;
+  Manifest head_;  // Without its components.
   std::shared_ptr<const Components> components_ = std::make_shared<Components>();
+  Components maybe_named_;  // By writes that failed, were abandoned, or are running.
   uint64_t generation_ = 1;
   uint64_t writes_ = 0;
-  bool writing_ = false;
-  Signal written_;
+  bool applying_ = false;
+  Signal applied_;
+  std::function<void()> on_change_;
 };
+
+// Of an export. Throws kUnsupported for a newer format.
+Manifest decode_meta(Bytes meta);
+
+// Of a whole file, read in steps on a worker.
+Task<uint32_t> checksum_of(Runtime& runtime, std::shared_ptr<File> file);
 
 }  // namespace millrace::lsm

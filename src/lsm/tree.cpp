@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
-
 #include "base/handle.h"
 #include "lsm/merge_policy.h"
+#include "lsm/mirror.h"
 #include "lsm/snapshot_state.h"
 #include "lsm/upkeep.h"
 
@@ -20,63 +19,50 @@ FlushedTimes flushed_after(const Components& components, uint64_t generation) {
   return times;
 }
 
-// Those rows of a replayed entry that the checkpoint does not hold.
-Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times) {
-  Rows rows;
-  for (uint32_t row = 0; row < times.size(); ++row) {
-    const auto slice = std::ranges::upper_bound(checkpoint.unsaved, timestamp(times[row]), {},
-                                                [](const UnsavedSlice& unsaved) { return unsaved.time.end; });
-    if (slice != checkpoint.unsaved.end() && slice->time.contains(timestamp(times[row])) &&
-        position >= slice->first)
-      rows.push_back(row);
-  }
-  return rows;
-}
-
 }  // namespace
 
 class Tree::Impl {
  public:
   Impl(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage)
-      : scheduler(scheduler),
-        runtime(scheduler.storage()->runtime),
+      : runtime(scheduler.storage()->runtime),
         store(scheduler.storage(), directory, [this](const Error& error) { report_damage(error); }),
+        contents(scheduler, store, std::move(shape)),
+        upkeep(scheduler, contents),
         directory_(std::move(directory)),
         on_damage_(std::move(on_damage)) {
     try {
       store.load();
+      contents.restart();
     } catch (const Error& error) {
       if (!error.is(sqlstate::kDamaged)) throw;
       damaged = true;
+      stop_background();
       notice_ = runtime.after(0us, [this, error] { announce(error); });
     }
-    restore(std::move(shape));
-    if (!damaged) start_upkeep();
   }
 
-  ~Impl() { scheduler.account_memory(accounted_bytes_, 0); }
-
-  // Makes memory what it would be after a restart.
-  void restore(Shape shape) {
-    const Checkpoint& checkpoint = store.checkpoint();
-    contents.emplace(Contents{store, MemoryTable(std::move(shape), scheduler.storage()->tuning),
-                              checkpoint.durable, store.cutoff()});
-    memory().widen(checkpoint.types);
-    if (!checkpoint.carried.empty()) memory().restore_strays(from_bytes<Batch>(checkpoint.carried));
-    positions_known_after = checkpoint.through;
-    account_memory();
+  void set_source(Courier& courier, Source source) {
+    courier_ = &courier;
+    source_ = std::move(source);
+    if (!paused_) start_background();
   }
 
-  void start_upkeep() {
-    upkeep.emplace(scheduler, *contents, [this] { account_memory(); });
+  void stop_background() {
+    mirror.reset();
+    paused_ = upkeep.pause();
   }
 
-  void account_memory() {
-    const size_t bytes = memory().memory_bytes();
-    if (bytes != accounted_bytes_) scheduler.account_memory(std::exchange(accounted_bytes_, bytes), bytes);
+  void stop_following() {
+    if (mirror) mirror->stop_following();
+    upkeep.set_following(false);
   }
 
-  MemoryTable& memory() { return contents->memory; }
+  // For a call that needs every row in memory.
+  Contents& caught_up() {
+    stop_following();
+    while (contents.has_deferred()) contents.replay_some();
+    return contents;
+  }
 
   const FlushedTimes& flushed_times() {
     if (flushed_times_of_.lock() != store.components()) {
@@ -87,30 +73,36 @@ class Tree::Impl {
   }
 
   Task<> install(Bytes meta, std::vector<std::string> paths) {
-    upkeep.reset();
+    stop_background();
     notice_ = nullptr;
     installing_ = true;
     const auto resume = on_release([this] {
       installing_ = false;
-      if (!damaged) start_upkeep();
+      if (!damaged) start_background();
     });
     co_await store.install(std::move(meta), std::move(paths));
-    restore(memory().shape());
+    contents.restart();
+    upkeep.forget_requests();
     damaged = false;
     ++runtime.metrics()["lsm_installs_total"];
   }
 
-  Scheduler& scheduler;
   Runtime& runtime;
   Store store;
-  std::optional<Contents> contents;
-  Position positions_known_after = 0;
+  Contents contents;
+  Upkeep upkeep;
+  std::optional<Mirror> mirror;
   bool damaged = false;
 
  private:
+  void start_background() {
+    paused_ = nullptr;
+    if (courier_ != nullptr) mirror.emplace(*courier_, directory_, source_, contents, upkeep);
+  }
+
   void report_damage(const Error& error) {
     if (std::exchange(damaged, true)) return;
-    upkeep.reset();
+    stop_background();
     if (!installing_) announce(error);
   }
 
@@ -123,14 +115,13 @@ class Tree::Impl {
 
   std::string directory_;
   OnDamage on_damage_;
+  Courier* courier_ = nullptr;
+  Source source_;
+  std::shared_ptr<void> paused_;  // While damaged, installing or destroyed.
   Timer notice_;
   bool installing_ = false;
-  size_t accounted_bytes_ = 0;
   FlushedTimes flushed_times_;
   std::weak_ptr<const Components> flushed_times_of_;
-
- public:
-  std::optional<Upkeep> upkeep;  // None while damaged or installing.
 };
 
 Tree::Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage)
@@ -139,80 +130,79 @@ Tree::Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on
 
 Tree::~Tree() = default;
 
-const Shape& Tree::shape() const { return impl_->memory().shape(); }
+const Shape& Tree::shape() const { return impl_->contents.memory().shape(); }
 
-void Tree::widen(std::span<const Type> types) { impl_->memory().widen(types); }
+void Tree::widen(std::span<const Type> types) { impl_->contents.memory().widen(types); }
 
 void Tree::admit(Position position, const Batch& batch, RowSpan rows, const AdmitRules& rules,
                  std::span<Verdict> verdicts) {
-  const FlushedTimes unsearched = rules.searched && *rules.searched < impl_->store.generation()
-                                      ? flushed_after(*impl_->store.components(), *rules.searched)
-                                      : FlushedTimes();
-  impl_->memory().admit(position, batch, rows, rules.insertable,
-                        rules.searched ? unsearched : impl_->flushed_times(), verdicts, impl_->runtime.now());
-  impl_->account_memory();
+  Contents& contents = impl_->caught_up();
+  const bool stale = rules.searched && *rules.searched < impl_->store.generation();
+  const FlushedTimes unsearched =
+      stale ? flushed_after(*impl_->store.components(), *rules.searched) : FlushedTimes();
+  contents.memory().admit(position, batch, rows, rules.insertable,
+                          rules.searched ? unsearched : impl_->flushed_times(), verdicts,
+                          impl_->runtime.now());
+  contents.account_memory();
 }
 
-void Tree::append(Position position, const Batch& batch) {
-  if (position <= this->position() || batch.rows == 0) return;
-  const Checkpoint& checkpoint = impl_->store.checkpoint();
-  Rows rows;
-  if (position <= checkpoint.through) {
-    rows = unsaved_rows(checkpoint, position, batch.columns[shape().time].as<int64_t>());
-  } else {
-    rows.resize(batch.rows);
-    std::iota(rows.begin(), rows.end(), 0);
-  }
-  impl_->memory().append(position, batch, rows, impl_->runtime.now());
-  impl_->account_memory();
-}
+void Tree::append(Position position, const Batch& batch) { impl_->caught_up().append(position, batch); }
 
-Batch Tree::staged(Position position) const { return impl_->memory().staged(position); }
+Batch Tree::staged(Position position) const { return impl_->contents.memory().staged(position); }
 
 void Tree::commit(Position position, Bytes note) {
-  Commit& committed = impl_->contents->committed;
-  if (position <= committed.position) return;
-  impl_->memory().commit(position, committed);
-  committed = {position, std::move(note)};
-  if (impl_->upkeep) impl_->upkeep->check_strays();
+  impl_->caught_up().commit({position, std::move(note)});
+  impl_->upkeep.check_strays();
 }
 
 void Tree::discard_staged() {
-  impl_->memory().discard_staged();
-  impl_->account_memory();
+  impl_->contents.memory().discard_staged();
+  impl_->contents.account_memory();
 }
 
-Position Tree::position() const { return impl_->contents->committed.position; }
+void Tree::mirror(Courier& courier, Source source) { impl_->set_source(courier, std::move(source)); }
 
-const Bytes& Tree::note() const { return impl_->contents->committed.note; }
+void Tree::defer(Position position, std::string_view rows, Bytes note) {
+  impl_->contents.defer({position, std::move(note)}, rows);
+  impl_->upkeep.set_following(true);
+  if (impl_->mirror) impl_->mirror->keep_following();
+}
+
+Task<> Tree::catch_up() {
+  for (;;) {
+    impl_->stop_following();
+    impl_->contents.replay_some();
+    if (!impl_->contents.has_deferred()) co_return;
+    co_await sleep(impl_->runtime, 0us);
+  }
+}
+
+Position Tree::position() const { return impl_->contents.latest().position; }
+
+const Bytes& Tree::note() const { return impl_->contents.latest().note; }
 
 Position Tree::durable_position() const { return impl_->store.checkpoint().durable.position; }
 
-void Tree::flush_before(Timestamp time) {
-  if (impl_->upkeep) impl_->upkeep->flush_before(time);
-}
+void Tree::flush_before(Timestamp time) { impl_->upkeep.flush_before(time); }
 
-void Tree::persist_through(Position position) {
-  if (impl_->upkeep) impl_->upkeep->persist_through(position);
-}
+void Tree::persist_through(Position position) { impl_->upkeep.persist_through(position); }
 
-void Tree::drop_before(Timestamp cutoff) {
-  impl_->contents->cutoff = std::max(impl_->contents->cutoff, cutoff);
-}
+void Tree::drop_before(Timestamp cutoff) { impl_->contents.drop_before(cutoff); }
 
 Snapshot Tree::snapshot() const {
-  return Snapshot(std::make_shared<Snapshot::State>(
-      Snapshot::State{shape(), position(), impl_->store.generation(), impl_->contents->cutoff,
-                      impl_->positions_known_after, impl_->memory().views(), impl_->store.components()}));
+  Contents& contents = impl_->caught_up();
+  return Snapshot(std::make_shared<Snapshot::State>(Snapshot::State{
+      shape(), position(), impl_->store.generation(), contents.cutoff(), contents.positions_known_after(),
+      contents.memory().views(), impl_->store.components()}));
 }
 
 Stats Tree::stats() const {
   const Components& components = *impl_->store.components();
-  Stats stats{.records = impl_->memory().committed_rows(),
-              .memory_bytes = impl_->memory().memory_bytes(),
+  Stats stats{.records = impl_->contents.unflushed_rows(),
+              .memory_bytes = impl_->contents.memory_bytes(),
               .disk_bytes = bytes_of(components) + impl_->store.checkpoint().carried.size(),
               .components = components.size(),
-              .merge_backlog_bytes = impl_->upkeep ? impl_->upkeep->merge_backlog_bytes() : 0};
+              .merge_backlog_bytes = impl_->upkeep.merge_backlog_bytes()};
   for (const ComponentPtr& component : components) stats.records += component->info.rows;
   return stats;
 }
@@ -226,7 +216,7 @@ Task<> Tree::install(Bytes meta, std::vector<std::string> paths) {
 }
 
 void Tree::destroy() {
-  impl_->upkeep.reset();
+  impl_->stop_background();
   try {
     impl_->store.destroy();
   } catch (const Error& error) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/task.h"
+#include "lsm/courier.h"
 #include "lsm/scheduler.h"
 #include "lsm/snapshot.h"
 
@@ -44,6 +45,9 @@ class Tree {
   // stop answering from this replica, and install() a peer's export.
   using OnDamage = std::function<void(const Error&)>;
 
+  // The node that leads the partition, if that is known and is not this one.
+  using Source = std::function<std::optional<Address>()>;
+
   // Opens the tree in `directory`, or starts an empty one, which touches the disk only when it first flushes.
   // Reads just the manifest. If that is damaged, the tree is empty and damaged(). Throws kUnsupported for a
   // newer format.
@@ -57,11 +61,12 @@ class Tree {
 
   // Writing. Positions never decrease, and several calls may stage under the same one.
 
-  // Decides the identity of `rows` of `batch`, in order, and stages the new ones. Sets verdicts[row] for
+  // Decides the identity of `rows` of `batch`, which ascend, and stages the new ones. Sets verdicts[row] for
   // each. The first call after a time as follower builds the identity sets.
   void admit(Position position, const Batch& batch, RowSpan rows, const AdmitRules& rules,
              std::span<Verdict> verdicts);
-  // Stages every row unchecked, as a follower does. In a replay, rows that are already durable are skipped.
+  // Stages every row unchecked. In a replay, rows that are already durable are skipped. A batch with more
+  // columns widens the tree.
   void append(Position position, const Batch& batch);
   // A copy of the rows staged under `position`, in any order: what followers are to append.
   Batch staged(Position position) const;
@@ -71,6 +76,16 @@ class Tree {
   void commit(Position position, Bytes note = {});
   // Forgets all staged rows, and frees the identity sets.
   void discard_staged();
+
+  // Following. A follower that defers its entries neither decodes, flushes nor merges them: it copies the
+  // leader's components. It does its own work only under persist_through() or when memory is short.
+
+  // Offers this tree's components to its other replicas, and says where to get theirs.
+  void mirror(Courier& courier, Source source);
+  // Like append() and commit(). `rows` is an encoded Batch, or empty. Nothing may be staged.
+  void defer(Position position, std::string_view rows, Bytes note = {});
+  // Decodes what was deferred, in short steps. Otherwise the first call that needs it does so all at once.
+  Task<> catch_up();
 
   // The last position committed, and its note. After opening or install() it is durable_position().
   Position position() const;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/handle.h"
 #include "lsm/flush.h"
 #include "lsm/merge.h"
 #include "lsm/merge_policy.h"
@@ -13,6 +14,8 @@ constexpr Duration kRetryDelay = 1s;
 // How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
 constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
+// How long a follower that is asked to persist waits for its leader to do so.
+constexpr Duration kLeaderWaitMax = 2s;
 // After this long without a flush, all buckets count as closed.
 constexpr Duration kIdleMin = 2min;
 constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
@@ -38,17 +41,41 @@ struct Upkeep::FlushPlan {
   Checkpoint checkpoint;
 };
 
-Upkeep::Upkeep(Scheduler& scheduler, Contents& contents, std::function<void()> on_flushed)
+Upkeep::Upkeep(Scheduler& scheduler, Contents& contents)
     : scheduler_(scheduler),
       runtime_(scheduler.storage()->runtime),
       tuning_(scheduler.storage()->tuning),
       contents_(contents),
-      on_flushed_(std::move(on_flushed)),
+
       last_flush_(runtime_.now()),
       enrolment_(scheduler.enrol(*this)) {}
 
+std::shared_ptr<void> Upkeep::pause() {
+  scope_.cancel();
+  flushing_ = merging_ = false;
+  ++pauses_;
+  return on_release([this] { --pauses_; });
+}
+
+void Upkeep::set_following(bool following) {
+  if (following_ && !following) last_flush_ = runtime_.now();
+  following_ = following;
+  leader_merges_ &= following;
+}
+
+void Upkeep::leave_merges_to_leader() {
+  leader_merges_ = true;
+  due_merges_.clear();  // It would pin files.
+  planned_components_.reset();
+}
+
+bool Upkeep::must_persist() const {
+  return contents_.store().checkpoint().durable.position < persist_through_;
+}
+
 void Upkeep::persist_through(Position position) {
-  persist_through_ = std::max(persist_through_, std::min(position, contents_.committed.position));
+  if (!must_persist()) persist_asked_at_ = runtime_.now();
+  persist_through_ = std::max(persist_through_, std::min(position, contents_.latest().position));
   if (flush_due()) scheduler_.poke();
 }
 
@@ -58,37 +85,39 @@ void Upkeep::check_strays() {
 
 // A checkpoint must not go back, so none is made while the log is replayed up to the last one.
 bool Upkeep::can_flush() const {
-  return !flushing_ && contents_.committed.position >= contents_.store.checkpoint().through;
+  return pauses_ == 0 && !flushing_ && contents_.latest().position >= contents_.store().checkpoint().through;
 }
 
 bool Upkeep::is_due(const Slice& slice) const {
   if (slice.committed() == 0 && slice.size() > 0) return false;
-  const bool hinted = slice.time().end <= std::max(flush_before_, contents_.cutoff);
+  const bool hinted = slice.time().end <= std::max(flush_before_, contents_.cutoff());
   return runtime_.now() - slice.touched >= (hinted ? kHintedQuietMin : kQuietMin) ||
          slice.memory_bytes() > kSliceBytesMax ||
          (slice.size() > 0 && slice.preceding().position < persist_through_);
 }
 
 bool Upkeep::strays_overflow() const {
-  const Slice& strays = contents_.memory.strays();
+  const Slice& strays = contents_.memory().strays();
   return strays.committed() >= tuning_.stray_rows_max ||
          (strays.memory_bytes() > kStrayBytesMax && strays.committed() > strays.size() / 2);
 }
 
 bool Upkeep::flush_due() {
-  return can_flush() &&
-         (contents_.store.checkpoint().durable.position < persist_through_ || strays_overflow() ||
-          std::ranges::any_of(
-              contents_.memory.slices(), [this](const auto& slice) { return is_due(*slice); }));
+  if (!can_flush()) return false;
+  if (following_) return must_persist() && runtime_.now() - persist_asked_at_ >= kLeaderWaitMax;
+  return must_persist() || strays_overflow() ||
+         std::ranges::any_of(contents_.memory().slices(),
+                             [this](const auto& slice) { return is_due(*slice); });
 }
 
 size_t Upkeep::flushable_bytes() const {
-  return can_flush() && contents_.memory.committed_rows() > 0 ? contents_.memory.memory_bytes() : 0;
+  if (!can_flush() || (contents_.memory().committed_rows() == 0 && contents_.deferred_bytes() == 0)) return 0;
+  return contents_.memory_bytes();
 }
 
 Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
-  const MemoryTable& memory = contents_.memory;
-  FlushPlan plan{contents_.committed, memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max};
+  const MemoryTable& memory = contents_.memory();
+  FlushPlan plan{contents_.applied(), memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max};
   plan.checkpoint = {.durable = plan.at, .through = plan.at.position, .types = plan.shape.types};
 
   // The oldest slices are the least likely to get more rows.
@@ -102,6 +131,7 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
       bytes_freed += slice->memory_bytes();
     } else if (slice->committed() > 0) {
       plan.checkpoint.unsaved.push_back({slice->time(), slice->first_position()});
+      plan.checkpoint.unflushed_rows += slice->committed();
       if (slice->preceding().position < plan.checkpoint.durable.position)
         plan.checkpoint.durable = slice->preceding();
     }
@@ -111,12 +141,18 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
 }
 
 void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
-  scope_.spawn(run_guarded(run_flush(plan_flush(to_free_memory)), std::move(turn), flushing_));
+  scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 
-Task<> Upkeep::run_flush(FlushPlan plan) {
-  Store& store = contents_.store;
-  Store::Edit edit{.cutoff = contents_.cutoff};
+Task<> Upkeep::run_flush(bool to_free_memory) {
+  for (const Position latest = contents_.latest().position; contents_.applied().position < latest;) {
+    contents_.replay_some();
+    co_await sleep(runtime_, 0us);
+  }
+  leader_merges_ = false;
+  FlushPlan plan = plan_flush(to_free_memory);
+  Store& store = contents_.store();
+  Store::Edit edit{.cutoff = contents_.cutoff()};
   const auto write = [&](Batch rows, Position last_position) -> Task<> {
     auto job = std::make_shared<SliceFlush>(
         std::move(rows), store.new_component(store.generation() + 1, last_position, false), plan.shape);
@@ -137,25 +173,30 @@ Task<> Upkeep::run_flush(FlushPlan plan) {
       co_await write(slice.batch, slice.position_of(slice.batch.rows - 1));
   }
   plan.checkpoint.carried = strays.carried_bytes;
+  plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
   co_await store.apply(edit);
 
-  contents_.memory.release_strays(plan.strays.batch.rows, std::move(strays.carried));
-  for (const SliceView& slice : plan.slices) contents_.memory.release(slice.time, slice.batch.rows, plan.at);
-  if (!edit.added.empty()) {
-    last_flush_ = runtime_.now();
-    // Strays reach far back, and say nothing of how far the slices have got.
-    if (!plan.slices.empty() || contents_.memory.slices().empty())
-      last_flush_begin_ = edit.added.back()->info.extent.begin;
-  }
+  contents_.memory().release_strays(plan.strays.batch.rows, std::move(strays.carried));
+  for (const SliceView& slice : plan.slices)
+    contents_.memory().release(slice.time, slice.batch.rows, plan.at);
+  contents_.account_memory();
+  note_flush(plan, edit.added);
+}
+
+void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
   ++runtime_.metrics()["lsm_flushes_total"];
-  runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(edit.added);
-  on_flushed_();
+  if (written.empty()) return;
+  runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);
+  last_flush_ = runtime_.now();
+  // Strays reach far back, and say nothing of how far the slices have got.
+  if (!plan.slices.empty() || contents_.memory().slices().empty())
+    last_flush_begin_ = written.back()->info.extent.begin;
 }
 
 const std::vector<Components>& Upkeep::due_merges() {
   const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : last_flush_begin_;
-  const auto& components = contents_.store.components();
+  const auto& components = contents_.store().components();
   if (planned_components_.lock() != components || planned_closed_through_ != closed_through) {
     due_merges_ = plan_merges(*components, closed_through, tuning_);
     std::ranges::sort(due_merges_, {}, bytes_of);
@@ -166,34 +207,35 @@ const std::vector<Components>& Upkeep::due_merges() {
 }
 
 uint64_t Upkeep::merge_backlog_bytes() {
+  if (leader_merges_) return 0;
   uint64_t bytes = 0;
   for (const Components& inputs : due_merges()) bytes += bytes_of(inputs);
   return bytes;
 }
 
 bool Upkeep::has_expired_component() const {
-  for (const ComponentPtr& component : *contents_.store.components()) {
-    if (component->info.extent.begin >= contents_.cutoff) break;
-    if (component->info.extent.end <= contents_.cutoff) return true;
+  for (const ComponentPtr& component : *contents_.store().components()) {
+    if (component->info.extent.begin >= contents_.cutoff()) break;
+    if (component->info.extent.end <= contents_.cutoff()) return true;
   }
   return false;
 }
 
 // Dropping what has expired takes a merge's turn, as the smallest of merges.
 uint64_t Upkeep::next_merge_bytes() {
-  if (merging_) return 0;
+  if (merging_ || pauses_ > 0 || leader_merges_) return 0;
   if (has_expired_component()) return 1;
   return due_merges().empty() ? 0 : bytes_of(due_merges().front());
 }
 
 void Upkeep::merge(Scheduler::Turn turn) {
-  Store::Edit drop{.cutoff = contents_.cutoff};
+  Store::Edit drop{.cutoff = contents_.cutoff()};
   std::ranges::copy_if(
-      *contents_.store.components(), std::back_inserter(drop.removed),
+      *contents_.store().components(), std::back_inserter(drop.removed),
       [&](const ComponentPtr& component) { return component->info.extent.end <= drop.cutoff; });
   runtime_.metrics()["lsm_expired_components_total"] += drop.removed.size();
   Task<> work =
-      drop.removed.empty() ? run_merge(due_merges().front()) : contents_.store.apply(std::move(drop));
+      drop.removed.empty() ? run_merge(due_merges().front()) : contents_.store().apply(std::move(drop));
   scope_.spawn(run_guarded(std::move(work), std::move(turn), merging_));
 }
 
@@ -204,12 +246,12 @@ Task<> Upkeep::run_merge(Components inputs) {
     generation = std::max(generation, input->generation);
     last_position = std::max(last_position, input->info.last_position);
   }
-  Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff};
-  auto job = std::make_shared<Merge>(inputs, contents_.store.new_component(generation, last_position, true),
-                                     contents_.memory.shape(), edit.cutoff);
+  Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
+  auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
+                                     contents_.memory().shape(), edit.cutoff);
   if (ComponentPtr output = co_await run_steps(runtime_, Priority::kMerge, std::move(job)))
     edit.added.push_back(std::move(output));
-  co_await contents_.store.apply(std::move(edit));
+  co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];
   runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);
 }

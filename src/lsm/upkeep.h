@@ -1,28 +1,26 @@
 // A tree's work in the background: flushes, merges and retention.
 #pragma once
 
-#include "lsm/memory_table.h"
-#include "lsm/store.h"
+#include "lsm/contents.h"
 
 namespace millrace::lsm {
 
-// What a tree's foreground and background share.
-struct Contents {
-  Store& store;
-  MemoryTable memory;
-  Commit committed;
-  Timestamp cutoff = kBeginningOfTime;
-};
-
-// Destroying it abandons whatever is running, which leaves the store as it was before that or as it would
-// have been after.
 class Upkeep final : public Scheduler::Member {
  public:
-  // `on_flushed` is called when memory has been released.
-  Upkeep(Scheduler& scheduler, Contents& contents, std::function<void()> on_flushed);
+  Upkeep(Scheduler& scheduler, Contents& contents);
+
+  // Abandons whatever is running, and starts nothing until the returned handle is destroyed.
+  [[nodiscard]] std::shared_ptr<void> pause();
+  // A follower flushes only when it must.
+  void set_following(bool following);
+  // Until this tree next flushes, or stops following.
+  void leave_merges_to_leader();
+  uint64_t spare_disk_bytes() const { return scheduler_.spare_disk_bytes(); }
 
   void flush_before(Timestamp time) { flush_before_ = std::max(flush_before_, time); }
   void persist_through(Position position);
+  // After the contents have been replaced.
+  void forget_requests() { persist_through_ = 0; }
   // After a commit.
   void check_strays();
   uint64_t merge_backlog_bytes();
@@ -37,11 +35,13 @@ class Upkeep final : public Scheduler::Member {
   struct FlushPlan;
 
   bool can_flush() const;
+  bool must_persist() const;
   bool is_due(const Slice& slice) const;
   bool strays_overflow() const;
   bool has_expired_component() const;
   FlushPlan plan_flush(bool to_free_memory) const;
-  Task<> run_flush(FlushPlan plan);
+  Task<> run_flush(bool to_free_memory);
+  void note_flush(const FlushPlan& plan, const Components& written);
   const std::vector<Components>& due_merges();
   Task<> run_merge(Components inputs);
   Task<> run_guarded(Task<> work, Scheduler::Turn turn, bool& running);
@@ -50,11 +50,15 @@ class Upkeep final : public Scheduler::Member {
   Runtime& runtime_;
   const Tuning& tuning_;
   Contents& contents_;
-  std::function<void()> on_flushed_;
+
   Timestamp flush_before_ = kBeginningOfTime;
   Position persist_through_ = 0;
+  Instant persist_asked_at_;
   Instant last_flush_;
   Timestamp last_flush_begin_ = kBeginningOfTime;
+  size_t pauses_ = 0;
+  bool following_ = false;
+  bool leader_merges_ = false;
   bool flushing_ = false;
   bool merging_ = false;
 

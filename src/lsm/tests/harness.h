@@ -83,11 +83,13 @@ struct Replica {
   }
 
   void open() {
+    courier = &machine.emplace<Courier>(machine.emplace<Rpc>(machine.runtime()));
     scheduler = &machine.emplace<Scheduler>(machine.runtime(), tuning);
     const Shape shape{{kWideTypes.begin(), kWideTypes.begin() + 3},
                       keyed ? std::vector{0U, 1U} : std::vector<uint32_t>{},
                       0};
     tree = &machine.emplace<Tree>(*scheduler, "tables/1", shape, [this](const Error&) { ++damage_reports; });
+    tree->mirror(*courier, [this] { return source; });
   }
 
   void restart() {
@@ -131,6 +133,8 @@ struct Replica {
   sim::Machine& machine;
   Tuning tuning;
   bool keyed;
+  std::optional<Address> source;
+  Courier* courier = nullptr;
   Scheduler* scheduler = nullptr;
   Tree* tree = nullptr;
   int damage_reports = 0;

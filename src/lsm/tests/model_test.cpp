@@ -13,23 +13,28 @@ class Trial {
         random_(seed),
         options_{.memory_bytes = seed % 4 == 0 ? size_t{40} << 10 : size_t{64} << 20},
         first_(world_, "a:1", Tuning::tiny(), options_),
-        second_(world_, "b:1", Tuning::tiny(), options_) {}
+        second_(world_, "b:1", Tuning::tiny(), options_) {
+    second_.source = "a:1";
+  }
 
   void run() {
     for (int step = 0; step < 400 && !testing::Test::HasFailure(); ++step) {
       act();
       if (!replica_->machine.running()) recover();
+      if (!follower().machine.running()) follower().restart();
+      if (below(4) != 0) feed_follower();
     }
-    replica_->machine.disk_faults = {};
-    replica_->machine.lose_power_at_write(0);
+    calm_disks();
     check_scan();
     replica_->restart();
     replay(false);
+    feed_follower();
     replica_->persist();
     world_.run_for(5min);
     check_scan();
     EXPECT_EQ(replica_->component_files(), tree().stats().components);
     EXPECT_EQ(tree().stats().merge_backlog_bytes, 0);
+    EXPECT_EQ(follower().component_files(), follower().tree->stats().components);
     EXPECT_EQ(first_.damage_reports + second_.damage_reports, 0);
   }
 
@@ -47,10 +52,15 @@ class Trial {
   };
 
   Tree& tree() const { return *replica_->tree; }
+  Replica& follower() { return replica_ == &first_ ? second_ : first_; }
   uint64_t below(uint64_t limit) { return random_() % limit; }
 
   void act() {
-    const uint64_t choice = below(100);
+    const uint64_t choice = below(104);
+    if (choice == 100) return fail_over();
+    if (choice == 101) return follower().machine.lose_power_at_write(1 + below(12));
+    if (choice == 102) return follower().tree->persist_through(below(log_.size() + 2));
+    if (choice == 103) return world_.break_link("a:1", "b:1");
     if (choice < 35) return admit();
     if (choice < 55) return commit();
     if (choice < 70)
@@ -62,7 +72,7 @@ class Trial {
     if (choice < 90) return discard();
     if (choice < 92) return replica_->machine.lose_power_at_write(1 + below(12));
     if (choice < 93) return below(2) == 0 ? replica_->machine.kill() : replica_->machine.lose_power();
-    if (choice < 94) return move_to_other_replica();
+    if (choice < 94) return install_on_follower();
     if (choice < 96) {
       replica_->machine.disk_faults.write_failure_chance = below(3) == 0 ? 0.2 : 0;
     } else if (choice < 97 && log_.size() > 20) {
@@ -178,15 +188,41 @@ class Trial {
     check_scan();
   }
 
-  void move_to_other_replica() {
+  void feed_follower() {
+    Tree& tree = *follower().tree;
+    for (Position position = tree.position() + 1; position <= log_.size(); ++position) {
+      tree.defer(position, to_bytes(log_[position - 1].rows).view(), note_at(position));
+      tree.drop_before(log_[position - 1].cutoff);
+    }
+    EXPECT_EQ(tree.note(), note_at(log_.size()));
+    EXPECT_LE(tree.durable_position(), log_.size());
+    if (next_cutoff_ == kBeginningOfTime) EXPECT_EQ(tree.stats().records, this->tree().stats().records);
+  }
+
+  void calm_disks() {
+    for (Replica* replica : {&first_, &second_}) {
+      replica->machine.disk_faults = {};
+      replica->machine.lose_power_at_write(0);
+    }
+  }
+
+  void install_on_follower() {
+    calm_disks();
     const Export sent = tree().export_durable();
-    Replica* other = replica_ == &first_ ? &second_ : &first_;
-    replica_->machine.disk_faults = {};
-    replica_->machine.lose_power_at_write(0);
-    world_.run(other->tree->install(sent.meta, other->receive(sent)));
-    replica_ = other;
-    EXPECT_EQ(tree().durable_position(), sent.position);
-    replay(true);
+    world_.run(follower().tree->install(sent.meta, follower().receive(sent)));
+    EXPECT_EQ(follower().tree->durable_position(), sent.position);
+  }
+
+  void fail_over() {
+    calm_disks();
+    discard();
+    feed_follower();
+    replica_->source = follower().machine.address();
+    replica_ = &follower();
+    replica_->source.reset();
+    if (below(2) == 0) world_.run(tree().catch_up());
+    durable_seen_ = 0;
+    check_scan();
   }
 
   void check_scan() {
@@ -251,9 +287,10 @@ TEST(Tree, AgreesWithAMapThroughCrashes) {
     trial.run();
     for (const auto& [name, count] : trial.reached) reached[name] += count;
   }
-  for (const char* path : {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
-                           "lsm_installs_total", "lsm_pressure_flushes_total", "lsm_failed_writes_total",
-                           "lsm_expired_components_total"}) {
+  for (const char* path :
+       {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
+        "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
+        "lsm_failed_writes_total", "lsm_expired_components_total"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
 }

@@ -1,0 +1,121 @@
+#include "lsm/contents.h"
+
+#include <numeric>
+
+namespace millrace::lsm {
+namespace {
+
+constexpr size_t kReplayStepBytes = 1 << 20;
+constexpr size_t kDeferredOverheadBytes = 400;
+
+// Those rows of an entry that the checkpoint does not hold.
+Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times) {
+  Rows rows(times.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  if (position > checkpoint.through) return rows;
+  TimeRange unsaved{kEndOfTime, kEndOfTime};
+  std::erase_if(rows, [&](uint32_t row) {
+    const Timestamp time = timestamp(times[row]);
+    if (unsaved.contains(time)) return false;
+    const auto slice = std::ranges::upper_bound(checkpoint.unsaved, time, {},
+                                                [](const UnsavedSlice& s) { return s.time.end; });
+    if (slice == checkpoint.unsaved.end() || !slice->time.contains(time) || position < slice->first)
+      return true;
+    unsaved = slice->time;
+    return false;
+  });
+  return rows;
+}
+
+}  // namespace
+
+Contents::Contents(Scheduler& scheduler, Store& store, Shape shape)
+    : scheduler_(scheduler),
+      store_(store),
+      memory_(std::in_place, std::move(shape), scheduler.storage()->tuning) {
+  rebase();
+}
+
+uint64_t Contents::unflushed_rows() const {
+  const Checkpoint& checkpoint = store_.checkpoint();
+  const bool replayed = applied_.position >= checkpoint.through;
+  uint64_t rows = replayed ? memory_->committed_rows() : checkpoint.unflushed_rows;
+  for (const Deferred& entry : deferred_)
+    rows += entry.commit.position > checkpoint.through ? entry.row_count : 0;
+  return rows;
+}
+
+void Contents::append(Position position, const Batch& batch) {
+  if (position <= applied_.position || batch.rows == 0) return;
+  if (batch.columns.size() > memory_->shape().types.size()) {
+    std::vector<Type> types;
+    types.reserve(batch.columns.size());
+    for (const Column& column : batch.columns) types.push_back(column.type);
+    memory_->widen(types);
+  }
+  const auto times = batch.columns[memory_->shape().time].as<int64_t>();
+  memory_->append(position, batch, unsaved_rows(store_.checkpoint(), position, times),
+                  scheduler_.storage()->runtime.now());
+  account_memory();
+}
+
+void Contents::commit(Commit commit) {
+  if (commit.position <= applied_.position) return;
+  memory_->commit(commit.position, applied_);
+  applied_ = std::move(commit);
+}
+
+void Contents::defer(Commit commit, std::string_view rows) {
+  if (commit.position <= latest().position) return;
+  const size_t row_count = rows.empty() ? 0 : Batch::encoded_rows(rows);
+  if (row_count == 0 && !deferred_.empty() && deferred_.back().row_count == 0) {
+    deferred_.back().commit = std::move(commit);
+    return;
+  }
+  // A copy, since the bytes may share a whole message or segment of the log.
+  deferred_.push_back({std::move(commit), row_count == 0 ? Bytes() : Bytes::copy_of(rows), row_count});
+  if (row_count > 0) deferred_bytes_ += rows.size() + kDeferredOverheadBytes;
+  account_memory();
+}
+
+Contents::Deferred Contents::take_deferred() {
+  Deferred entry = std::move(deferred_.front());
+  deferred_.pop_front();
+  if (entry.row_count > 0) deferred_bytes_ -= entry.rows.size() + kDeferredOverheadBytes;
+  return entry;
+}
+
+void Contents::replay_some() {
+  for (const size_t before = deferred_bytes_;
+       !deferred_.empty() && before - deferred_bytes_ < kReplayStepBytes;) {
+    Deferred entry = take_deferred();
+    if (entry.row_count > 0) append(entry.commit.position, from_bytes<Batch>(entry.rows));
+    commit(std::move(entry.commit));
+  }
+  account_memory();
+}
+
+void Contents::rebase() {
+  const Checkpoint& checkpoint = store_.checkpoint();
+  while (!deferred_.empty() && deferred_.front().commit.position <= checkpoint.durable.position)
+    take_deferred();
+  memory_.emplace(Shape(memory_->shape()), scheduler_.storage()->tuning);
+  memory_->widen(checkpoint.types);
+  if (!checkpoint.carried.empty()) memory_->restore_strays(from_bytes<Batch>(checkpoint.carried));
+  applied_ = checkpoint.durable;
+  positions_known_after_ = checkpoint.through;
+  account_memory();
+}
+
+void Contents::restart() {
+  while (!deferred_.empty()) take_deferred();
+  cutoff_ = kBeginningOfTime;
+  rebase();
+}
+
+void Contents::account_memory() {
+  const size_t bytes = memory_bytes();
+  if (bytes != accounted_bytes_) scheduler_.account_memory(std::exchange(accounted_bytes_, bytes), bytes);
+}
+
+}  // namespace millrace::lsm

@@ -1,0 +1,59 @@
+#include "lsm/courier.h"
+
+#include "base/handle.h"
+#include "lsm/messages.h"
+#include "lsm/mirror.h"
+
+namespace millrace::lsm {
+namespace {
+
+constexpr size_t kFetchesMax = 3;
+
+}  // namespace
+
+Courier::Courier(Rpc& rpc) : rpc_(rpc), fetch_ended_(rpc.runtime()) {
+  handlers_.push_back(
+      rpc.serve<ReadManifest>([this](Caller caller, ReadManifest request) -> Task<std::optional<Bytes>> {
+        co_return mirror_of(request.directory).offer_manifest(caller.address, request.known_version);
+      }));
+  handlers_.push_back(rpc.serve<ReadComponent>([this](Caller /*caller*/, ReadComponent request) {
+    return offload(rpc_.runtime(), Priority::kFlush,
+                   [file = export_file(mirror_of(request.directory).offer(request.identity)),
+                    offset = request.offset] { return file->read(offset, ReadComponent::kBytesMax); });
+  }));
+  handlers_.push_back(
+      rpc.serve<CheckComponent>([this](Caller /*caller*/, CheckComponent request) -> Task<bool> {
+        const ComponentPtr component = mirror_of(request.directory).offer(request.identity);
+        co_return co_await checksum_of(rpc_.runtime(), export_file(component)) == component->info.checksum;
+      }));
+  handlers_.push_back(
+      rpc.listen<ManifestChanged>([this](const Address& /*from*/, const ManifestChanged& notice) {
+        if (const auto found = mirrors_.find(notice.directory); found != mirrors_.end())
+          found->second->wake();
+      }));
+}
+
+std::shared_ptr<void> Courier::enrol(const std::string& directory, Mirror& mirror) {
+  mirrors_[directory] = &mirror;
+  return on_release([this, directory, &mirror] {
+    if (const auto found = mirrors_.find(directory); found != mirrors_.end() && found->second == &mirror)
+      mirrors_.erase(found);
+  });
+}
+
+Mirror& Courier::mirror_of(const std::string& directory) const {
+  const auto found = mirrors_.find(directory);
+  if (found == mirrors_.end()) throw Error(sqlstate::kUnavailable, "{} is not here", directory);
+  return *found->second;
+}
+
+Task<std::shared_ptr<void>> Courier::take_fetch_turn() {
+  while (fetches_running_ == kFetchesMax) co_await fetch_ended_.wait();
+  ++fetches_running_;
+  co_return on_release([this] {
+    --fetches_running_;
+    fetch_ended_.notify();
+  });
+}
+
+}  // namespace millrace::lsm
