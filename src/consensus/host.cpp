@@ -23,7 +23,6 @@ class Host::Impl {
         services_{rpc, log, peers_, snapshots_, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
-        serving_lists_(rpc.serve<ListReplicas>(std::bind_front(&Impl::list_replicas, this))),
         serving_losses_(rpc.serve<AcceptLoss>(std::bind_front(&Impl::accept_loss, this))) {
     tasks_.spawn(keep_ticking());
   }
@@ -86,12 +85,6 @@ class Host::Impl {
     if (replica == nullptr)
       throw Error(sqlstate::kUnavailable, "{} has no such replica", services_.rpc.self());
     return replica->take_snapshot(at_least);
-  }
-
-  Task<ListReplicas::Reply> list_replicas(Caller /*caller*/, ListReplicas /*request*/) {
-    ListReplicas::Reply reply;
-    for (const auto& [id, replica] : replicas_) reply.emplace_back(id, replica->status());
-    co_return reply;
   }
 
   Task<AcceptLoss::Reply> accept_loss(Caller /*caller*/, AcceptLoss request) {
@@ -181,7 +174,6 @@ class Host::Impl {
   std::vector<GroupId> woken_;
   Instant oldest_since_;
   Metrics::Value& log_bytes_;
-  std::shared_ptr<void> serving_lists_;
   std::shared_ptr<void> serving_losses_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   TaskScope tasks_;

@@ -6,13 +6,6 @@
 
 namespace millrace::consensus {
 
-struct ListReplicas {
-  static constexpr std::string_view kName = "consensus.list_replicas";
-  using Reply = std::vector<std::pair<GroupId, GroupStatus>>;
-
-  Permission permission() const { return {Right::kAdmin}; }
-};
-
 // Group::accept_loss(), if the node has the group open.
 struct AcceptLoss {
   static constexpr std::string_view kName = "consensus.accept_loss";

@@ -139,14 +139,14 @@ Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer) {
   co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), directory, kept] {
     disk.make_directory(directory);
     for (const std::string& name : disk.list(directory)) {
-      if (!kept.sizes.contains(name)) disk.remove(directory + "/" + name);
+      if (!kept.sizes.contains(name)) disk.remove(fmt::format("{}/{}", directory, name));
     }
   });
 
   for (uint32_t i = 0; i < offer.files.size(); ++i) {
     const auto& [name, size] = offer.files[i];
     if (kept.sizes.contains(name)) continue;
-    co_await fetch_file(peer, {group, offer.id, i}, directory + "/" + name, size);
+    co_await fetch_file(peer, {group, offer.id, i}, fmt::format("{}/{}", directory, name), size);
     staged_[group].sizes[name] = size;
   }
 }

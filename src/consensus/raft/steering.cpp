@@ -49,7 +49,7 @@ bool Raft::hand_over(const Address& successor) {
 
 std::optional<Membership> Raft::next_membership() const {
   if (wanted_voters_.empty() || (members().voters == wanted_voters_ && members().learners.empty())) return {};
-  const Membership wanted{.voters = wanted_voters_};
+  Membership wanted{.voters = wanted_voters_};
   Membership next = members();
   if (std::erase_if(next.learners, [&](const Address& learner) { return !wanted.votes(learner); }) > 0)
     return next;

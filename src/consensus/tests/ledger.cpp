@@ -23,7 +23,7 @@ Ledger::Commands Ledger::read_files(const std::string& directory,
                                     const std::vector<std::string>& names) const {
   Commands commands;
   for (const std::string& name : names) {
-    const std::optional<Bytes> contents = read_document(disk(), directory + "/" + name, 1);
+    const std::optional<Bytes> contents = read_document(disk(), fmt::format("{}/{}", directory, name), 1);
     if (!contents) throw Error(sqlstate::kDamaged, "{} is missing", name);
     commands.merge(from_bytes<Commands>(*contents));
   }
@@ -109,7 +109,7 @@ Task<> Ledger::install(ReceivedSnapshot snapshot) {
   Manifest next{.index = snapshot.index};
   for (const std::string& name : snapshot.names) {
     next.files.push_back(new_name());
-    disk().rename(snapshot.directory + "/" + name, path(next.files.back()));
+    disk().rename(fmt::format("{}/{}", snapshot.directory, name), path(next.files.back()));
   }
   adopt(std::move(next));
   commands_ = std::move(commands);
