@@ -7,7 +7,11 @@
 namespace millrace::partition {
 
 Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
-    : router_(router), groups_(groups), scheduler_(scheduler), pacer_(router.runtime()) {
+    : router_(router),
+      groups_(groups),
+      scheduler_(scheduler),
+      courier_(router.rpc()),
+      pacer_(router.runtime()) {
   for (size_t i = 0; i < outcome_counts_.size(); ++i) {
     outcome_counts_[i] =
         &router.runtime()
@@ -45,7 +49,7 @@ std::shared_ptr<HostedTable> Host::find(TableId table) const {
 void Host::update(TablePtr table) {
   std::shared_ptr<HostedTable>& hosted = tables_[table->id];
   if (hosted && hosted->table() == table) return;
-  if (!hosted) hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, pacer_, table);
+  if (!hosted) hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, pacer_, table);
   hosted->update(std::move(table));
 }
 

@@ -60,6 +60,7 @@ class Host {
   Router& router_;
   consensus::Host& groups_;
   lsm::Scheduler& scheduler_;
+  lsm::Courier courier_;
   Pacer pacer_;
   std::array<Metrics::Value*, 8> outcome_counts_{};
   std::map<TableId, std::shared_ptr<HostedTable>> tables_;

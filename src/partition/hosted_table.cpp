@@ -27,9 +27,11 @@ void check_request(const TableDef& table, const WriteRows& request) {
 
 }  // namespace
 
-HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, Pacer& pacer,
-                         TablePtr table)
-    : router_(router), groups_(groups), context_{router.runtime(), scheduler, pacer, std::move(table)} {}
+HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
+                         lsm::Courier& courier, Pacer& pacer, TablePtr table)
+    : router_(router),
+      groups_(groups),
+      context_{router.runtime(), scheduler, courier, pacer, std::move(table)} {}
 
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
   if (!context_.clock) {

@@ -10,8 +10,8 @@ namespace millrace::partition {
 // Requests keep it alive while they run, even past the table's end.
 class HostedTable {
  public:
-  HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, Pacer& pacer,
-              TablePtr table);
+  HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, lsm::Courier& courier,
+              Pacer& pacer, TablePtr table);
   ~HostedTable();
 
   const TablePtr& table() const { return context_.table; }

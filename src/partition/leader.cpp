@@ -97,7 +97,7 @@ void Leader::propose() {
   proposal.entry.aside = set_aside(proposal.parts, now);
   proposal.entry.header = to_bytes(header_);
   Entry logged = proposal.entry;
-  if (!proposal.parts.empty()) logged.records = store_.records().staged(proposal.index);
+  if (!proposal.parts.empty()) logged.records = to_bytes(store_.records().staged(proposal.index));
   group_.propose(to_bytes(logged));
   proposals_.push_back(std::move(proposal));
 }
@@ -162,7 +162,7 @@ void Leader::commit(consensus::LogIndex index) {
   invariant(!proposals_.empty() && proposals_.front().index == index, "a leader applies what it proposed");
   const Proposal proposal = std::move(proposals_.front());
   proposals_.pop_front();
-  store_.apply(index, proposal.entry);
+  store_.commit(index, proposal.entry);
   for (const Part& part : proposal.parts) {
     const Outcome* decided = part.write->decided.data();
     Outcome* committed = part.write->committed.data();

@@ -16,6 +16,7 @@ namespace millrace::partition {
 struct TableContext {
   Runtime& runtime;
   lsm::Scheduler& scheduler;
+  lsm::Courier& courier;
   Pacer& pacer;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;

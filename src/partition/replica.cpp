@@ -17,6 +17,10 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
              }),
       changed_(context.runtime) {
   group_ = &groups_.open(id_, group_options(*context.table, partition, self), *this);
+  store_.records().mirror(context.courier, [this, self] {
+    const std::optional<Address> leader = group_->leader();
+    return leader == self ? std::nullopt : leader;
+  });
   if (store_.damaged()) group_->rebuild("its manifest is damaged");
   follow_table();
 }
@@ -75,17 +79,22 @@ void Replica::apply(consensus::LogIndex index, Bytes command) {
   if (leader_) {
     leader_->commit(index);
   } else {
-    auto entry = from_bytes<Entry>(std::move(command));
-    entry.header = Bytes::copy_of(entry.header.view());  // It is kept, and would pin the whole message.
-    store_.apply(index, entry);
+    store_.follow(index, from_bytes<Entry>(std::move(command)));
   }
   changed_.notify();
 }
 
 void Replica::on_leading(bool leading) {
   restatement_.cancel();
+  taking_over_.cancel();
   leader_.reset();
-  if (leading) leader_ = std::make_unique<Leader>(context_, *group_, store_);
+  if (leading) taking_over_.spawn(take_over());
+  changed_.notify();
+}
+
+Task<> Replica::take_over() {
+  co_await store_.records().catch_up();
+  leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   changed_.notify();
 }

@@ -36,6 +36,7 @@ class Replica : private consensus::StateMachine {
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
   Task<> install(consensus::ReceivedSnapshot snapshot) override;
 
+  Task<> take_over();
   Task<> restate(uint32_t number, TimeRange period);
 
   TableContext& context_;
@@ -47,6 +48,7 @@ class Replica : private consensus::StateMachine {
   bool installing_ = false;  // The store takes no other change meanwhile.
   Signal changed_;           // On every entry applied, and every change of leadership.
   std::unique_ptr<Leader> leader_;
+  TaskScope taking_over_;
   TaskScope restatement_;
 };
 

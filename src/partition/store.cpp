@@ -11,18 +11,6 @@ struct SnapshotMeta {
   uint32_t record_files;  // They come first.
 };
 
-void append(lsm::Tree& tree, lsm::Position position, const Batch& rows) {
-  if (rows.rows == 0) return;
-  // The log may know of a new column before this node's catalog does.
-  if (rows.columns.size() > tree.shape().types.size()) {
-    std::vector<Type> types;
-    types.reserve(rows.columns.size());
-    for (const Column& column : rows.columns) types.push_back(column.type);
-    tree.widen(types);
-  }
-  tree.append(position, rows);
-}
-
 }  // namespace
 
 Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
@@ -41,10 +29,19 @@ void Store::widen(const TableDef& table) {
   aside_.widen(aside_shape(table).types);
 }
 
-void Store::apply(lsm::Position position, const Entry& entry) {
-  append(records_, position, entry.records);
-  append(aside_, position, entry.aside);
+void Store::commit(lsm::Position position, const Entry& entry) {
   records_.commit(position, entry.header);
+  apply_rest(position, entry);
+}
+
+void Store::follow(lsm::Position position, const Entry& entry) {
+  // The header is kept, and would pin the whole message.
+  records_.defer(position, entry.records.view(), Bytes::copy_of(entry.header.view()));
+  apply_rest(position, entry);
+}
+
+void Store::apply_rest(lsm::Position position, const Entry& entry) {
+  aside_.append(position, entry.aside);
   aside_.commit(position);
   adopt(records_.note());
 }

@@ -9,8 +9,8 @@ namespace millrace::partition {
 
 // A log entry. The leader has decided every row's outcome, so applying it decides nothing.
 struct Entry {
-  Bytes header;  // An encoded Header.
-  Batch records;
+  Bytes header;   // An encoded Header.
+  Bytes records;  // An encoded Batch, or nothing. Followers leave it encoded.
   Batch aside;
 };
 
@@ -27,8 +27,9 @@ class Store {
 
   // Takes on columns that were added to the table.
   void widen(const TableDef& table);
-  // Rows that the leader staged in records() are left out of `entry` there.
-  void apply(lsm::Position position, const Entry& entry);
+  // For the leader, which has staged the entry's records already.
+  void commit(lsm::Position position, const Entry& entry);
+  void follow(lsm::Position position, const Entry& entry);
 
   lsm::Position durable_position() const;
   void persist_through(lsm::Position position);
@@ -37,6 +38,7 @@ class Store {
   void destroy();
 
  private:
+  void apply_rest(lsm::Position position, const Entry& entry);
   void adopt(const Bytes& header);
 
   lsm::Tree records_;
