@@ -9,6 +9,7 @@ namespace millrace::window {
 enum class Status : uint8_t { kProvisional, kIncomplete, kFinal, kRestated, kFailed };
 
 std::string_view name_of(Status status);
+inline bool is_closed(Status status) { return status >= Status::kFinal; }
 
 // One window of one view, whole.
 struct WindowResult {
@@ -19,6 +20,7 @@ struct WindowResult {
   Batch keys;
   // If computing it failed, which leaves it without rows. For a closed window the status is then kFailed.
   std::optional<Error> error;
+  std::vector<std::string> missing_feeds;
 };
 
 // One message of a subscription. Subscribers on one node share it.

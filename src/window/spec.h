@@ -3,6 +3,7 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <string>
 
 #include "base/time.h"
@@ -23,6 +24,14 @@ struct WindowSpec {
   auto operator<=>(const WindowSpec&) const = default;
 };
 
+// May come out empty, with `begin` not before `end`.
+inline TimeRange intersection(TimeRange a, TimeRange b) {
+  return {std::max(a.begin, b.begin), std::min(a.end, b.end)};
+}
+
+inline TimeRange hull(TimeRange a, TimeRange b) { return {std::min(a.begin, b.begin), std::max(a.end, b.end)}; }
+inline bool is_empty(TimeRange range) { return range.begin >= range.end; }
+
 // The windows of one spec, in the order of their ends. Immutable, and safe on any thread.
 //
 // Those that hold a time t are:  for (auto w = windows.first_ending_after(t); w.begin <= t; w =
@@ -40,6 +49,14 @@ class Windows {
   TimeRange last_starting_by(Timestamp time) const;
   TimeRange next(TimeRange window) const { return first_ending_after(window.end); }
   TimeRange previous(TimeRange window) const { return last_ending_by(window.end - 1us); }
+
+  // For a range of window ends: the least range with the same windows, and the time that those cover.
+  TimeRange trimmed(TimeRange ends) const {
+    return {first_ending_after(ends.begin - 1us).end, last_ending_by(ends.end - 1us).end + 1us};
+  }
+  TimeRange covered_by(TimeRange ends) const {
+    return {first_ending_after(ends.begin - 1us).begin, last_ending_by(ends.end - 1us).end};
+  }
 
   // The longest stretch around `time` inside which no window starts or ends.
   TimeRange between_edges(Timestamp time) const;

@@ -1,0 +1,45 @@
+#include "window/cursor.h"
+
+#include <absl/strings/str_split.h>
+
+#include <charconv>
+
+#include "base/error.h"
+
+namespace millrace::window {
+namespace {
+
+template <class T>
+bool read_number(std::string_view text, T& value) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end();
+}
+
+bool read_time(std::string_view text, Timestamp& time) {
+  int64_t count = 0;
+  if (text.empty()) return true;
+  if (!read_number(text, count)) return false;
+  time = timestamp(count);
+  return TimeRange().contains(time);
+}
+
+std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : std::to_string(micros(time)); }
+
+}  // namespace
+
+Cursor Cursor::parse(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
+  Cursor cursor;
+  const bool is_valid = (parts.size() == 3 || parts.size() == 4) && read_number(parts[0], cursor.view) &&
+                        read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
+                        (parts.size() == 3 || read_time(parts[3], cursor.restating_through));
+  if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", text.substr(0, 100));
+  return cursor;
+}
+
+std::string Cursor::to_string() const {
+  const std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
+  return restating_through == kBeginningOfTime ? text : text + "." + time_text(restating_through);
+}
+
+}  // namespace millrace::window

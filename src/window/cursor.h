@@ -1,0 +1,25 @@
+// A subscriber's place in a view's results.
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace millrace::window {
+
+// It speaks only of the table's log, so it means the same on every node. As text it is safe in a URL.
+struct Cursor {
+  // Throws kInvalidParameter.
+  static Cursor parse(std::string_view text);
+  std::string to_string() const;
+
+  uint32_t view = 0;                     // Its id.
+  Timestamp through = kBeginningOfTime;  // The subscriber has the finals that end by this,
+  uint32_t restated = 0;                 // and what this many restatements replaced,
+  // and what the next restatement replaced among the windows that end by this.
+  Timestamp restating_through = kBeginningOfTime;
+
+  auto operator<=>(const Cursor&) const = default;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,218 @@
+#include "window/delivery/follower.h"
+
+#include "window/delivery/reader.h"
+#include "window/marks.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kOutboxEventsMax = 256;
+constexpr size_t kOutboxRowsMax = 1 << 15;
+constexpr Duration kRetryDelay = 200ms;
+
+std::vector<std::string> waiting_for(const partition::ClockFollower& clock) {
+  if (!clock.in_touch()) return {"table clock"};
+  std::vector<std::string> causes;
+  for (const std::string& feed : clock.reading().holding_feeds) causes.push_back("feed " + feed);
+  for (const partition::PartitionId id : clock.reading().unavailable) causes.push_back(fmt::format("partition {}", id));
+  return causes;
+}
+
+}  // namespace
+
+bool Outbox::has_room() const { return events_.size() < kOutboxEventsMax && rows_ < kOutboxRowsMax; }
+
+Task<> Outbox::wait_for_room() {
+  while (!has_room()) co_await emptied_.wait();
+}
+
+void Outbox::add(EventPtr event) {
+  if (error_) return;
+  rows_ += event->rows.rows + event->removed.rows;
+  events_.push_back(std::move(event));
+  filled_.notify();
+}
+
+void Outbox::fail(Error error) {
+  if (!error_) error_ = std::move(error);
+  filled_.notify();
+}
+
+Task<std::vector<EventPtr>> Outbox::take() {
+  while (events_.empty()) {
+    if (error_) throw Error(*error_);
+    co_await filled_.wait();
+  }
+  rows_ = 0;
+  emptied_.notify();
+  co_return std::exchange(events_, {});
+}
+
+Follower::Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view, Options options)
+    : context_(context), roster_(roster), relay_(relay), outbox_(outbox), view_(std::move(view)), options_(options) {}
+
+Task<> Follower::run() {
+  while (true) {
+    try {
+      if (!channel_) co_await start();
+      while (true) {
+        co_await outbox_.wait_for_room();
+        if (co_await step()) continue;
+        if (reported_through_ < cursor_.through) report_progress();
+        co_await channel_->changed().wait();
+      }
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) co_return outbox_.fail(error);
+    }
+    co_await sleep(context_.runtime, kRetryDelay);
+  }
+}
+
+Task<> Follower::start() {
+  const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  if (options_.after) {
+    cursor_ = *options_.after;
+    const bool is_this_tables = cursor_.restated <= marks.restatements.size();
+    if (!is_this_tables && context_.partitions.clock(view_->table())->in_touch()) {
+      throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
+    }
+    if (cursor_.through == kBeginningOfTime) retained_from_ = marks.cutoff;
+  } else {
+    const Timestamp through = options_.from ? *options_.from : co_await before_newest_final(marks.seal());
+    cursor_ = {view_->id(), std::clamp(through, kBeginningOfTime, kEndOfTime - 1us), restatements_done(marks)};
+    retained_from_ = marks.cutoff;
+  }
+  channel_ = relay_.join(view_, !options_.finals_only, marks);
+}
+
+// The newest final is that of the last closed window that has records, which may be long ago.
+Task<Timestamp> Follower::before_newest_final(Timestamp watermark) {
+  if (watermark == kBeginningOfTime) co_return watermark;
+  const Windows& windows = view_->windows;
+  Timestamp newest = closed_through(windows, watermark);
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const Survey found = co_await survey(context_, table->id, table->partition_ids(), {.end = newest}, {}, 1s);
+  if (found.extent && found.missing.empty()) newest = std::min(newest, windows.last_starting_by(found.extent->end - 1us).end);
+  co_return closed_through(windows, newest - 1us);
+}
+
+// False if there is nothing to do until the channel changes.
+Task<bool> Follower::step() {
+  const Bulletin& bulletin = channel_->bulletin();
+  if (cursor_.restated < bulletin.restated()) {
+    const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+    if (restatements_done(marks) <= cursor_.restated) throw Error(sqlstate::kUnavailable, "the table's clock is behind");
+    co_await send_restated(marks.restatements[cursor_.restated]);
+    co_return true;
+  }
+  if (cursor_.restated > bulletin.restated()) co_return false;
+  if (cursor_.through >= bulletin.through()) co_return !options_.finals_only && co_await send_revision();
+
+  if (cursor_.through < bulletin.from()) {
+    co_await send_history(bulletin.from());
+  } else if (const SharedEdition final = bulletin.final_after(cursor_.through)) {
+    co_await send_closed(final, {cursor_.view, final->result.window.end, cursor_.restated}, Priority::kPane);
+  } else {
+    advance(bulletin.through());
+  }
+  co_return true;
+}
+
+Task<> Follower::send_history(Timestamp through) {
+  ++context_.runtime.metrics()["window_history_reads_total"];
+  WindowReader reader(context_, roster_, view_, {view_->def, {cursor_.through + 1us, through + 1us}});
+  reader.require(through, cursor_.restated, retained_from_);
+  while (std::optional<WindowResult> result = co_await reader.next_with_records()) {
+    const Cursor next{cursor_.view, result->window.end, cursor_.restated};
+    co_await send_closed(std::make_shared<Edition>(std::move(*result)), next, Priority::kScan);
+    co_await outbox_.wait_for_room();
+  }
+  advance(through);
+}
+
+Task<> Follower::send_restated(partition::Restatement restatement) {
+  const Timestamp last = std::min(cursor_.through, restatement.watermark);
+  for (const TimeRange changed : restatement.changed) {
+    const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
+                         std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
+    if (is_empty(ends)) continue;
+    WindowReader reader(context_, roster_, view_, {view_->def, ends});
+    reader.require(last, cursor_.restated + 1, kEndOfTime);
+    while (std::optional<WindowResult> result = co_await reader.next_with_records()) {
+      const Cursor next{cursor_.view, cursor_.through, cursor_.restated, result->window.end};
+      co_await send_closed(std::make_shared<Edition>(std::move(*result)), next, Priority::kScan);
+      co_await outbox_.wait_for_room();
+    }
+  }
+  cursor_ = {cursor_.view, cursor_.through, cursor_.restated + 1};
+}
+
+Task<> Follower::send_closed(SharedEdition edition, Cursor next, Priority priority) {
+  const WindowResult& result = edition->result;
+  const auto sent = provisional_.find(result.window.end);
+  const bool is_restated = result.window.end <= cursor_.through;
+  const uint32_t last_revision = is_restated ? std::max(revision_max_, 1U) : sent == provisional_.end() ? 0 : sent->second.revision;
+  // An empty window needs a message only to replace one that had rows.
+  if (result.rows.rows > 0 || result.error || last_revision > 0) {
+    const Delivery delivery{edition, nullptr, last_revision + 1, next, options_.json};
+    for (EventPtr& event : co_await channel_->events_for(delivery, priority)) outbox_.add(std::move(event));
+    revision_max_ = std::max(revision_max_, delivery.revision);
+  }
+  cursor_ = next;
+  advance(next.through);
+}
+
+void Follower::advance(Timestamp through) {
+  cursor_.through = through;
+  provisional_.erase(provisional_.begin(), provisional_.upper_bound(through));
+}
+
+// Sends the first provisional window that the subscriber has an older edition of. False if there is none.
+Task<bool> Follower::send_revision() {
+  for (const auto& [end, latest] : channel_->bulletin().provisional()) {
+    const SharedEdition edition = latest;  // The bulletin may change meanwhile.
+    if (end <= cursor_.through || edition->result.error) continue;
+    Sent& sent = provisional_[end];
+    if (sent.edition == edition) continue;
+    const Delivery delivery{edition, sent.edition, sent.revision + 1, cursor_, options_.json};
+    if (sent.edition || edition->result.rows.rows > 0) {
+      std::vector<EventPtr> events = co_await channel_->events_for(delivery, Priority::kPane);
+      if (!events.empty()) sent.revision = delivery.revision;
+      for (EventPtr& event : events) outbox_.add(std::move(event));
+    }
+    sent.edition = edition;
+    co_return true;
+  }
+  // Windows that the bulletin has given up revising need only their revision numbers.
+  for (auto& [end, sent] : provisional_) {
+    if (channel_->bulletin().provisional().size() == Bulletin::kProvisionalMax && end < channel_->bulletin().provisional().begin()->first) {
+      sent.edition = nullptr;
+    }
+  }
+  co_return false;
+}
+
+void Follower::report_progress() {
+  if (!roster_.find(view_->id())) {
+    return outbox_.fail(Error(sqlstate::kUndefinedTable, "view \"{}\" has been dropped", view_->def->name));
+  }
+  Event progress{.type = Event::Type::kProgress, .view = view_->def, .waiting_for = {"table clock"}};
+  try {
+    const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
+    progress.watermark = clock->reading().marks.watermark;
+    progress.waiting_for = waiting_for(*clock);
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) throw;
+  }
+  if (channel_) {
+    reported_through_ = cursor_.through;
+    const Timestamp closed = channel_->bulletin().through();
+    const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
+    if (through != kBeginningOfTime) progress.final_through = through;
+    // This node may hear from the merger before it does from the clock.
+    if (closed != kBeginningOfTime) progress.watermark = std::max(progress.watermark.value_or(closed), closed);
+  }
+  outbox_.add(render_progress(std::move(progress), options_.json));
+}
+
+}  // namespace millrace::window

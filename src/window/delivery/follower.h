@@ -1,0 +1,76 @@
+// One subscriber's way through one view's results.
+#pragma once
+
+#include "window/delivery/relay.h"
+#include "window/service.h"
+
+namespace millrace::window {
+
+// A subscription's events that have yet to be taken.
+class Outbox {
+ public:
+  explicit Outbox(Runtime& runtime) : filled_(runtime), emptied_(runtime) {}
+
+  bool has_room() const;
+  Task<> wait_for_room();
+  void add(EventPtr event);
+  // Ends the subscription, once the events before have been taken.
+  void fail(Error error);
+  Task<std::vector<EventPtr>> take();
+
+ private:
+  std::vector<EventPtr> events_;
+  size_t rows_ = 0;
+  std::optional<Error> error_;
+  Signal filled_;
+  Signal emptied_;
+};
+
+// It works only while the outbox has room, and decides what comes next only then, so a slow subscriber costs
+// nothing but its place.
+class Follower {
+ public:
+  struct Options {
+    bool finals_only = false;
+    bool json = false;
+    std::optional<Cursor> after;
+    std::optional<Timestamp> from;
+  };
+
+  Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view, Options options);
+
+  // Never ends, except by failing the outbox.
+  Task<> run();
+  void report_progress();
+
+ private:
+  struct Sent {
+    SharedEdition edition;
+    uint32_t revision = 0;
+  };
+
+  Task<> start();
+  Task<Timestamp> before_newest_final(Timestamp watermark);
+  Task<bool> step();
+  Task<> send_history(Timestamp through);
+  Task<> send_restated(partition::Restatement restatement);
+  Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
+  Task<bool> send_revision();
+  void advance(Timestamp through);
+
+  const Context& context_;
+  Roster& roster_;
+  Relay& relay_;
+  Outbox& outbox_;
+  SharedView view_;
+  Options options_;
+  std::shared_ptr<Channel> channel_;  // Null until it has started.
+  Cursor cursor_;
+  // Windows that start earlier had been cut into before the subscription began.
+  Timestamp retained_from_ = kBeginningOfTime;
+  std::map<Timestamp, Sent> provisional_;  // By end.
+  uint32_t revision_max_ = 0;
+  Timestamp reported_through_ = kBeginningOfTime;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,68 @@
+// Computes a view's windows from stored records, with no help from its merger.
+#pragma once
+
+#include "window/panes/pull.h"
+#include "window/panes/sweep.h"
+
+namespace millrace::window {
+
+// The partitions are no longer as the marks say, because of a restatement or retention. Newer marks will do.
+inline constexpr std::string_view kClockMoved = "40001";
+
+// Well inside the range of time, so that adding a window's size cannot leave it.
+inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax, kEndOfTime - 4 * WindowSpec::kSizeMax};
+
+// Use it for one pass through the windows, in one direction. Cancel take() only to destroy it.
+class Recomputation {
+ public:
+  struct Options {
+    bool descending = false;
+    bool allow_incomplete = false;
+    // Scans each window's records for it alone, which is slow, and so makes a good check.
+    bool each_alone = false;
+  };
+
+  Recomputation(const Context& context, SharedView view, Options options);
+
+  // Some windows from one end of `ends`: perhaps none, but it always leaves less. Those that `marks` closes
+  // are final. Throws kClockMoved.
+  Task<Chunk> take(TimeRange ends, partition::Marks marks);
+
+  // Finds the stretch of `range` that has records, as of now. Like take(), it throws if a partition cannot be
+  // reached, unless results may be incomplete.
+  Task<std::optional<TimeRange>> find_records(TimeRange range);
+  // The partitions left out so far.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+ private:
+  // What is touched on workers.
+  struct Workspace {
+    Workspace(SharedPaneSet set, SharedBinding binding) : store(set), sweeper(*set, std::move(binding)) {}
+
+    PaneStore store;
+    Sweeper sweeper;
+  };
+
+  void start_over(const SharedView& view);
+  Task<TimeRange> skip_empty(TimeRange ends);
+  Task<> load(TimeRange needed, const partition::Marks& marks);
+  Task<std::optional<Pulled>> pull_part(TimeRange part, const partition::Marks& marks);
+  void leave_out(std::vector<partition::PartitionId> missing);
+
+  const Context& context_;
+  SharedView view_;
+  Options options_;
+  SharedPaneSet set_;
+  std::shared_ptr<Workspace> workspace_;
+  SharedPanes panes_;
+  TimeRange held_{kEndOfTime, kEndOfTime};
+  uint32_t restated_ = 0;
+  std::vector<partition::PartitionId> missing_;
+
+  bool should_skip_ = true;
+  Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
+  Duration pull_span_ = kEndOfTime - Timestamp();
+  Charge charge_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,173 @@
+#include "window/delivery/render.h"
+
+#include <numeric>
+
+#include "column/kernels.h"
+#include "expr/group_table.h"
+#include "format/print.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr uint32_t kNoRow = expr::GroupTable::kNoGroup;
+
+bool have_same_slots(const Column& a, const Column& b) {
+  const bool same_strings = a.strings.offsets == b.strings.offsets && a.strings.chars == b.strings.chars;
+  return a.values == b.values && a.nulls == b.nulls && same_strings;
+}
+
+// For each row of `now`, the row of `before` with the same key.
+Rows match_rows(const Batch& before, const Batch& now) {
+  Rows matches(now.rows);
+  // One merger keeps its groups in one order.
+  if (before.rows == now.rows && std::ranges::equal(before.columns, now.columns, have_same_slots)) {
+    std::iota(matches.begin(), matches.end(), 0);
+    return matches;
+  }
+  std::vector<Type> types;
+  for (const Column& column : before.columns) types.push_back(column.type);
+  expr::GroupTable groups(std::move(types));
+  groups.assign(before, matches);
+  groups.find(now, matches);
+  return matches;
+}
+
+struct Changes {
+  Batch changed;
+  Batch removed;
+};
+
+Changes changes_between(const WindowResult& before, const WindowResult& now) {
+  if (before.rows.rows == 0 || now.rows.rows == 0) return {now.rows, before.rows};
+  const Rows matches = match_rows(before.keys, now.keys);
+  const auto is_unchanged = [&](uint32_t row) {
+    // Aggregates tend to come last, and to differ.
+    for (size_t column = now.rows.columns.size(); column-- > 0;) {
+      if (!identical_values(now.rows.columns[column], row, before.rows.columns[column], matches[row])) return false;
+    }
+    return true;
+  };
+  Rows changed;
+  std::vector<uint8_t> stays(before.rows.rows);
+  for (uint32_t row = 0; row < now.rows.rows; ++row) {
+    if (matches[row] != kNoRow) stays[matches[row]] = 1;
+    if (matches[row] == kNoRow || !is_unchanged(row)) changed.push_back(row);
+  }
+  Rows removed;
+  for (uint32_t row = 0; row < stays.size(); ++row) {
+    if (stays[row] == 0) removed.push_back(row);
+  }
+  return {changed.size() == now.rows.rows ? now.rows : now.rows.take(changed), before.rows.take(removed)};
+}
+
+class JsonLine {
+ public:
+  JsonLine(std::string_view type, const Event& event) {
+    out_.append(R"({"type":)");
+    format::print_json_string(out_, type);
+    text("view", event.view->name);
+  }
+
+  Buffer& field(std::string_view name) {
+    out_.append(",\"");
+    out_.append(name);
+    out_.append("\":");
+    return out_;
+  }
+
+  void text(std::string_view name, std::string_view value) { format::print_json_string(field(name), value); }
+
+  void time(std::string_view name, std::optional<Timestamp> value) {
+    if (!value) return field(name).append("null");
+    text(name, format::to_rfc3339(micros(*value)));
+  }
+
+  void texts(std::string_view name, std::span<const std::string> values) {
+    field(name).append("[");
+    for (const std::string& value : values) {
+      if (&value != values.data()) out_.append(",");
+      format::print_json_string(out_, value);
+    }
+    out_.append("]");
+  }
+
+  void rows(std::string_view name, const format::RowWriter& writer, const Batch& batch) {
+    field(name).append("[");
+    if (batch.rows > 0) writer.write_rows(out_, batch);
+    out_.append("]");
+  }
+
+  Bytes finish() {
+    out_.append("}\n");
+    return out_.share();
+  }
+
+ private:
+  Buffer out_;
+};
+
+Bytes window_json(const View& view, const Event& event) {
+  JsonLine line("window", event);
+  line.time("window_start", event.window.begin);
+  line.time("window_end", event.window.end);
+  line.text("status", name_of(event.status));
+  format::print_integer(line.field("revision"), event.revision);
+  line.rows("rows", view.json, event.rows);
+  line.rows("removed", view.json, event.removed);
+  line.texts("missing_feeds", event.missing_feeds);
+  if (event.error) {
+    line.field("error").append(fmt::format(R"({{"code":{},"message":{}}})", format::to_json_string(event.error->code()),
+                                           format::to_json_string(event.error->message())));
+  }
+  line.field("more").append(event.more ? "true" : "false");
+  if (!event.more) line.text("cursor", event.cursor);
+  return line.finish();
+}
+
+Batch part_of(const Batch& batch, size_t first) {
+  if (first >= batch.rows) return {};
+  return batch.slice(first, std::min(first + Event::kRowsMax, batch.rows));
+}
+
+}  // namespace
+
+std::vector<EventPtr> render(const View& view, const Delivery& delivery) {
+  const WindowResult& result = delivery.edition->result;
+  Changes changes{result.rows};
+  if (delivery.previous) {
+    changes = changes_between(delivery.previous->result, result);
+    const bool is_same = changes.changed.rows == 0 && changes.removed.rows == 0;
+    if (is_same && (delivery.previous->result.status == result.status || result.rows.rows == 0)) return {};
+  }
+
+  std::vector<EventPtr> events;
+  const size_t rows = std::max(changes.changed.rows, changes.removed.rows);
+  for (size_t first = 0; first == 0 || first < rows; first += Event::kRowsMax) {
+    Event event{.view = view.def,
+                .window = result.window,
+                .status = result.status,
+                .revision = delivery.revision,
+                .rows = part_of(changes.changed, first),
+                .removed = part_of(changes.removed, first),
+                .missing_feeds = result.missing_feeds,
+                .more = first + Event::kRowsMax < rows,
+                .error = result.error};
+    if (!event.more) event.cursor = delivery.cursor.to_string();
+    if (delivery.json) event.json = window_json(view, event);
+    events.push_back(std::make_shared<Event>(std::move(event)));
+  }
+  return events;
+}
+
+EventPtr render_progress(Event progress, bool json) {
+  if (json) {
+    JsonLine line("progress", progress);
+    line.time("watermark", progress.watermark);
+    line.time("final_through", progress.final_through);
+    line.texts("waiting_for", progress.waiting_for);
+    progress.json = line.finish();
+  }
+  return std::make_shared<Event>(std::move(progress));
+}
+
+}  // namespace millrace::window

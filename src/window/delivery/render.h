@@ -1,0 +1,25 @@
+// Makes a subscription's events.
+#pragma once
+
+#include "window/cursor.h"
+#include "window/merging/bulletin.h"
+
+namespace millrace::window {
+
+// One window for one subscriber. Equal ones give equal events.
+struct Delivery {
+  SharedEdition edition;
+  SharedEdition previous;  // The provisional edition that the subscriber has, if any.
+  uint32_t revision = 0;
+  Cursor cursor;
+  bool json = false;
+
+  bool operator==(const Delivery&) const = default;
+};
+
+// None if a provisional edition tells nothing new. Not for the event loop.
+std::vector<EventPtr> render(const View& view, const Delivery& delivery);
+
+EventPtr render_progress(Event progress, bool json);
+
+}  // namespace millrace::window

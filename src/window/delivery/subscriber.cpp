@@ -1,0 +1,37 @@
+#include "window/delivery/subscriber.h"
+
+namespace millrace::window {
+
+Subscriber::Subscriber(const Context& context, Roster& roster, Relay& relay, const SubscribeRequest& request)
+    : outbox_(context.runtime) {
+  std::map<ViewId, Follower::Options> options;
+  for (const ViewPtr& view : request.views) options[view->id] = {request.finals_only, request.json, {}, request.from};
+  if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
+  for (const std::string& text : request.after) {
+    const Cursor cursor = Cursor::parse(text);
+    const auto found = options.find(cursor.view);
+    if (found == options.end()) throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);
+    if (found->second.after) throw Error(sqlstate::kInvalidParameter, "a view can have only one cursor");
+    found->second.after = cursor;
+  }
+  for (const ViewPtr& view : request.views) {
+    if (const auto taken = options.extract(view->id)) {
+      followers_.emplace_back(context, roster, relay, outbox_, roster.compiled(view), taken.mapped());
+    }
+  }
+  for (Follower& follower : followers_) tasks_.spawn(follower.run());
+  tasks_.spawn(report_progress(relay.heartbeat()));
+}
+
+Task<> Subscriber::report_progress(Signal& heartbeat) {
+  while (true) {
+    co_await heartbeat.wait();
+    // All or none, since there may be more views than the outbox has room for.
+    const bool has_room = outbox_.has_room();
+    for (Follower& follower : followers_) {
+      if (has_room) follower.report_progress();
+    }
+  }
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,206 @@
+#include "window/merging/keeper.h"
+
+#include "window/marks.h"
+
+namespace millrace::window {
+namespace {
+
+// Panes are kept at least this long after their last window, for a merger that takes over a little behind.
+constexpr Duration kGrace = 20s;
+// Open panes are narrow only this near the seal, or a load of old records would make a great many.
+constexpr Duration kLiveSpan = 20min;
+constexpr Duration kSealSpanMin = 250ms;
+constexpr size_t kCopyBytesMax = size_t{16} << 20;
+
+Error outgrown() { return Error(sqlstate::kOutOfMemory, "it has outgrown its memory"); }
+
+// Where the sealed panes should start: with all that windows need, and as much history as `spare_bytes` holds.
+Timestamp keep_from(const Panes& panes, TimeRange sealed, size_t spare_bytes) {
+  const std::span<const SharedPane> history = panes.within({.end = panes.set->needed_from(sealed.end - kGrace)});
+  size_t bytes = 0;
+  for (size_t i = history.size(); i-- > 0;) {
+    bytes += history[i]->memory_bytes;
+    if (bytes > spare_bytes) return std::clamp(history[i]->range.end, sealed.begin, sealed.end);
+  }
+  return sealed.begin;
+}
+
+}  // namespace
+
+PaneCopy copy_panes(const Holding& holding, Timestamp through, uint32_t restated) {
+  const Panes& panes = *holding.panes;
+  const TimeRange sealed = holding.sealed;
+  PaneCopy copy{.restated = holding.restated, .continues = restated == holding.restated && through >= sealed.begin};
+  const Timestamp from = copy.continues ? through : std::max(sealed.begin, panes.set->needed_from(sealed.end - kGrace));
+  copy.range = {panes.across(from).value_or(from), sealed.end};
+  size_t bytes = 0;
+  Timestamp reached = copy.range.begin;
+  for (const SharedPane& pane : panes.within(copy.range)) {
+    copy.has_more = bytes > kCopyBytesMax && pane->range.begin >= reached;
+    if (copy.has_more) {
+      copy.range.end = pane->range.begin;
+      break;
+    }
+    bytes += copy.panes.emplace_back(panes.packed(*pane)).cells.size();
+    reached = std::max(reached, pane->range.end);
+  }
+  return copy;
+}
+
+Keeper::Keeper(const Context& context, SharedPaneSet set)
+    : context_(context),
+      set_(std::move(set)),
+      store_(std::make_shared<PaneStore>(set_)),
+      holding_{store_->snapshot()},
+      charge_(context) {}
+
+template <class Change>
+Task<> Keeper::update(TimeRange sealed, uint32_t restated, Change change) {
+  SharedPanes panes = co_await offload(context_.runtime, Priority::kPane, [store = store_, sealed, change = std::move(change)] {
+    change(*store);
+    store->erase({.end = sealed.begin});
+    store->collect_garbage();
+    return store->snapshot();
+  });
+  holding_ = {std::move(panes), sealed, restated};
+  charge_also(other_bytes_);
+}
+
+void Keeper::charge_also(size_t bytes) {
+  other_bytes_ = bytes;
+  charge_.set(holding_.panes->memory_bytes + other_bytes_);
+}
+
+Task<> Keeper::start_at(Timestamp time, uint32_t restated) {
+  positions_.clear();
+  missing_.clear();
+  co_await update({time, time}, restated, [](PaneStore& store) {
+    store.erase({});
+    store.start_new_generation();
+  });
+}
+
+Task<> Keeper::drop_from(Timestamp time, uint32_t restated) {
+  positions_.clear();
+  const TimeRange sealed = holding_.sealed;
+  time = std::min(time, sealed.end);
+  while (const std::optional<Timestamp> start = holding_.panes->across(time)) time = *start;
+  time = std::max(time, sealed.begin);
+  co_await update({sealed.begin, time}, restated, [time, sealed](PaneStore& store) {
+    store.erase({.begin = time});
+    if (time < sealed.end) store.start_new_generation();
+  });
+}
+
+Task<> Keeper::follow_restatements(const partition::Marks& marks) {
+  const uint32_t done = restatements_done(marks);
+  if (done <= holding_.restated) co_return;
+  Timestamp changed_from = kEndOfTime;
+  for (uint32_t i = holding_.restated; i < done; ++i) {
+    for (const TimeRange changed : marks.restatements[i].changed) {
+      if (changed.overlaps(holding_.sealed)) changed_from = std::min(changed_from, changed.begin);
+    }
+  }
+  co_await drop_from(changed_from, done);
+}
+
+Timestamp Keeper::sealable(Timestamp watermark) const {
+  if (watermark == kBeginningOfTime) return watermark;
+  return std::max(set_->between_edges(watermark).begin, floor_to(watermark, kLivePaneMax));
+}
+
+// The records that the open panes lack. Nothing if they are too much.
+Task<std::optional<Pulled>> Keeper::pull_new(Pull request) {
+  request.set = set_;
+  while (true) {
+    request.after = positions_;
+    try {
+      Pulled pulled = co_await pull(context_, request);
+      missing_ = pulled.missing;
+      co_return pulled;
+    } catch (const Error& error) {
+      if (error.is(kTooMuch)) co_return std::nullopt;
+      if (!error.is(kPositionLost)) throw;
+    }
+    ++context_.runtime.metrics()["window_panes_pulled_again_total"];
+    co_await drop_open_panes();
+  }
+}
+
+// Asking first spares the other partitions a scan that would be thrown away.
+Task<> Keeper::check_missing() {
+  if (missing_.empty()) co_return;
+  missing_ = (co_await survey(context_, set_->def.table, missing_, {}, {.confirmed = true}, 500ms)).missing;
+}
+
+Task<bool> Keeper::seal(Timestamp target, Priority priority) {
+  co_await check_missing();
+  if (!missing_.empty()) co_return false;
+  const Timestamp from = holding_.sealed.end;
+  const TimeRange range{from, std::min(target, from + seal_span_)};
+  if (holding_.panes->across(range.end)) co_await drop_open_panes();
+
+  std::optional<Pulled> pulled = co_await pull_new(
+      {.range = range, .level = {.sealed_through = range.end, .restated = holding_.restated}, .priority = priority});
+  if (!pulled) {
+    seal_span_ = (range.end - range.begin) / 4;
+    if (seal_span_ >= kSealSpanMin) co_return true;
+    seal_span_ = WindowSpec::kSizeMax;
+    throw outgrown();
+  }
+  if (!pulled->missing.empty() || !pulled->is_consistent) co_return false;
+  seal_span_ = std::min(seal_span_ * 5 / 4, WindowSpec::kSizeMax);
+
+  const Timestamp whole_from = pulled->cutoff > from ? std::min(pulled->cutoff, range.end) : holding_.sealed.begin;
+  co_await add_sealed(std::move(pulled->panes), {whole_from, range.end});
+  co_return true;
+}
+
+Task<> Keeper::add_sealed(std::vector<PackedPane> panes, TimeRange sealed) {
+  const MemoryBudget& memory = *context_.memory;
+  const size_t spare_bytes = memory.used_bytes() < memory.limit_bytes() / 2 ? memory.limit_bytes() / 16 : 0;
+  sealed.begin = keep_from(*holding_.panes, sealed, spare_bytes);
+  const TimeRange added{holding_.sealed.end, sealed.end};
+  const TimeRange before{set_->between_edges(added.begin - 1us).begin, added.begin};
+  co_await update(sealed, holding_.restated, [panes = std::move(panes), added, before](PaneStore& store) {
+    store.add(panes);
+    // The new panes stay apart from older ones until the next seal, so that a standby copies just them.
+    store.compact(before, PaneStore::Joining::kLikeSizes);
+    store.compact(added, PaneStore::Joining::kAll);
+  });
+  if (charge_.is_excessive()) throw outgrown();
+}
+
+Task<bool> Keeper::refresh() {
+  co_await check_missing();
+  const Timestamp from = holding_.sealed.end;
+  // Confirmed even for revisions: a leader that has lost its majority must not pass for a whole partition.
+  std::optional<Pulled> pulled = co_await pull_new({.range = {.begin = from},
+                                                    .live = {from, floor_to(from + kLiveSpan, kLivePaneMax)},
+                                                    .level = {.confirmed = true},
+                                                    .left_out = missing_});
+  if (pulled && !pulled->panes.empty()) {
+    co_await update(holding_.sealed, holding_.restated, [panes = std::move(pulled->panes), from](PaneStore& store) {
+      store.add(panes);
+      store.compact({.begin = from}, PaneStore::Joining::kLikeSizesAndRanges);
+    });
+  }
+  if (!pulled || charge_.is_excessive()) {
+    co_await drop_open_panes();
+    co_return false;
+  }
+  positions_ = std::move(pulled->positions);
+  co_return true;
+}
+
+Task<> Keeper::absorb(PaneCopy copy) {
+  if (!copy.continues) co_await start_at(copy.range.begin, copy.restated);
+  if (copy.range.end <= holding_.sealed.end) co_return;
+  if (copy.range.begin < holding_.sealed.begin) co_await start_at(copy.range.begin, copy.restated);
+  if (copy.range.begin < holding_.sealed.end || has_open_panes()) co_await drop_from(copy.range.begin, copy.restated);
+  // One of this keeper's panes reached further back. The next copy will start there.
+  if (holding_.sealed.end != copy.range.begin) co_return;
+  co_await add_sealed(std::move(copy.panes), {holding_.sealed.begin, copy.range.end});
+}
+
+}  // namespace millrace::window

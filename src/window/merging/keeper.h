@@ -1,0 +1,80 @@
+// Keeps the recent panes of one pane set in step with its table.
+#pragma once
+
+#include "window/panes/pull.h"
+
+namespace millrace::window {
+
+// What a keeper has at one moment.
+struct Holding {
+  // The end of the last window that starts too early for these panes.
+  Timestamp unheld_through(const Windows& windows) const {
+    return sealed.begin == kBeginningOfTime ? sealed.begin : windows.last_starting_by(sealed.begin - 1us).end;
+  }
+
+  SharedPanes panes;
+  // Its panes here are whole and will not change. Later ones are open: they hold the records pulled so far.
+  TimeRange sealed{kBeginningOfTime, kBeginningOfTime};
+  uint32_t restated = 0;  // How many restatements the sealed panes include.
+};
+
+// Sealed panes, as one keeper gives them to another.
+struct PaneCopy {
+  TimeRange range;  // They are all that lie here.
+  uint32_t restated = 0;
+  bool continues = false;  // Otherwise they replace all that the receiver has.
+  bool has_more = false;
+  std::vector<PackedPane> panes;
+};
+
+// Panes that follow `through`, for a keeper that has `restated` restatements. Not for the event loop.
+PaneCopy copy_panes(const Holding& holding, Timestamp through, uint32_t restated);
+
+// Run one of its tasks at a time, and cancel one only to destroy the keeper. They throw kOutOfMemory if the
+// set has outgrown its share, after which the keeper must start again.
+class Keeper {
+ public:
+  Keeper(const Context& context, SharedPaneSet set);
+
+  const Holding& holding() const { return holding_; }
+  // False if the open panes have been dropped since the last refresh.
+  bool has_open_panes() const { return !positions_.empty(); }
+  // The partitions that the last pull could not reach.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
+
+  // Forgets everything. Sealing goes on from `time`.
+  Task<> start_at(Timestamp time, uint32_t restated);
+  // Drops the panes that restatements have changed, so that they are pulled again.
+  Task<> follow_restatements(const partition::Marks& marks);
+  // Where sealing can go under this watermark.
+  Timestamp sealable(Timestamp watermark) const;
+  // Seals some or all of the panes before `target`. False if it must wait for a partition.
+  Task<bool> seal(Timestamp target, Priority priority);
+  // Brings the open panes up to date, apart from missing partitions. False if they are too large to keep.
+  Task<bool> refresh();
+  Task<> absorb(PaneCopy copy);
+
+  // Counts memory that others hold for this set.
+  void charge_also(size_t bytes);
+
+ private:
+  template <class Change>
+  Task<> update(TimeRange sealed, uint32_t restated, Change change);
+  Task<> drop_from(Timestamp time, uint32_t restated);
+  Task<> drop_open_panes() { return drop_from(kEndOfTime, holding_.restated); }
+  Task<std::optional<Pulled>> pull_new(Pull request);
+  Task<> add_sealed(std::vector<PackedPane> panes, TimeRange sealed);
+  Task<> check_missing();
+
+  const Context& context_;
+  SharedPaneSet set_;
+  std::shared_ptr<PaneStore> store_;
+  Holding holding_;
+  Positions positions_;  // What the open panes cover. Empty if there are none.
+  std::vector<partition::PartitionId> missing_;
+  Duration seal_span_ = WindowSpec::kSizeMax;
+  size_t other_bytes_ = 0;
+  Charge charge_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,267 @@
+#include "window/merging/live_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include "window/marks.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Instant kNever = Instant::max();
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kSuspension = 1min;
+// A set starts with the windows that closed this recently.
+constexpr Duration kLookBack = 20s;
+// If the watermark leaps further than this, the set starts again there, and what lies between is history.
+constexpr Duration kLagMax = 10min;
+// Larger pulls than this are a backlog, and give way to other sets' finals.
+constexpr Duration kLiveLagMax = 1min;
+// Refreshes are kept this far from a seal, so that the finals have the workers to themselves.
+constexpr Duration kQuietBeforeSeal = 1s;
+constexpr Duration kQuietAfterSeal = 500ms;
+// Those that aggregate fewer records than this are too brief to matter.
+constexpr uint64_t kQuietRecordsMin = 10'000;
+
+}  // namespace
+
+LiveSet::LiveSet(const Context& context, SharedPaneSet set, const Duty& duty, Signal& news)
+    : context_(context),
+      set_(std::move(set)),
+      duty_(duty),
+      clock_(context.partitions.clock(set_->def.table)),
+      keeper_(context, set_),
+      publisher_(context.runtime, news),
+      woken_(context.runtime),
+      progressed_(context.runtime) {
+  tasks_.spawn(run());
+}
+
+void LiveSet::serve(std::vector<Served> views) {
+  publisher_.serve(std::move(views));
+  wake();
+}
+
+void LiveSet::wake() {
+  is_woken_ = true;
+  woken_.notify();
+}
+
+void LiveSet::stop() {
+  tasks_.cancel();
+  is_started_ = false;
+  suspended_until_ = kNever;
+  progressed_.notify();
+}
+
+Timestamp LiveSet::sealed_through() const {
+  if (now() < suspended_until_) return watermark();
+  return is_warm_ ? keeper_.holding().sealed.end : kBeginningOfTime;
+}
+
+Task<> LiveSet::run() {
+  while (true) {
+    is_woken_ = false;
+    std::optional<Instant> next;
+    try {
+      next = co_await step();
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable) && !error.is(sqlstate::kUndefinedTable)) {
+        spdlog::warn("pane set {} is suspended, and its views are computed one by one: {}", set_->name(), error.message());
+        ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
+        suspended_until_ = now() + kSuspension;
+      }
+    }
+    progressed_.notify();
+    if (!next) {
+      co_await sleep(context_.runtime, kRetryDelay);
+    } else if (!is_woken_ && *next > now()) {
+      co_await woken_.wait_until(std::min(*next, now() + 1h));
+    }
+  }
+}
+
+Task<Instant> LiveSet::step() {
+  if (now() < suspended_until_) {
+    if (std::exchange(is_started_, false)) {
+      is_warm_ = false;
+      publisher_.clear();
+      keeper_.charge_also(0);
+      co_await keeper_.start_at(kBeginningOfTime, 0);
+    }
+    publisher_.pass_over(clock_->reading().marks);
+    co_return suspended_until_;
+  }
+  if (!duty_.acts) co_return co_await stand_by();
+  if (clock_->reading().version == 0) co_return kNever;
+  if (!is_started_) co_await start();
+  co_return co_await act();
+}
+
+Task<Instant> LiveSet::stand_by() {
+  publisher_.clear();
+  keeper_.charge_also(0);
+  const Instant began = now();
+  const Timestamp before = keeper_.holding().sealed.end;
+  if (!duty_.peers.empty()) co_await copy_from(duty_.peers.front(), true);
+  if (is_started_ && keeper_.holding().sealed.end >= keeper_.sealable(watermark())) is_warm_ = true;
+  co_return keeper_.holding().sealed.end != before ? now() : began + kWaitMax;
+}
+
+// True if the peer has more.
+Task<bool> LiveSet::copy_from(Address peer, bool waits) {
+  const Holding& holding = keeper_.holding();
+  const CopyPanes request{duty_.family, set_->id, is_started_ ? holding.sealed.end : kBeginningOfTime - 1us,
+                          holding.restated, waits};
+  Result<CopyPanes::Reply> reply = co_await context_.rpc.call(std::move(peer), request, kMergerTimeout);
+  if (!reply || !*reply) co_return false;
+  const bool has_more = (*reply)->has_more;
+  ++context_.runtime.metrics()["window_pane_copies_total"];
+  is_started_ = true;
+  co_await keeper_.absorb(std::move(**reply));
+  co_return has_more;
+}
+
+Task<CopyPanes::Reply> LiveSet::copy(CopyPanes request) {
+  const Holding& holding = keeper_.holding();
+  const auto has_news = [&] {
+    return is_started_ && std::pair(holding.restated, holding.sealed.end) > std::pair(request.restated, request.through);
+  };
+  const Instant deadline = now() + kWaitMax;
+  while (!has_news()) {
+    if (!request.waits || !co_await progressed_.wait_until(deadline)) co_return std::nullopt;
+  }
+  co_return co_await offload(context_.runtime, Priority::kPane, [holding, request] {
+    return copy_panes(holding, request.through, request.restated);
+  });
+}
+
+// A peer's panes, if it has any, spare reading whole windows of records again.
+Task<> LiveSet::start() {
+  for (const Address& peer : std::vector(duty_.peers)) {
+    while (co_await copy_from(peer, false)) continue;
+    if (is_started_) co_return;
+  }
+  co_await keeper_.start_at(kBeginningOfTime, restatements_done(clock_->reading().marks));
+  is_started_ = true;
+}
+
+Task<Instant> LiveSet::act() {
+  const partition::Marks marks = clock_->reading().marks;
+  const Holding& holding = keeper_.holding();
+  co_await keeper_.follow_restatements(marks);
+  if (marks.seal() != kBeginningOfTime && holding.sealed.end < set_->needed_from(marks.seal() - kLagMax)) {
+    is_warm_ = false;
+    co_await keeper_.start_at(set_->needed_from(marks.seal() - kLookBack), holding.restated);
+  }
+  // A window that is still open when a restatement begins has no final to replace, so its first must wait.
+  const bool is_restating = holding.restated != marks.restatements.size();
+  const Timestamp target = keeper_.sealable(marks.seal());
+  bool is_stuck = is_restating;
+  if (holding.sealed.end < target && !is_restating) {
+    const bool is_backlog = target - holding.sealed.end > kLiveLagMax;
+    is_stuck = !co_await keeper_.seal(target, is_backlog ? Priority::kScan : Priority::kPane);
+    if (!is_stuck) sealed_at_ = now();
+  }
+  if (!is_restating) co_await publisher_.publish_finals(holding, marks);
+  keeper_.charge_also(publisher_.memory_bytes());
+  if (holding.sealed.end >= target) is_warm_ = true;
+  progressed_.notify();
+
+  // Finals come first, but not to the point of starving the rest when the watermark keeps running ahead.
+  const bool is_behind = !is_stuck && holding.sealed.end < keeper_.sealable(watermark());
+  const bool may_refresh = !is_behind || (is_warm_ && now() - refreshed_at_ > kWaitMax);
+  if (may_refresh && refresh_due() <= now()) {
+    co_await refresh();
+    co_return now();
+  }
+  co_return is_behind ? now() : std::min(refresh_due(), is_stuck ? now() + kRetryDelay : kNever);
+}
+
+Instant LiveSet::refresh_due() const {
+  if (now() < unrefreshed_until_) return unrefreshed_until_;
+  if (refreshes_done_ < refreshes_asked_) return {};
+  Instant due = should_prefetch() ? std::min(quiet_moment(sealed_at_), sealed_at_ + kQuietAfterSeal) : kNever;
+  if (const std::optional<Instant> revisions = publisher_.revisions_due()) {
+    due = std::min(due, quiet_moment(*revisions));
+    // A partition that is lost or back changes the status of every window, which should not wait its turn.
+    const bool seems_incomplete = !keeper_.missing().empty() || !clock_->reading().unavailable.empty();
+    if (seems_incomplete != publisher_.is_incomplete()) due = std::min(due, refreshed_at_ + 1s);
+  }
+  return std::max(due, refreshed_at_ + 50ms);
+}
+
+// Most of a pane's records are pulled once the feeds have passed it, which leaves only stragglers for the seal.
+bool LiveSet::should_prefetch() const {
+  const Timestamp sealed = keeper_.holding().sealed.end;
+  if (sealed == kBeginningOfTime) return false;
+  const Timestamp pane_end = std::min(set_->between_edges(sealed).end, floor_to(sealed, kLivePaneMax) + kLivePaneMax);
+  const Timestamp nearly_full = pane_end - (pane_end - sealed) / 8;
+  return refreshed_event_time_ < nearly_full && clock_->reading().event_time >= nearly_full;
+}
+
+// `due`, or a little later if that would be close to a seal.
+Instant LiveSet::quiet_moment(Instant due) const {
+  const Holding& holding = keeper_.holding();
+  const TimeRange edges = set_->between_edges(holding.sealed.end);
+  if (edges.end - edges.begin < 4 * kQuietBeforeSeal) return due;
+  if (holding.panes->records_within({.begin = holding.sealed.end - kLivePaneMax}) < kQuietRecordsMin) return due;
+  const bool is_seal_near = keeper_.sealable(watermark() + kQuietBeforeSeal) > holding.sealed.end;
+  return std::max(is_seal_near ? due + kQuietBeforeSeal + kQuietAfterSeal : due, sealed_at_ + kQuietAfterSeal);
+}
+
+Task<> LiveSet::refresh() {
+  const Instant round = now();
+  const uint64_t asked = refreshes_asked_;
+  const Timestamp event_time = clock_->reading().event_time.value_or(kBeginningOfTime);
+  const bool fits = co_await keeper_.refresh();
+  refreshed_at_ = now();
+  refreshed_event_time_ = event_time;
+  refreshes_done_ = asked;
+  is_fresh_ = fits && keeper_.missing().empty();
+  progressed_.notify();
+  if (!fits) {
+    ++context_.runtime.metrics()["window_open_panes_dropped_total"];
+    unrefreshed_until_ = now() + kSuspension;
+    co_return;
+  }
+  const Status status = keeper_.missing().empty() ? Status::kProvisional : Status::kIncomplete;
+  co_await publisher_.publish_revisions(keeper_.holding(), std::max(event_time, watermark()), status, round);
+}
+
+Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows request) {
+  const Windows& windows = binding->view->windows;
+  const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
+  const Timestamp first = request.descending ? last : windows.first_ending_after(request.ends.begin - 1us).end;
+  const Timestamp closed = std::min(last, closed_through(windows, request.watermark));
+  const Holding& holding = keeper_.holding();
+  const Instant deadline = now() + kWaitMax;
+  const auto is_up_to_date = [&] {
+    return is_started_ && holding.restated >= request.restated && std::min(holding.sealed.end, watermark()) >= closed &&
+           clock_->reading().marks.restatements.size() == holding.restated;
+  };
+  while (!is_up_to_date()) {
+    if (now() < suspended_until_ || !co_await progressed_.wait_until(deadline)) co_return {};
+  }
+
+  bool has_open = false;
+  if (first > std::min(holding.sealed.end, watermark()) && now() >= unrefreshed_until_) {
+    const uint64_t asked = ++refreshes_asked_;
+    wake();
+    while (refreshes_done_ < asked && is_started_ && co_await progressed_.wait_until(deadline + kWaitMax)) continue;
+    if (!is_up_to_date()) co_return {};
+    has_open = refreshes_done_ >= asked && is_fresh_ && keeper_.has_open_panes();
+  }
+
+  const Timestamp sealed = std::min(holding.sealed.end, watermark());
+  ReadWindows::Reply reply{.held = {holding.unheld_through(windows) + 1us, has_open ? kEndOfTime : sealed + 1us}};
+  if (!reply.held.contains(first)) co_return reply;
+  const SweepRequest sweep{intersection(request.ends, reply.held), request.descending, request.windows_max, sealed};
+  reply.chunk = co_await offload(context_.runtime, Priority::kScan, [panes = holding.panes, binding, sweep, marks = clock_->reading().marks] {
+    Chunk chunk = Sweeper(*panes->set, binding).sweep(*panes, sweep);
+    for (WindowResult& result : chunk.results) annotate(result, marks);
+    return to_bytes(chunk);
+  });
+  co_return reply;
+}
+
+}  // namespace millrace::window

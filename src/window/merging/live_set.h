@@ -1,0 +1,79 @@
+// One pane set on one of its mergers: decides when to pull, seal, publish and copy.
+#pragma once
+
+#include "window/merging/protocol.h"
+#include "window/merging/publisher.h"
+
+namespace millrace::window {
+
+// This node's part for one family.
+struct Duty {
+  FamilyId family = 0;
+  // It pulls panes and publishes. Otherwise it stands by, and copies sealed panes from the first peer.
+  bool acts = false;
+  std::vector<Address> peers;  // The family's other mergers, best first.
+
+  bool operator==(const Duty&) const = default;
+};
+
+class LiveSet {
+ public:
+  // `duty` and `news` last until stop(). Call wake() when the duty, the clock or an outlet's followers change.
+  LiveSet(const Context& context, SharedPaneSet set, const Duty& duty, Signal& news);
+
+  const SharedPaneSet& set() const { return set_; }
+  void serve(std::vector<Served> views);
+  void wake();
+  // Ends its work. Waiting readers get nothing.
+  void stop();
+
+  // Whether it has reached the watermark, and so can serve views without delay.
+  bool is_warm() const { return is_warm_; }
+  bool is_cut_off() const { return !keeper_.missing().empty() || !clock_->in_touch(); }
+  Timestamp sealed_through() const;
+
+  Task<ReadWindows::Reply> read(SharedBinding binding, ReadWindows request);
+  Task<CopyPanes::Reply> copy(CopyPanes request);
+
+ private:
+  Task<> run();
+  // These return when to go on if nothing wakes the set before.
+  Task<Instant> step();
+  Task<Instant> stand_by();
+  Task<Instant> act();
+
+  Task<bool> copy_from(Address peer, bool waits);
+  Task<> start();
+  Instant refresh_due() const;
+  Task<> refresh();
+  bool should_prefetch() const;
+  Instant quiet_moment(Instant due) const;
+  Timestamp watermark() const { return clock_->reading().marks.seal(); }
+  Instant now() const { return context_.runtime.now(); }
+
+  const Context& context_;
+  SharedPaneSet set_;
+  const Duty& duty_;
+  std::shared_ptr<partition::ClockFollower> clock_;
+  Keeper keeper_;
+  Publisher publisher_;
+
+  bool is_started_ = false;
+  bool is_warm_ = false;
+  Instant suspended_until_;    // While it has outgrown its memory.
+  Instant unrefreshed_until_;  // While its open panes have.
+  Instant sealed_at_;
+  Instant refreshed_at_;
+  Timestamp refreshed_event_time_ = kBeginningOfTime;
+  // Readers count up the first, and wait for a refresh to bring the second that far.
+  uint64_t refreshes_asked_ = 0;
+  uint64_t refreshes_done_ = 0;
+  bool is_fresh_ = false;  // Whether that refresh reached every partition.
+
+  bool is_woken_ = false;
+  Signal woken_;
+  Signal progressed_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

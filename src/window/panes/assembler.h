@@ -1,0 +1,35 @@
+// Turns the sum of a window's panes into views' rows.
+#pragma once
+
+#include <map>
+
+#include "window/event.h"
+#include "window/panes/slider.h"
+
+namespace millrace::window {
+
+// Views with the same keys and classes share their roll-up and finished states. Use it on one thread at a
+// time, with the panes of one store.
+class Assembler {
+ public:
+  Assembler();
+  Assembler(Assembler&&) noexcept;
+  Assembler& operator=(Assembler&&) noexcept;
+  ~Assembler();
+
+  // A result for each view, with the given status unless it fails. `slider` is at `window`, and has the
+  // views' states.
+  std::vector<WindowResult> assemble(const Panes& panes, const Slider& slider, TimeRange window, Status status,
+                                     std::span<const SharedBinding> views);
+
+  size_t memory_bytes() const;
+
+ private:
+  class Grouping;
+  class Totals;
+
+  uint64_t generation_ = 0;
+  std::map<std::pair<std::vector<uint32_t>, ClassMask>, std::unique_ptr<Grouping>> groupings_;
+};
+
+}  // namespace millrace::window

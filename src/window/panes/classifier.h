@@ -1,0 +1,38 @@
+// Finds the class of each record.
+#pragma once
+
+#include "expr/evaluator.h"
+#include "window/panes/classes.h"
+
+namespace millrace::window {
+
+// Immutable, and safe on any thread.
+class Classifier {
+ public:
+  explicit Classifier(const Classes& classes);
+
+  // Terms that every wanted record satisfies, and that are quicker to test than a class is to find.
+  const Terms& screen() const { return screen_; }
+
+  // Narrows `rows` (all of them if empty) to the wanted ones. Returns an integer column as long as the batch,
+  // which holds their classes.
+  Column classify(const Batch& batch, std::optional<Rows>& rows) const;
+
+ private:
+  struct Search {
+    expr::Evaluator operand;
+    Column constants;
+    std::vector<uint32_t> digits;  // By place: the code times its weight in the table's index.
+    // If the constants are integers close together: digits by value, from just below the least to just above
+    // the greatest.
+    std::vector<uint32_t> digits_by_value;
+  };
+
+  static void add_digits(const Search& search, const Column& values, std::span<uint32_t> sums);
+
+  std::vector<Search> searches_;
+  std::vector<int32_t> table_;
+  Terms screen_;
+};
+
+}  // namespace millrace::window

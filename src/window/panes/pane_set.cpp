@@ -1,0 +1,70 @@
+#include "window/panes/pane_set.h"
+
+#include <xxhash.h>
+
+namespace millrace::window {
+namespace {
+
+// Where each of `wanted` is in `all`. False if one is not.
+template <class T>
+bool locate(const std::vector<T>& wanted, const std::vector<T>& all, std::vector<uint32_t>& indexes) {
+  for (const T& element : wanted) {
+    const auto found = std::ranges::find(all, element);
+    if (found == all.end()) return false;
+    indexes.push_back(found - all.begin());
+  }
+  return true;
+}
+
+template <class T>
+bool has(const std::vector<T>& all, const T& element) {
+  return std::ranges::find(all, element) != all.end();
+}
+
+}  // namespace
+
+PaneSet::PaneSet(PaneSetDef def_in)
+    : def(std::move(def_in)),
+      encoded(to_bytes(def)),
+      id(XXH3_64bits(encoded.data(), encoded.size())),
+      windows(def.windows.begin(), def.windows.end()) {}
+
+TimeRange PaneSet::between_edges(Timestamp time) const {
+  TimeRange range;
+  for (const Windows& kind : windows) range = intersection(range, kind.between_edges(time));
+  return range;
+}
+
+Timestamp PaneSet::needed_from(Timestamp time) const {
+  Timestamp from = time;
+  for (const Windows& kind : windows) from = std::min(from, kind.first_ending_after(time).begin);
+  return from;
+}
+
+std::vector<Type> PaneSet::key_types() const {
+  std::vector<Type> types;
+  for (const expr::Expr& key : def.keys) types.push_back(key.type);
+  if (def.has_class_key()) types.push_back(expr::kInteger);
+  return types;
+}
+
+std::string PaneSet::name() const { return fmt::format("{:08x}", id >> 32); }
+
+SharedBinding bind(SharedView view, const PaneSet& set) {
+  const PaneSetDef& def = set.def;
+  Binding binding;
+  if (!has(def.windows, view->plan.window) || !locate(view->plan.keys, def.keys, binding.keys) ||
+      !locate(view->plan.states, def.states, binding.states) ||
+      !std::ranges::all_of(def.filter, [&](const expr::Expr& term) { return has(view->terms, term); })) {
+    return nullptr;
+  }
+  Terms rest = view->terms;
+  std::erase_if(rest, [&](const expr::Expr& term) { return has(def.filter, term); });
+  std::optional<ClassMask> classes = accepted_classes(def.classes, rest);
+  if (!classes) return nullptr;
+  binding.classes = std::move(*classes);
+  binding.view = std::move(view);
+  return std::make_shared<Binding>(std::move(binding));
+}
+
+}  // namespace millrace::window

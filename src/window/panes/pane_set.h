@@ -1,0 +1,56 @@
+// A pane set: one aggregation of a table, kept for each stretch of time between window edges, from which any
+// number of views assemble their windows.
+#pragma once
+
+#include "window/panes/classes.h"
+#include "window/view.h"
+
+namespace millrace::window {
+
+using PaneSetId = uint64_t;
+
+// Complete in itself, so that a request which carries it needs no catalog.
+struct PaneSetDef {
+  partition::TableId table = 0;
+  std::vector<WindowSpec> windows;
+  Terms filter;  // What all its views require. The rest of their filters is in `classes`.
+  Classes classes;
+  std::vector<expr::Expr> keys;  // If there are several classes, the class follows as one more key.
+  std::vector<expr::State> states;
+
+  bool has_class_key() const { return classes.count > 1; }
+};
+
+// Immutable, and safe on any thread.
+struct PaneSet {
+  explicit PaneSet(PaneSetDef def);
+
+  // The longest stretch around `time` that no window's edge cuts.
+  TimeRange between_edges(Timestamp time) const;
+  // The start of the earliest window that ends after `time`, or `time` if that is earlier.
+  Timestamp needed_from(Timestamp time) const;
+  std::vector<Type> key_types() const;
+  std::string name() const;
+
+  PaneSetDef def;
+  Bytes encoded;
+  PaneSetId id;
+  std::vector<Windows> windows;
+};
+
+using SharedPaneSet = std::shared_ptr<const PaneSet>;
+
+// Where a view finds what it needs in a pane set.
+struct Binding {
+  SharedView view;
+  std::vector<uint32_t> keys;    // For each of the view's keys, the set's.
+  std::vector<uint32_t> states;  // Likewise.
+  ClassMask classes;
+};
+
+using SharedBinding = std::shared_ptr<const Binding>;
+
+// Null if the set cannot serve the view.
+SharedBinding bind(SharedView view, const PaneSet& set);
+
+}  // namespace millrace::window

@@ -1,0 +1,180 @@
+#include "window/panes/pane_store.h"
+
+#include "column/flags.h"
+
+namespace millrace::window {
+namespace {
+
+using expr::Accumulator;
+
+constexpr uint32_t kNoGroup = expr::GroupTable::kNoGroup;
+constexpr size_t kPaneOverheadBytes = 512;
+
+Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
+
+template <class List>
+auto starting_in(List& panes, TimeRange range) {
+  const auto first = std::ranges::lower_bound(panes, range.begin, {}, start_of);
+  return std::span(first, std::ranges::lower_bound(first, panes.end(), range.end, {}, start_of));
+}
+
+SharedPane completed(Pane pane, std::vector<Accumulator> states) {
+  pane.memory_bytes = kPaneOverheadBytes + pane.groups.capacity() * sizeof(uint32_t);
+  for (const Accumulator& state : states) pane.memory_bytes += state.memory_bytes();
+  pane.states = std::make_shared<std::vector<Accumulator>>(std::move(states));
+  return std::make_shared<Pane>(std::move(pane));
+}
+
+}  // namespace
+
+PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
+  Buffer cells;
+  keys.encode(cells);
+  for (const Accumulator& state : states) state.save(cells);
+  return {.range = range, .records = records, .cell_count = static_cast<uint32_t>(keys.rows), .cells = cells.share()};
+}
+
+std::span<const SharedPane> Panes::within(TimeRange range) const { return starting_in(list, range); }
+
+uint64_t Panes::records_within(TimeRange range) const {
+  uint64_t records = 0;
+  for (const SharedPane& pane : within(range)) records += pane->records;
+  return records;
+}
+
+std::optional<Timestamp> Panes::across(Timestamp time) const {
+  for (const SharedPane& pane : list) {
+    if (pane->range.begin < time && time < pane->range.end) return pane->range.begin;
+  }
+  return {};
+}
+
+PackedPane Panes::packed(const Pane& pane) const {
+  if (pane.error) return {pane.range, pane.records, pane.error};
+  return pack(pane.range, pane.records, keys.take(pane.groups), *pane.states);
+}
+
+PaneStore::PaneStore(SharedPaneSet set)
+    : set_(std::move(set)),
+      empty_states_(set_->def.states.begin(), set_->def.states.end()),
+      groups_(set_->key_types()) {}
+
+void PaneStore::add(std::span<const PackedPane> packed) {
+  for (const PackedPane& pane : packed) {
+    panes_.insert(std::ranges::upper_bound(panes_, pane.range.begin, {}, start_of), unpack(pane));
+  }
+}
+
+SharedPane PaneStore::unpack(const PackedPane& packed) {
+  Pane pane{packed.range, packed.records, packed.error};
+  std::vector<Accumulator> states = empty_states_;
+  if (!packed.error) {
+    Reader in(packed.cells);
+    groups_.assign(Batch::decode(in), pane.groups);
+    for (Accumulator& state : states) state.load(in);
+  }
+  return completed(std::move(pane), std::move(states));
+}
+
+void PaneStore::erase(TimeRange range) {
+  std::erase_if(panes_, [&](const SharedPane& pane) { return range.contains(pane->range.begin); });
+}
+
+SharedPane PaneStore::join(std::span<const SharedPane> parts) {
+  if (parts.size() == 1) return parts[0];
+  Pane whole{parts[0]->range};
+  for (const SharedPane& part : parts) {
+    whole.range = hull(whole.range, part->range);
+    whole.records += part->records;
+    if (!whole.error) whole.error = part->error;
+  }
+  if (whole.error) return completed(std::move(whole), empty_states_);
+
+  cell_of_group_.resize(groups_.size(), kNoGroup);
+  std::vector<Rows> cells(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i) {
+    cells[i].reserve(parts[i]->groups.size());
+    for (const uint32_t group : parts[i]->groups) {
+      uint32_t& cell = cell_of_group_[group];
+      if (cell == kNoGroup) {
+        cell = whole.groups.size();
+        whole.groups.push_back(group);
+      }
+      cells[i].push_back(cell);
+    }
+  }
+  for (const uint32_t group : whole.groups) cell_of_group_[group] = kNoGroup;
+  whole.groups.shrink_to_fit();
+
+  std::vector<Accumulator> states = empty_states_;
+  for (size_t state = 0; state < states.size(); ++state) {
+    states[state].grow(whole.groups.size());
+    states[state].merge((*parts[0]->states)[state]);
+    for (size_t i = 1; i < parts.size(); ++i) states[state].merge((*parts[i]->states)[state], cells[i]);
+  }
+  return completed(std::move(whole), std::move(states));
+}
+
+void PaneStore::compact(TimeRange range, Joining joining) {
+  struct Run {
+    size_t first;
+    size_t count;
+    TimeRange range;
+    size_t cells;
+  };
+  const std::span<SharedPane> panes = starting_in(panes_, range);
+  std::vector<Run> runs;
+  for (size_t i = 0; i < panes.size(); ++i) {
+    Run run{i, 1, panes[i]->range, panes[i]->groups.size()};
+    for (; !runs.empty(); runs.pop_back()) {
+      const Run& before = runs.back();
+      const TimeRange both = hull(before.range, run.range);
+      if (joining != Joining::kAll && 2 * run.cells < before.cells) break;
+      if (joining == Joining::kLikeSizesAndRanges && run.range.begin >= before.range.end) break;
+      if (both != before.range && both.end > set_->between_edges(both.begin).end) break;
+      run = {before.first, before.count + run.count, both, std::max(before.cells, run.cells)};
+    }
+    runs.push_back(run);
+  }
+  for (const Run& run : runs) {
+    const std::span<SharedPane> parts = panes.subspan(run.first, run.count);
+    SharedPane whole = join(parts);
+    std::ranges::fill(parts, nullptr);
+    parts[0] = std::move(whole);
+  }
+  std::erase(panes_, nullptr);
+}
+
+void PaneStore::collect_garbage() {
+  constexpr size_t kGroupsIgnored = 1024;
+  if (groups_.size() < groups_at_last_collection_ * 3 / 2 + kGroupsIgnored && !panes_.empty()) return;
+  std::vector<uint8_t> used(groups_.size());
+  for (const SharedPane& pane : panes_) {
+    for (const uint32_t group : pane->groups) used[group] = 1;
+  }
+  const Rows kept = rows_where(used.size(), [used = used.data()](size_t group) { return used[group] != 0; });
+  if (2 * kept.size() < groups_.size()) {
+    expr::GroupTable fewer(set_->key_types());
+    Rows ids;
+    if (!kept.empty()) fewer.assign(groups_.keys().take(kept), ids);
+    Rows renumbered(groups_.size());
+    for (size_t i = 0; i < kept.size(); ++i) renumbered[kept[i]] = ids[i];
+    for (SharedPane& pane : panes_) {
+      Pane copy = *pane;
+      for (uint32_t& group : copy.groups) group = renumbered[group];
+      pane = std::make_shared<Pane>(std::move(copy));
+    }
+    groups_ = std::move(fewer);
+    cell_of_group_ = {};
+    start_new_generation();
+  }
+  groups_at_last_collection_ = groups_.size();
+}
+
+SharedPanes PaneStore::snapshot() const {
+  Panes panes{set_, generation_, groups_.keys(), panes_, groups_.memory_bytes()};
+  for (const SharedPane& pane : panes_) panes.memory_bytes += pane->memory_bytes;
+  return std::make_shared<Panes>(std::move(panes));
+}
+
+}  // namespace millrace::window

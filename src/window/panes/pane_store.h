@@ -1,0 +1,85 @@
+// The merged panes of one pane set.
+#pragma once
+
+#include "expr/accumulator.h"
+#include "expr/group_table.h"
+#include "window/panes/pane_set.h"
+
+namespace millrace::window {
+
+// The aggregate of some records in a stretch of time that no window's edge cuts, as it travels.
+struct PackedPane {
+  TimeRange range;
+  uint64_t records = 0;
+  std::optional<Error> error;  // What one of the records caused. The pane then has no cells.
+  uint32_t cell_count = 0;
+  Bytes cells;
+};
+
+PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const expr::Accumulator> states);
+
+// The same in a store, which numbers the groups. Several may cover the same stretch, each with other records.
+struct Pane {
+  TimeRange range;
+  uint64_t records = 0;
+  std::optional<Error> error;
+  Rows groups;  // Of each cell. None repeats.
+  std::shared_ptr<const std::vector<expr::Accumulator>> states;
+  size_t memory_bytes = 0;
+};
+
+using SharedPane = std::shared_ptr<const Pane>;
+
+// A store's contents at one moment. Immutable, and safe on any thread.
+struct Panes {
+  // `range` runs between two edges.
+  std::span<const SharedPane> within(TimeRange range) const;
+  uint64_t records_within(TimeRange range) const;
+  // The start of a pane that reaches across `time`, if there is one.
+  std::optional<Timestamp> across(Timestamp time) const;
+  PackedPane packed(const Pane& pane) const;
+
+  SharedPaneSet set;
+  // Rises when what was derived from earlier contents no longer holds, as when groups are renumbered.
+  uint64_t generation = 0;
+  Batch keys;                    // By group. Within a generation it only grows.
+  std::vector<SharedPane> list;  // By start.
+  size_t memory_bytes = 0;
+};
+
+using SharedPanes = std::shared_ptr<const Panes>;
+
+// Use it on one thread at a time, and not on the event loop.
+class PaneStore {
+ public:
+  explicit PaneStore(SharedPaneSet set);
+
+  // Adds records that the store does not hold yet.
+  void add(std::span<const PackedPane> packed);
+  // Drops the panes that start in `range`.
+  void erase(TimeRange range);
+  void start_new_generation() { ++generation_; }
+
+  // Joining only panes of like size means that a cell is copied few times.
+  enum class Joining : uint8_t { kAll, kLikeSizes, kLikeSizesAndRanges };
+  // Joins neighbouring panes that start in `range`, and have no edge between them.
+  void compact(TimeRange range, Joining joining);
+  // Forgets groups that no pane has any more, once they are the majority.
+  void collect_garbage();
+
+  SharedPanes snapshot() const;
+
+ private:
+  SharedPane unpack(const PackedPane& packed);
+  SharedPane join(std::span<const SharedPane> parts);
+
+  SharedPaneSet set_;
+  std::vector<expr::Accumulator> empty_states_;
+  expr::GroupTable groups_;
+  std::vector<SharedPane> panes_;
+  uint64_t generation_ = 0;
+  size_t groups_at_last_collection_ = 0;
+  Rows cell_of_group_;  // Scratch for join(), which leaves it all kNoGroup.
+};
+
+}  // namespace millrace::window

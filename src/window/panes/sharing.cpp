@@ -1,0 +1,101 @@
+#include "window/panes/sharing.h"
+
+#include <map>
+
+namespace millrace::window {
+namespace {
+
+using expr::Expr;
+using Sharers = std::vector<SharedView>;
+
+// Each class repeats the set's groups, whereas each further set repeats the scan. Views that split the records
+// between them need a class each either way; unrelated filters multiply, and soon cost more than they save.
+constexpr double kCombinationsPerView = 4;
+constexpr double kCombinationsMax = 1 << 16;
+
+Terms common_terms(std::span<const SharedView> views) {
+  Terms common = views[0]->terms;
+  for (const SharedView& view : views) {
+    std::erase_if(common, [&](const Expr& term) { return std::ranges::count(view->terms, term) == 0; });
+  }
+  std::ranges::sort(common);
+  return common;
+}
+
+std::vector<Terms> other_terms(std::span<const SharedView> views, const Terms& common) {
+  std::set<Terms> distinct;
+  for (const SharedView& view : views) {
+    Terms terms = view->terms;
+    std::erase_if(terms, [&](const Expr& term) { return std::ranges::binary_search(common, term); });
+    distinct.insert(std::move(terms));
+  }
+  return {distinct.begin(), distinct.end()};
+}
+
+bool is_worth_sharing(std::span<const SharedView> views) {
+  double combinations = 1;
+  for (const Dimension& dimension : dimensions_for(other_terms(views, common_terms(views)))) {
+    combinations *= dimension.code_count;
+  }
+  return combinations <= std::min(kCombinationsPerView * (views.size() + 1), kCombinationsMax);
+}
+
+SharedPaneSet set_for(std::span<const SharedView> views) {
+  std::set<WindowSpec> windows;
+  std::set<Expr> keys;
+  std::set<expr::State> states;
+  for (const SharedView& view : views) {
+    windows.insert(view->plan.window);
+    keys.insert(view->plan.keys.begin(), view->plan.keys.end());
+    states.insert(view->plan.states.begin(), view->plan.states.end());
+  }
+  const Terms common = common_terms(views);
+  return std::make_shared<PaneSet>(PaneSetDef{.table = views[0]->table(),
+                                              .windows = {windows.begin(), windows.end()},
+                                              .filter = common,
+                                              .classes = classes_for(other_terms(views, common)),
+                                              .keys = {keys.begin(), keys.end()},
+                                              .states = {states.begin(), states.end()}});
+}
+
+// Views whose filters test the same operands, most numerous first.
+std::vector<Sharers> by_operands(std::span<const SharedView> views) {
+  std::map<std::set<Expr>, Sharers> alike;
+  for (const SharedView& view : views) {
+    std::set<Expr> operands;
+    for (const Expr& term : view->terms) operands.insert(operand_of(term));
+    alike[operands].push_back(view);
+  }
+  std::vector<Sharers> kinds;
+  for (auto& [operands, kind] : alike) kinds.push_back(std::move(kind));
+  std::ranges::sort(kinds, {}, [](const Sharers& kind) { return std::pair(~kind.size(), kind[0]->id()); });
+  return kinds;
+}
+
+void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
+  for (Sharers& sharers : sets) {
+    sharers.insert(sharers.end(), views.begin(), views.end());
+    if (is_worth_sharing(sharers)) return;
+    sharers.resize(sharers.size() - views.size());
+  }
+  if (is_worth_sharing(views)) {
+    sets.emplace_back(views.begin(), views.end());
+    return;
+  }
+  place(views.first(views.size() / 2), sets);
+  place(views.subspan(views.size() / 2), sets);
+}
+
+}  // namespace
+
+std::vector<SharedPaneSet> share(std::span<const SharedView> views) {
+  std::vector<Sharers> groups;
+  for (const Sharers& kind : by_operands(views)) place(kind, groups);
+  std::vector<SharedPaneSet> sets;
+  for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
+  return sets;
+}
+
+SharedPaneSet unshared(const SharedView& view) { return set_for({&view, 1}); }
+
+}  // namespace millrace::window

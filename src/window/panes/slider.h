@@ -1,0 +1,57 @@
+// The sum of one window's panes, moved from window to window at a cost that does not grow with their size.
+#pragma once
+
+#include <deque>
+
+#include "window/panes/pane_store.h"
+
+namespace millrace::window {
+
+// States that can be undone subtract the panes that leave. The others use two stacks: sums of the older panes
+// from several points on, made in one pass whenever those run out, and a running sum of the newer ones.
+//
+// A copy goes its own way, as one does to look ahead over panes that are still filling.
+class Slider {
+ public:
+  // Keeps only the given states of the set.
+  Slider(const PaneSet& set, std::span<const uint32_t> states);
+
+  // Quickest if `window` follows the last one. No records may have been added to the part that they share.
+  void move_to(const Panes& panes, TimeRange window);
+
+  bool has_state(uint32_t state) const { return lanes_[state].has_value(); }
+  const expr::Accumulator& state(uint32_t state) const;
+  // By group: not zero if it has records in the window.
+  std::span<const uint32_t> presence() const { return presence_; }
+  // That of the window's earliest pane that has one.
+  std::optional<Error> error() const;
+  size_t memory_bytes() const;
+
+ private:
+  struct Lane {
+    // Of the whole window if the state is invertible, else of the newer panes.
+    expr::Accumulator running;
+    // Element i sums the last (i + 1) * stride_ of the older panes.
+    std::vector<std::shared_ptr<const expr::Accumulator>> suffixes;
+    // Of the whole window, while there are older panes.
+    std::shared_ptr<const expr::Accumulator> whole;
+  };
+
+  template <class Visit>
+  void for_each_lane(Visit visit);
+  void clear();
+  void push(const SharedPane& pane);
+  void pop();
+  void make_suffixes();
+  void sum_stacks();
+
+  std::vector<std::optional<Lane>> lanes_;  // By state.
+  uint64_t generation_ = 0;
+  TimeRange window_{kBeginningOfTime, kBeginningOfTime};
+  std::deque<SharedPane> panes_;
+  size_t older_panes_ = 0;
+  size_t stride_ = 1;
+  Rows presence_;  // How many of panes_ have each group.
+};
+
+}  // namespace millrace::window

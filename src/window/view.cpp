@@ -1,0 +1,114 @@
+#include "window/view.h"
+
+#include <xxhash.h>
+
+#include <numeric>
+
+#include "expr/rewrite.h"
+
+namespace millrace::window {
+namespace {
+
+using expr::Expr;
+
+constexpr Duration kShortWindowMax = 15min;
+
+// Visits the expressions that are evaluated on records.
+template <class Plan, class Visit>
+void for_each_input(Plan& plan, Visit visit) {
+  if (plan.filter) visit(*plan.filter);
+  for (auto& key : plan.keys) visit(key);
+  for (auto& state : plan.states) {
+    if (state.filter) visit(*state.filter);
+    for (auto& input : state.inputs) visit(input);
+  }
+}
+
+// Cheap enough to keep for records that only other views want.
+bool is_light(const expr::State& state) { return !state.distinct && state.kind <= expr::State::Kind::kMax; }
+
+// A group for each of the table's entities: there are probably very many.
+bool groups_by_identity(const ViewPlan& plan, const partition::TableDef& table) {
+  std::set<uint32_t> columns;
+  for (const Expr& key : plan.keys) expr::add_columns_used(key, columns);
+  return std::ranges::all_of(table.key, [&](uint32_t column) {
+    return column == table.event_time ? table.key.size() > 1 || columns.contains(column) : columns.contains(column);
+  });
+}
+
+FamilyId family_of(const View& view, const partition::TableDef& table) {
+  const ViewPlan& plan = view.plan;
+  bool can_fail = false;
+  for_each_input(plan, [&](const Expr& input) { can_fail |= expr::can_fail(input); });
+
+  Buffer traits;
+  encode(traits, table.id);
+  encode(traits, std::set(plan.keys.begin(), plan.keys.end()));
+  // Fine panes would multiply the cells of views that don't need them, and most of all those of long windows.
+  const int64_t grain = std::gcd(plan.window.size.count(), plan.window.slide.count());
+  const bool is_long = plan.window.size > kShortWindowMax;
+  encode(traits, is_long);
+  encode(traits, is_long ? grain : std::gcd(grain, kLivePaneMax.count()));
+  // A record's error must reach exactly the views that would meet it alone.
+  std::set<expr::State> costly;
+  for (const expr::State& state : plan.states) {
+    if (can_fail || !is_light(state)) costly.insert(state);
+  }
+  encode(traits, costly);
+  // Huge groupings gain more from being spread over mergers than from sharing a scan.
+  if (can_fail || groups_by_identity(plan, table)) encode(traits, view.terms);
+  if (view.depends_on_window) encode(traits, view.id());
+  return XXH3_64bits(traits.data(), traits.size());
+}
+
+std::vector<uint32_t> columns_of(std::span<const Expr> exprs) {
+  std::set<uint32_t> columns;
+  for (const Expr& expr : exprs) expr::add_columns_used(expr, columns);
+  return {columns.begin(), columns.end()};
+}
+
+}  // namespace
+
+View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, const partition::TableDef& table)
+    : def(std::move(def_in)),
+      plan(std::move(plan_in)),
+      windows(plan.window),
+      outputs(plan.outputs),
+      output_columns(columns_of(plan.outputs)),
+      json(format::RowWriter::json_objects(def->columns)) {
+  for_each_input(plan, [&](const Expr& input) {
+    const std::set<uint32_t> used = expr::columns_used(input);
+    depends_on_window |= !used.empty() && *used.rbegin() >= plan.table_columns;
+  });
+  if (plan.filter) {
+    terms = expr::can_fail(*plan.filter) ? std::vector{*plan.filter} : expr::conjuncts(*plan.filter);
+  }
+  if (plan.having) {
+    having.emplace(*plan.having);
+    having_columns = columns_of({&*plan.having, 1});
+  }
+  family = family_of(*this, table);
+}
+
+Duration View::revise_every() const {
+  return plan.revise_every.value_or(std::clamp<Duration>(plan.window.slide, 1s, 10s));
+}
+
+SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {
+  auto plan = from_bytes<ViewPlan>(def->plan);
+  check(plan);
+  return std::make_shared<View>(std::move(def), std::move(plan), table);
+}
+
+SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table) {
+  ViewPlan plan = view.plan;
+  for_each_input(plan, [&](Expr& input) {
+    input = expr::rewrite(input, [&](const Expr& node) -> std::optional<Expr> {
+      if (!node.is_column() || node.index < plan.table_columns) return {};
+      return expr::constant(expr::kTimestamp, micros(node.index == plan.table_columns ? window.begin : window.end));
+    });
+  });
+  return std::make_shared<View>(view.def, std::move(plan), table);
+}
+
+}  // namespace millrace::window

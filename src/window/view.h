@@ -1,0 +1,50 @@
+// A view, made ready to compute.
+#pragma once
+
+#include "catalog/state.h"
+#include "expr/evaluator.h"
+#include "format/writer.h"
+#include "window/plan.h"
+
+namespace millrace::window {
+
+using ViewId = uint32_t;
+
+// Views of one family may share pane sets, and have the same mergers. Every node derives the same id.
+using FamilyId = uint64_t;
+
+// Panes that are still filling are no wider than this, so that little is lost with a merger.
+inline constexpr Duration kLivePaneMax = 10s;
+
+// Immutable, and safe on any thread.
+struct View {
+  View(std::shared_ptr<const catalog::ViewDef> def, ViewPlan plan, const partition::TableDef& table);
+
+  ViewId id() const { return def->id; }
+  partition::TableId table() const { return def->table; }
+  Duration revise_every() const;
+
+  std::shared_ptr<const catalog::ViewDef> def;
+  ViewPlan plan;
+  Windows windows;
+  // Whether its filter, keys or states use window_start or window_end. Such a view has no panes.
+  bool depends_on_window = false;
+  // The filter as terms that may be tested in any order. One that can fail stays whole.
+  std::vector<expr::Expr> terms;
+  FamilyId family = 0;
+
+  std::optional<expr::Evaluator> having;
+  expr::Projection outputs;
+  std::vector<uint32_t> having_columns;
+  std::vector<uint32_t> output_columns;
+  format::RowWriter json;
+};
+
+using SharedView = std::shared_ptr<const View>;
+
+SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table);
+
+// The view with one window's bounds in place of window_start and window_end in its filter, keys and states.
+SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table);
+
+}  // namespace millrace::window
