@@ -1,6 +1,8 @@
 // A view, made ready to compute.
 #pragma once
 
+#include <set>
+
 #include "catalog/state.h"
 #include "expr/evaluator.h"
 #include "format/writer.h"

@@ -1,5 +1,6 @@
 #include "window/panes/classes.h"
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 
@@ -101,7 +102,8 @@ std::optional<Flags> flags_by_part(const std::vector<Part>& parts, uint32_t part
 }
 
 // The combinations of codes that pass, in the order of Classes::table.
-std::optional<Flags> passing_combinations(std::span<const Dimension> dimensions, std::span<const Test> tests) {
+std::optional<Flags> passing_combinations(std::span<const Dimension> dimensions,
+                                          std::span<const Test> tests) {
   for (const Test& test : tests) {
     if (std::ranges::find(dimensions, test.operand, &Dimension::operand) == dimensions.end()) return {};
   }
@@ -130,7 +132,8 @@ Expr operand_of(const Expr& term) { return as_test(term).operand; }
 
 std::vector<Dimension> dimensions_for(std::span<const Terms> filters) {
   std::vector<std::vector<Test>> tests;
-  std::map<Expr, std::set<Expr, decltype([](const Expr& a, const Expr& b) { return is_less(a, b); })>> constants;
+  std::map<Expr, std::set<Expr, decltype([](const Expr& a, const Expr& b) { return is_less(a, b); })>>
+      constants;
   for (const Terms& filter : filters) {
     for (const Test& test : tests.emplace_back(as_tests(filter))) {
       constants[test.operand].insert(test.values.begin(), test.values.end());
@@ -138,9 +141,11 @@ std::vector<Dimension> dimensions_for(std::span<const Terms> filters) {
   }
   std::vector<Dimension> dimensions;
   for (const auto& [operand, values] : constants) {
-    Dimension dimension{operand, {values.begin(), values.end()}, std::vector<uint32_t>(2 * values.size() + 2), 1};
+    Dimension dimension{
+        operand, {values.begin(), values.end()}, std::vector<uint32_t>(2 * values.size() + 2), 1};
     for (const std::vector<Test>& filter : tests) {
-      dimension.code_count = refine(dimension.codes, dimension.code_count, *passing_places(dimension, filter));
+      dimension.code_count =
+          refine(dimension.codes, dimension.code_count, *passing_places(dimension, filter));
     }
     dimensions.push_back(std::move(dimension));
   }
