@@ -1,0 +1,139 @@
+#include "grid/check/checker.h"
+
+#include <fmt/format.h>
+
+#include "grid/check/parallel.h"
+
+namespace millrace::grid {
+namespace {
+
+// Walks through event time in steps, so that it holds only the totals that open windows need.
+class Checker {
+ public:
+  Checker(const Workload& workload, const Ledger& ledger, Findings& wrong)
+      : workload_(workload),
+        ledger_(ledger),
+        wrong_(wrong),
+        chunks_(std::min(workload.options().feeds, 64)) {}
+
+  const Totals& track(const Query& query) {
+    const auto [found, added] = shared_.try_emplace(Totals::signature(query), Totals(query));
+    if (added) all_totals_.push_back(&found->second);
+    found->second.reach = std::max(found->second.reach, query.size);
+    return found->second.totals;
+  }
+
+  void follow(const Finals& finals) {
+    const int64_t earliest = workload_.options().begin - kJitterMax;
+    const Query& query = finals.query;
+    const int64_t first_start = ((earliest - query.size) / query.slide + 1) * query.slide;
+    views_.push_back({&finals, &track(query), first_start + query.size});
+  }
+
+  Verdict run() {
+    constexpr int64_t kRecordsPerStep = 1'500'000;
+    const WorkloadOptions& options = workload_.options();
+    const int64_t step = std::min(kRecordsPerStep * kReportPeriod / options.meters, kMinute);
+    for (int64_t from = options.begin; from < options.end; from += step) {
+      in_parallel(chunks_.size(), [&](size_t i) { generate(i, from, from + step); });
+      in_parallel(all_totals_.size(), [&](size_t i) { add_chunks(*all_totals_[i], from - kJitterMax); });
+      const int64_t complete = from + step < options.end ? from + step - kJitterMax : options.end;
+      in_parallel(views_.size(), [&](size_t i) { check_through(views_[i], complete); });
+    }
+    for (const View& view : views_) check_for_strays(view);
+    return {windows_checked_, rows_checked_};
+  }
+
+ private:
+  struct Shared {
+    Totals totals;
+    int64_t reach = 0;  // The longest window that uses them.
+  };
+
+  struct View {
+    const Finals* finals;
+    const Totals* totals;
+    int64_t next_end;
+    size_t finals_seen = 0;
+  };
+
+  void generate(size_t chunk, int64_t from, int64_t to) {
+    chunks_[chunk].clear();
+    for (auto feed = static_cast<int>(chunk); feed < workload_.options().feeds; feed += std::ssize(chunks_)) {
+      for (const ReadingId id : workload_.due_between(feed, from, to)) {
+        if (ledger_.saved(id)) chunks_[chunk].add(workload_.record(id));
+      }
+    }
+  }
+
+  void add_chunks(Shared& shared, int64_t checked_through) const {
+    if (shared.reach != 0) shared.totals.forget_before(checked_through - shared.reach);
+    for (const Chunk& chunk : chunks_) shared.totals.add(chunk);
+  }
+
+  void check_through(View& view, int64_t complete) {
+    for (; view.next_end <= complete; view.next_end += view.finals->query.slide) {
+      if (const std::string fault = check_window(view); !fault.empty()) {
+        wrong_.add(
+            fmt::format("{}, window ending {}: {}", view.finals->view, time_text(view.next_end), fault));
+      }
+    }
+  }
+
+  std::string check_window(View& view) {
+    const Finals& finals = *view.finals;
+    const Query& query = finals.query;
+    const int64_t end = view.next_end;
+    const auto found = finals.by_end.find(end);
+    const bool arrived = found != finals.by_end.end();
+    if (arrived) ++view.finals_seen;
+    if (!finals.sampled(end)) {
+      return !arrived && !query.having && view.totals->has_records(end - query.size, end) ? "no final came"
+                                                                                          : "";
+    }
+    const Answer expected = view.totals->answer(query, end - query.size, end);
+    if (!arrived && expected.keys.empty()) return {};
+    ++windows_checked_;
+    rows_checked_ += std::ssize(expected.keys);
+    return arrived ? difference(found->second, expected, query.aggregates.size()) : "no final came";
+  }
+
+  void check_for_strays(const View& view) {
+    const size_t strays = view.finals->by_end.size() - view.finals_seen;
+    if (strays > 0)
+      wrong_.add(
+          fmt::format("{}: {} finals are for windows that should have none", view.finals->view, strays));
+  }
+
+  const Workload& workload_;
+  const Ledger& ledger_;
+  Findings& wrong_;
+  std::vector<Chunk> chunks_;
+  std::map<Totals::Signature, Shared> shared_;
+  std::vector<Shared*> all_totals_;
+  std::vector<View> views_;
+  std::atomic<int64_t> windows_checked_ = 0;
+  std::atomic<int64_t> rows_checked_ = 0;
+};
+
+}  // namespace
+
+bool Finals::sampled(int64_t end) const {
+  // Views take turns, so that every stretch of time is looked at.
+  return query.slide >= kHour || (end / query.slide + std::hash<std::string>()(view)) % sample_every == 0;
+}
+
+Verdict check_answers(const Workload& workload, const Ledger& ledger, std::span<const Finals* const> finals,
+                      const Query& table_query, const std::optional<Answer>& table, Findings& wrong) {
+  Checker checker(workload, ledger, wrong);
+  const Totals* table_totals = table ? &checker.track(table_query) : nullptr;
+  for (const Finals* view : finals) checker.follow(*view);
+  Verdict verdict = checker.run();
+  if (table) {
+    verdict.table_difference =
+        difference(*table, table_totals->answer(table_query, 0, INT64_MAX), table_query.aggregates.size());
+  }
+  return verdict;
+}
+
+}  // namespace millrace::grid

@@ -1,0 +1,71 @@
+// The checker's arithmetic: hash maps of integer totals. It shares nothing with the server's.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "grid/check/answer.h"
+
+namespace millrace::grid {
+
+// Saved records by column, with each district's row numbers.
+struct Chunk {
+  std::array<std::vector<int64_t>, kColumnCount> columns;
+  std::array<std::vector<uint32_t>, kDistrictCount> rows_of_district;
+  uint32_t rows = 0;
+
+  void add(const Record& record);
+  void clear();
+};
+
+// The totals per group and stretch of time, for the queries that have the same filters and keys.
+class Totals {
+ public:
+  // Queries with equal signatures can share one Totals.
+  using Signature = std::tuple<std::vector<Filter>, std::vector<Term>, int64_t>;
+  static Signature signature(const Query& query);
+
+  explicit Totals(const Query& query);
+
+  void add(const Chunk& chunk);
+  void forget_before(int64_t time);
+
+  // The bounds lie on the edges of the query's windows.
+  bool has_records(int64_t begin, int64_t end) const;
+  Answer answer(const Query& query, int64_t begin, int64_t end) const;
+
+ private:
+  struct Measure {
+    int64_t count = 0;
+    int64_t sum = 0;
+    int32_t least = INT32_MAX;
+    int32_t greatest = INT32_MIN;
+
+    void add(int64_t value);
+    void add(const Measure& other);
+  };
+
+  struct Cell {
+    int64_t rows = 0;
+    int64_t id_digest = 0;
+    Measure load;
+    Measure voltage;
+
+    // In the record's units, and for an average its sum.
+    int64_t value(Aggregate aggregate) const;
+    double result(Aggregate aggregate) const;
+    const Measure& measure(Col column) const { return column == kLoad ? load : voltage; }
+  };
+
+  using Groups = boost::unordered_flat_map<GroupKey, Cell>;
+
+  void select(const Chunk& chunk);
+
+  std::vector<Filter> filters_;
+  std::vector<Term> keys_;
+  int64_t stretch_;
+  std::map<int64_t, Groups> by_start_;
+  std::vector<uint32_t> selected_;
+};
+
+}  // namespace millrace::grid

@@ -1,0 +1,120 @@
+#include "grid/client/http.h"
+
+#include <absl/strings/escaping.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "grid/client/connection.h"
+
+namespace millrace::grid {
+
+namespace http = boost::beast::http;
+
+HttpClient::HttpClient(HttpAccess access, size_t first_node, Duration timeout)
+    : access_(std::move(access)), node_(first_node % access_.nodes.size()), timeout_(timeout) {}
+
+HttpClient::~HttpClient() = default;
+
+void HttpClient::move_on() {
+  connection_.reset();
+  node_ = (node_ + 1) % access_.nodes.size();
+}
+
+HttpClient::Reply HttpClient::exchange(std::string_view method, std::string_view target,
+                                       std::string_view content_type, std::string_view body,
+                                       const std::function<bool(std::string&)>& on_body) try {
+  const Address& node = access_.nodes[node_];
+  if (!connection_) connection_ = std::make_unique<Connection>(node, timeout_, access_.tls);
+  std::string request = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n", method, target, node);
+  if (const auto& [user, password] = access_.credentials; !user.empty()) {
+    request += fmt::format("Authorization: Basic {}\r\n", absl::Base64Escape(user + ":" + password));
+  }
+  if (!content_type.empty())
+    request += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n", content_type, body.size());
+  connection_->write(request.append("\r\n").append(body));
+
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(UINT64_MAX);
+  parser.eager(true);
+  for (std::string unread; !parser.is_done();) {
+    connection_->read_more(unread);
+    boost::system::error_code error;
+    unread.erase(0, parser.put(boost::asio::buffer(unread), error));
+    if (error && error != http::error::need_more)
+      throw Error(sqlstate::kProtocolViolation, "{}: {}", node, error.message());
+    if (on_body && parser.is_header_done() && parser.get().result_int() == 200 &&
+        !on_body(parser.get().body()))
+      break;
+  }
+  if (!parser.is_done() || !parser.keep_alive()) connection_.reset();
+  Reply reply{parser.get().result_int(), std::move(parser.get().body())};
+  if (reply.status == 503) throw Error(sqlstate::kUnavailable, "{}: {}", node, reply.body.substr(0, 300));
+  return reply;
+} catch (const Error&) {
+  move_on();
+  throw;
+}
+
+HttpClient::Reply HttpClient::get(std::string_view target) { return exchange("GET", target, {}, {}, {}); }
+
+HttpClient::Reply HttpClient::post(std::string_view target, std::string_view content_type,
+                                   std::string_view body) {
+  return exchange("POST", target, content_type, body, {});
+}
+
+void HttpClient::follow(std::string_view target, const std::function<bool(std::string_view)>& on_line) {
+  bool wanted = true;
+  size_t searched = 0;
+  const Reply reply = exchange("GET", target, {}, {}, [&](std::string& body) {
+    size_t begin = 0;
+    for (size_t end = body.find('\n', searched); wanted && end != std::string::npos;
+         end = body.find('\n', begin)) {
+      wanted = on_line(std::string_view(body).substr(begin, end - begin));
+      begin = end + 1;
+    }
+    searched = body.erase(0, begin).size();
+    return wanted;
+  });
+  if (reply.status != 200) throw Error(sqlstate::kInternal, "GET {}: {}", target, reply.body);
+  if (!wanted) return;
+  move_on();
+  throw Error(sqlstate::kUnavailable, "the stream ended");
+}
+
+simdjson::dom::array HttpClient::sql(std::string_view statement, Duration patience) {
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  Reply reply;
+  retry([&] { reply = post("/v1/sql", "application/sql", statement); },
+        [&] { return std::chrono::steady_clock::now() < deadline; });
+  simdjson::dom::array rows;
+  if (reply.status != 200 || json_.parse(reply.body)["rows"].get(rows) != simdjson::SUCCESS) {
+    throw Error(sqlstate::kInternal, "{}: {}", statement, reply.body.substr(0, 500));
+  }
+  return rows;
+}
+
+void retry(const std::function<void()>& attempt, const std::function<bool()>& go_on) {
+  while (true) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable) || !go_on()) throw;
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+std::string url_encode(std::string_view text) {
+  std::string encoded;
+  for (const char c : text) {
+    const auto byte = static_cast<uint8_t>(c);
+    encoded += std::isalnum(byte) != 0 || c == '_' || c == '-' || c == '.' ? std::string(1, c)
+                                                                           : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+}  // namespace millrace::grid

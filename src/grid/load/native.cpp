@@ -1,0 +1,203 @@
+// What goes through the cluster's own protocol.
+#include "catalog/client.h"
+#include "column/builder.h"
+#include "feed/client.h"
+#include "grid/load/senders.h"
+#include "partition/clock/client.h"
+#include "runtime/system_runtime.h"
+
+namespace millrace::grid {
+namespace {
+
+// An event loop with a route to the table.
+class NativeClient {
+ public:
+  explicit NativeClient(const Target& target)
+      : runtime({.network = target.cluster.network}), target_(target) {}
+
+  template <class MakeTask>
+  void run(const std::stop_token& stop, MakeTask make_task) {
+    const std::stop_callback interrupt(stop, [this] { runtime.stop(); });
+    try {
+      or_throw(runtime.run(fetch_table()));
+      TaskScope background;
+      background.spawn(follow_placement());
+      runtime.run(make_task());
+    } catch (const Error&) {
+      if (!stop.stop_requested()) throw;
+    }
+  }
+
+  SystemRuntime runtime;
+  Rpc rpc{runtime};
+  partition::TablePtr table;
+  partition::Router router{rpc, [this](partition::TableId) { return table; }};
+
+ private:
+  Task<Result<>> fetch_table() {
+    const Result<catalog::State> state = co_await catalog::fetch_state(rpc, target_.cluster.listen);
+    if (!state) co_return std::unexpected(state.error());
+    table = catalog::find(state->tables, target_.table);
+    if (!table) co_return fail(sqlstate::kUndefinedTable, "there is no table {}", target_.table);
+    co_return Result<>();
+  }
+
+  Task<> follow_placement() {
+    while (true) {
+      co_await sleep(runtime, 15s);
+      std::ignore = co_await fetch_table();
+    }
+  }
+
+  const Target& target_;
+};
+
+Strings dictionary_of(std::span<const std::string_view> words) {
+  Buffer offsets;
+  Buffer chars;
+  offsets.put(uint32_t{0});
+  for (const std::string_view word : words) {
+    chars.append(word);
+    offsets.put(static_cast<uint32_t>(chars.size()));
+  }
+  return {offsets.share(), chars.share()};
+}
+
+template <class Slot, class Value>
+Column make_column(Type type, std::span<const Record> records, Value value_of) {
+  Buffer values;
+  Buffer nulls;
+  Slot* slots = values.extend<Slot>(records.size());
+  auto* flags = nulls.extend<uint8_t>(records.size());
+  bool has_nulls = false;
+  for (size_t i = 0; i < records.size(); ++i) {
+    const int64_t value = value_of(records[i]);
+    flags[i] = value == kNull ? 1 : 0;
+    has_nulls |= value == kNull;
+    slots[i] = static_cast<Slot>(value == kNull ? 0 : value);
+    if constexpr (std::is_same_v<Slot, double>) slots[i] /= unit_of(kVoltage);
+  }
+  return {.type = type, .values = values.share(), .nulls = has_nulls ? nulls.share() : Bytes()};
+}
+
+Column text_ids(std::span<const Record> records) {
+  ColumnBuilder ids({TypeId::kText});
+  for (const Record& record : records) ids.add_string(fmt::format("{}{}", kMeterPrefix, record[kMeter]));
+  return ids.view();
+}
+
+Batch make_batch(const Workload& workload, const Schema& schema, std::span<const Delivery> deliveries) {
+  std::vector<Record> records;
+  records.reserve(deliveries.size());
+  for (const Delivery& delivery : deliveries) records.push_back(workload.record(delivery.id));
+
+  Batch batch{.rows = records.size()};
+  for (int i = 0; i < std::ssize(schema); ++i) {
+    const Type type = schema[i].type;
+    const auto value_of = [i](const Record& record) {
+      return i < kColumnCount ? record[i] : extra_value(record, i - kColumnCount + 1);
+    };
+    if (i == kMeter && type.id == TypeId::kText) {
+      batch.columns.push_back(text_ids(records));
+      continue;
+    }
+    batch.columns.push_back(with_slot_type(
+        type.layout(), [&]<class Slot>(Slot) { return make_column<Slot>(type, records, value_of); }));
+  }
+  batch.columns[kTariff].strings = dictionary_of(kTariffs);
+  batch.columns[kStatus].strings = dictionary_of(kStatuses);
+  return batch;
+}
+
+class NativeFeed {
+ public:
+  NativeFeed(const Target& target, NativeClient& native, feed::Client& client, int feed)
+      : target_(target), native_(native), client_(client), feed_(feed), answered_(native.runtime) {}
+
+  Task<> run() {
+    RequestPlan plan(target_.workload, target_.pace, feed_);
+    while (std::optional<RequestPlan::Request> request = plan.next()) {
+      Batch batch = make_batch(target_.workload, native_.table->schema, request->deliveries);
+      co_await sleep(native_.runtime, request->due - now());
+      co_await wait_until_in_flight(kInFlightMax - 1);
+      in_flight_.spawn(send(std::move(*request), std::move(batch)));
+    }
+    co_await wait_until_in_flight(0);
+  }
+
+ private:
+  static constexpr size_t kInFlightMax = 16;
+
+  Task<> wait_until_in_flight(size_t count) {
+    while (!failure_ && in_flight_.size() > count) co_await answered_.wait();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+  Task<> send(RequestPlan::Request planned, Batch batch) {
+    try {
+      feed::Request request = client_.begin(native_.table, feed_name(feed_));
+      target_.acknowledged(planned, co_await request.write(std::move(batch), feed::Request::kForever));
+      co_await request.finish();
+    } catch (const Error& error) {
+      // Progress that could not be recorded is overtaken by the next request's.
+      if (!error.is(sqlstate::kUnavailable)) failure_ = std::current_exception();
+    }
+    answered_.notify();
+  }
+
+  const Target& target_;
+  NativeClient& native_;
+  feed::Client& client_;
+  int feed_;
+  Signal answered_;
+  std::exception_ptr failure_;
+  TaskScope in_flight_;
+};
+
+Task<std::optional<Timestamp>> read_watermark(NativeClient& native) {
+  try {
+    co_return (co_await partition::read_clock(native.router, native.table->id)).marks.watermark;
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) throw;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+void send_native(const Target& target, const std::vector<int>& feeds, const std::stop_token& stop) {
+  NativeClient native(target);
+  native.run(stop, [&]() -> Task<> {
+    // A client for each feed, as if each were a machine: none shares its messages with another.
+    std::deque<feed::Client> clients;
+    std::deque<NativeFeed> senders;
+    std::vector<Task<>> tasks;
+    for (const int feed : feeds) {
+      tasks.push_back(senders.emplace_back(target, native, clients.emplace_back(native.router), feed).run());
+    }
+    co_await when_all(native.runtime, std::move(tasks));
+  });
+}
+
+std::map<int64_t, Instant> watch_watermark(const Target& target, const std::vector<int64_t>& times,
+                                           const std::stop_token& stop) {
+  std::map<int64_t, Instant> reached;
+  NativeClient native(target);
+  native.run(stop, [&]() -> Task<> {
+    Instant last_look = Instant::min();
+    for (auto time = times.begin(); time != times.end();) {
+      // No feed can let the watermark get there sooner.
+      const auto earliest = [&] { return target.pace.due(*time + target.workload.options().lateness); };
+      co_await sleep(native.runtime, std::max<Duration>(earliest() - now(), 20ms));
+      const Instant look = now();
+      const std::optional<Timestamp> watermark = co_await read_watermark(native);
+      if (!watermark) continue;
+      for (; time != times.end() && *time <= micros(*watermark); ++time)
+        reached[*time] = std::max(last_look, earliest());
+      last_look = look;
+    }
+  });
+  return reached;
+}
+
+}  // namespace millrace::grid

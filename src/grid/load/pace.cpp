@@ -1,0 +1,33 @@
+#include "grid/load/pace.h"
+
+#include <span>
+
+namespace millrace::grid {
+
+RequestPlan::RequestPlan(const Workload& workload, const Pace& pace, int feed)
+    : pace_(pace),
+      queue_(workload, feed, static_cast<int64_t>(pace.options.speed * pace.options.tick_ms * kMillisecond)),
+      stagger_(pace.options.tick_ms * kMillisecond * feed / workload.options().feeds) {}
+
+std::optional<RequestPlan::Request> RequestPlan::next() {
+  constexpr size_t kCatchUpRows = 20'000;
+  std::vector<Delivery>& rows = taken_.deliveries;
+  if (handed_out_ == rows.size()) {
+    rows.clear();
+    handed_out_ = 0;
+    while (rows.empty() && !queue_.done()) {
+      queue_.take_tick(rows);
+      taken_.due = due();
+    }
+    const Duration tick(pace_.options.tick_ms * kMillisecond);
+    while (!queue_.done() && rows.size() < kCatchUpRows && due() + tick <= now()) queue_.take_tick(rows);
+    if (rows.empty()) return std::nullopt;
+  }
+  const auto part = std::span(rows)
+                        .subspan(handed_out_)
+                        .first(std::min(rows.size() - handed_out_, pace_.options.request_rows_max));
+  handed_out_ += part.size();
+  return Request{{part.begin(), part.end()}, taken_.due};
+}
+
+}  // namespace millrace::grid

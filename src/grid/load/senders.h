@@ -1,0 +1,24 @@
+// The feeds, through each way in. Each function takes a thread, and returns once all that it sent is
+// acknowledged or it is stopped. It throws on any failure that a retry cannot mend.
+#pragma once
+
+#include "grid/load/target.h"
+
+namespace millrace::grid {
+
+// Keeps many requests of each feed in flight.
+void send_native(const Target& target, const std::vector<int>& feeds, const std::stop_token& stop);
+
+// These send one request at a time, and repeat it on the next node if it fails.
+void send_http(const Target& target, int feed, TextFormat format, const std::stop_token& stop);
+void send_copy(const Target& target, int feed, const std::stop_token& stop);
+
+// Says that a feed has nothing left before the workload's end.
+void finish_feed(const Target& target, HttpClient& http, int feed);
+
+// When the watermark reached each of `times`, which ascend. Each is the start of the last look that found it
+// short, so that delays counted from it err on the long side.
+std::map<int64_t, Instant> watch_watermark(const Target& target, const std::vector<int64_t>& times,
+                                           const std::stop_token& stop);
+
+}  // namespace millrace::grid

@@ -1,0 +1,128 @@
+#include "grid/load/subscriber.h"
+
+#include <absl/time/time.h>
+
+namespace millrace::grid {
+namespace {
+
+// A node sends progress at least every 2 s.
+constexpr Duration kSilenceMax = 2500ms;
+
+int64_t time_of(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
+    throw Error(sqlstate::kInternal, "\"{}\" is not an RFC 3339 time", text);
+  }
+  return absl::ToUnixMicros(time);
+}
+
+}  // namespace
+
+void Subscriber::add_view(Finals finals) {
+  Stream& stream = streams_[finals.view];
+  stream.finals = std::move(finals);
+  ++incomplete_views_;
+  advance(stream, target_.workload.options().begin - kJitterMax);
+}
+
+void Subscriber::collect(std::vector<const Finals*>& out) const {
+  for (const auto& [view, stream] : streams_) out.push_back(&stream.finals);
+}
+
+std::string Subscriber::url() const {
+  std::string url = "/v1/subscribe?emit=all&from=" + time_text(target_.workload.options().begin - kSecond);
+  for (const auto& [view, stream] : streams_) {
+    url += "&view=" + view;
+    if (!stream.cursor.empty()) url += "&after=" + url_encode(stream.cursor);
+  }
+  return url;
+}
+
+void Subscriber::run(const std::stop_token& stop) {
+  HttpClient http(target_.cluster.http, number_, kSilenceMax);
+  simdjson::dom::parser json;
+  const auto on_line = [&](std::string_view line) {
+    connected_ = true;
+    try {
+      on_message(json.parse(line.data(), line.size()));
+    } catch (const simdjson::simdjson_error& error) {
+      throw Error(sqlstate::kInternal, "a subscriber cannot read this message ({}): {}", error.what(),
+                  line.substr(0, 400));
+    }
+    return !stop.stop_requested();
+  };
+  retry([&] { http.follow(url(), on_line); },
+        [&] {
+          ++listener_.resumptions;
+          for (auto& [view, stream] : streams_) stream.partial = {};
+          return !stop.stop_requested();
+        });
+}
+
+void Subscriber::on_message(simdjson::dom::element message) {
+  if (message["type"].get_string().value() == "error")
+    throw Error(sqlstate::kUnavailable, "{}", simdjson::minify(message));
+  Stream& stream = streams_.at(std::string(message["view"].get_string().value()));
+  if (message["type"].get_string().value() == "progress") {
+    if (!message["final_through"].is_null()) advance(stream, time_of(message["final_through"]));
+    return;
+  }
+  if (listener_.on_window) listener_.on_window(message);
+  const std::string_view status = message["status"];
+  const auto rows = static_cast<int64_t>(message["rows"].get_array().size());
+  if (status == "provisional" || status == "incomplete") {
+    listener_.provisional_rows += rows;
+  } else {
+    listener_.final_rows += rows;
+    if (status != "final") listener_.wrong.add(simdjson::minify(message).substr(0, 400));
+    on_final(stream, message);
+  }
+  if (std::string_view cursor; message["cursor"].get(cursor) == simdjson::SUCCESS && !cursor.empty())
+    stream.cursor = cursor;
+}
+
+void Subscriber::on_final(Stream& stream, simdjson::dom::element message) {
+  const int64_t end = time_of(message["window_end"]);
+  const auto complain = [&](std::string_view what) {
+    listener_.wrong.add(fmt::format("{}, window ending {}: {}", stream.finals.view, time_text(end), what));
+  };
+  if (listener_.keeps_finals && stream.finals.sampled(end)) read_rows(stream, message);
+  if (message["more"].get_bool().value()) return;
+
+  listener_.on_final(end);
+  if (end - time_of(message["window_start"]) != stream.finals.query.size) complain("it has the wrong start");
+  if (end <= stream.final_through)
+    complain("its final came after all through " + time_text(stream.final_through));
+  Answer whole = std::exchange(stream.partial, {});
+  if (listener_.keeps_finals) stream.finals.by_end.emplace(end, std::move(whole));
+  advance(stream, end);
+}
+
+void Subscriber::read_rows(Stream& stream, simdjson::dom::element message) {
+  const std::string_view start = message["window_start"];
+  const std::string_view end = message["window_end"];
+  std::vector<simdjson::dom::element> cells;
+  for (const simdjson::dom::element row : message["rows"].get_array()) {
+    cells.clear();
+    for (const auto [name, cell] : row.get_object()) {
+      if (!name.starts_with("window_")) {
+        cells.push_back(cell);
+      } else if (name != "window_status" &&
+                 cell.get_string().value() != (name == "window_end" ? end : start)) {
+        listener_.wrong.add(
+            fmt::format("{}, window ending {}: a row has another {}", stream.finals.view, end, name));
+      }
+    }
+    stream.partial.add_row(stream.finals.query, cells);
+  }
+}
+
+void Subscriber::advance(Stream& stream, int64_t final_through) {
+  const Query& query = stream.finals.query;
+  const int64_t last_end =
+      (target_.workload.options().end - query.size) / query.slide * query.slide + query.size;
+  if (stream.final_through < last_end && final_through >= last_end) --incomplete_views_;
+  stream.final_through = std::max(stream.final_through, final_through);
+}
+
+}  // namespace millrace::grid

@@ -1,0 +1,60 @@
+// One connection that follows a few views.
+#pragma once
+
+#include "grid/check/checker.h"
+#include "grid/load/target.h"
+
+namespace millrace::grid {
+
+// Where subscribers report. They call it from their own threads.
+struct Listener {
+  // Gets every window message.
+  std::function<void(simdjson::dom::element)> on_window;
+  std::function<void(int64_t window_end)> on_final;
+  Findings& wrong;
+  bool keeps_finals = true;
+  std::atomic<int64_t> final_rows = 0;
+  std::atomic<int64_t> provisional_rows = 0;
+  std::atomic<int64_t> resumptions = 0;
+};
+
+class Subscriber {
+ public:
+  Subscriber(const Target& target, Listener& listener, size_t number)
+      : target_(target), listener_(listener), number_(number) {}
+
+  void add_view(Finals finals);
+  // Follows the views until stopped. When a node fails, it goes on from its cursors on the next.
+  void run(const std::stop_token& stop);
+
+  // These two may be asked from any thread.
+  bool connected() const { return connected_; }
+  // Whether every window up to the workload's end is final.
+  bool complete() const { return incomplete_views_ == 0; }
+
+  // Once run() has returned.
+  void collect(std::vector<const Finals*>& out) const;
+
+ private:
+  struct Stream {
+    Finals finals;
+    std::string cursor;
+    int64_t final_through = INT64_MIN;
+    Answer partial;  // Of a final that comes in several messages.
+  };
+
+  std::string url() const;
+  void on_message(simdjson::dom::element message);
+  void on_final(Stream& stream, simdjson::dom::element message);
+  void read_rows(Stream& stream, simdjson::dom::element message);
+  void advance(Stream& stream, int64_t final_through);
+
+  const Target& target_;
+  Listener& listener_;
+  size_t number_;
+  std::map<std::string, Stream, std::less<>> streams_;
+  std::atomic<bool> connected_ = false;
+  std::atomic<size_t> incomplete_views_ = 0;
+};
+
+}  // namespace millrace::grid

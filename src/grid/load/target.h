@@ -1,0 +1,39 @@
+// What the threads that load a cluster have in common.
+#pragma once
+
+#include <stop_token>
+
+#include "grid/check/ledger.h"
+#include "grid/client/http.h"
+#include "grid/load/delays.h"
+#include "grid/load/pace.h"
+#include "runtime/tcp_network.h"
+
+namespace millrace::grid {
+
+// A cluster's three kinds of port.
+struct Cluster {
+  std::vector<Address> listen;
+  std::vector<Address> sql;
+  HttpAccess http;
+  NetworkOptions network;
+};
+
+// It outlives the threads.
+struct Target {
+  const Cluster& cluster;
+  std::string table;
+  const Workload& workload;
+  const Pace& pace;
+  Ledger& ledger;
+  Delays& acknowledgements;
+
+  void acknowledged(const RequestPlan::Request& request, std::span<const partition::Outcome> outcomes) const {
+    acknowledgements.add(request.due, now(), std::ssize(outcomes));
+    ledger.report(request.deliveries, outcomes);
+  }
+};
+
+inline std::string feed_name(int feed) { return "head_end_" + std::to_string(feed); }
+
+}  // namespace millrace::grid

@@ -1,0 +1,64 @@
+// What a run is to do.
+#pragma once
+
+#include <filesystem>
+
+#include "grid/load/target.h"
+#include "grid/workload/query.h"
+
+namespace millrace::grid {
+
+enum class Via : uint8_t { kNative, kHttp, kCsv, kCopy };
+
+// One node is hurt once during the run.
+struct Fault {
+  std::optional<double> kill_at;
+  std::optional<double> pause_at;
+  std::optional<double> restart_after;  // Or resume, in seconds after the fault.
+  bool wipe = false;                    // It comes back with an empty disk.
+  int node = 1;
+};
+
+// The cluster to start, unless there is one already.
+struct SiteOptions {
+  std::vector<Address> cluster;
+  NetworkOptions network;
+
+  int nodes = 6;
+  int base_port = 27400;
+  std::filesystem::path data = "/var/tmp";  // The run makes its own directory in here.
+  bool keep = false;
+  std::optional<int> server_cores;  // Zero pins nothing.
+  std::vector<std::string> node_arguments;
+};
+
+struct View {
+  std::string name;
+  Query query;
+};
+
+struct RunOptions {
+  WorkloadOptions workload;
+  PaceOptions pace;
+  Fault fault;
+  std::string table = "readings";
+  std::string table_options;
+  Via via = Via::kNative;
+  int sender_threads = 0;  // Zero for as many as the rate needs.
+  int subscribers = 400;
+  int analysts = 1;
+  int64_t sample_every = 1;
+
+  // This process sends every `shares`th feed and has every `shares`th subscriber. Share 0 sets the table up,
+  // and measures the servers.
+  int share = 0;
+  int shares = 1;
+  // When the workload's beginning is due, by the wall clock. By default, as soon as all is ready.
+  std::optional<Timestamp> start_at;
+
+  // For the demo: nothing is kept for a check, and nodes that are killed from outside are started again.
+  bool endless = false;
+  bool revives_nodes = false;
+};
+
+}  // namespace millrace::grid

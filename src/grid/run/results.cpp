@@ -1,0 +1,159 @@
+#include "grid/run/results.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace millrace::grid {
+namespace {
+
+double ratio(double amount, double per) { return per > 0 ? amount / per : std::nan(""); }
+double cpu_between(const Sample& from, const Sample& to) {
+  return to.usage.cpu_seconds - from.usage.cpu_seconds;
+}
+double rate_between(const Sample& from, const Sample& to) {
+  return ratio(to.saved - from.saved, in_seconds(to.at - from.at));
+}
+
+class FigureList {
+ public:
+  void add(std::string name, double value, int decimals = 0) {
+    figures.emplace_back(std::move(name),
+                         std::isfinite(value) ? fmt::format("{:.{}f}", value, decimals) : "null");
+  }
+
+  void add_delays(std::string_view name, const Delays& delays) {
+    const Delays::Summary summary = delays.summarize();
+    for (const auto& [part, ms] :
+         {std::pair("p50", summary.p50_ms), {"p99", summary.p99_ms}, {"max", summary.max_ms}}) {
+      add(fmt::format("{}_{}_ms", name, part), summary.weight > 0 ? ms : std::nan(""), 1);
+    }
+  }
+
+  Figures figures;
+};
+
+// The second half of the load, when finals flow and storage is busy.
+const Sample& halfway(const Results& results) {
+  const Instant middle = results.start + (results.load_ended.at - results.start) / 2;
+  return *std::prev(std::ranges::upper_bound(results.samples, std::max(middle, results.samples.front().at),
+                                             {}, &Sample::at));
+}
+
+double worst_second_share(const Results& results, const RunOptions& options) {
+  const double offered =
+      options.pace.speed * options.workload.meters * kSecond / kReportPeriod / options.shares;
+  double worst = std::nan("");
+  for (Instant from = results.start + 1s; from + 1s < results.load_ended.at; from += 1s) {
+    worst = std::fmin(worst, results.acknowledgements.summarize(from, from + 1s).weight / offered);
+  }
+  return worst;
+}
+
+void add_cpu(FigureList& list, const Results& results) {
+  const Sample& first = results.samples.front();
+  const double cpu = cpu_between(first, results.settled);
+  const Sample& middle = halfway(results);
+  const double all_shares = ratio(results.table_records, results.settled.saved);
+  list.add("records_per_cpu_second", ratio(results.table_records, cpu));
+  list.add("steady_records_per_cpu_second", ratio(all_shares * (results.load_ended.saved - middle.saved),
+                                                  cpu_between(middle, results.load_ended)));
+  list.add("cpu_seconds", cpu, 2);
+  list.add("settling_cpu_seconds", cpu_between(results.load_ended, results.settled), 2);
+  constexpr std::string_view kPrefix = "millrace_cpu_micros_total{work=\"";
+  for (const auto& [name, micros] : results.metrics) {
+    if (!name.starts_with(kPrefix)) continue;
+    const std::string work = name.substr(kPrefix.size(), name.rfind('"') - kPrefix.size());
+    list.add(work + "_ns_per_record", ratio(micros * 1000, results.table_records), 1);
+    if (work == "scan") list.add("analyst_cpu_seconds", micros / 1e6, 2);
+  }
+  list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
+}
+
+}  // namespace
+
+std::string progress_line(const Results& results, const Sample& from, const Sample& to) {
+  const Delays::Summary finals = results.finals_from_due.summarize(from.at, to.at);
+  return fmt::format(
+      "{:5.0f} s  {:9.0f} records/s  {:5.2f} cores  ack p99 {:6.1f} ms  {:5} finals, worst {:5.0f} ms  {:5} "
+      "components  {:6} MB",
+      in_seconds(to.at - results.start), rate_between(from, to),
+      ratio(cpu_between(from, to), in_seconds(to.at - from.at)),
+      results.acknowledgements.summarize(from.at, to.at).p99_ms, finals.weight, finals.max_ms,
+      to.storage.components, to.usage.rss_bytes / 1'000'000);
+}
+
+std::string timeline_csv(const Results& results) {
+  std::string csv =
+      "second,records_per_second,server_cores,ack_p99_ms,ack_max_ms,final_max_ms,final_from_due_max_ms,"
+      "components,"
+      "merge_backlog_bytes,rss_bytes\n";
+  for (size_t i = 1; i < results.samples.size(); ++i) {
+    const Sample& from = results.samples[i - 1];
+    const Sample& to = results.samples[i];
+    const auto delay = [&](const Delays& delays, double Delays::Summary::* part) {
+      const Delays::Summary summary = delays.summarize(from.at, to.at);
+      return summary.weight > 0 ? fmt::format("{:.1f}", summary.*part) : "";
+    };
+    csv += fmt::format("{:.1f},{:.0f},{:.3f},{},{},{},{},{},{},{}\n", in_seconds(to.at - results.start),
+                       rate_between(from, to), ratio(cpu_between(from, to), in_seconds(to.at - from.at)),
+                       delay(results.acknowledgements, &Delays::Summary::p99_ms),
+                       delay(results.acknowledgements, &Delays::Summary::max_ms),
+                       delay(results.finals_from_watermark, &Delays::Summary::max_ms),
+                       delay(results.finals_from_due, &Delays::Summary::max_ms), to.storage.components,
+                       to.storage.merge_backlog_bytes, to.usage.rss_bytes);
+  }
+  return csv;
+}
+
+std::string findings_text(const Results& results) {
+  std::string text;
+  for (const Findings* findings :
+       {&results.wrong_windows, &results.wrong_outcomes, &results.failed_queries}) {
+    for (const std::string& finding : findings->first()) text += fmt::format("WRONG: {}\n", finding);
+  }
+  if (!results.verdict.table_difference.empty())
+    text += fmt::format("WRONG: in the table, {}\n", results.verdict.table_difference);
+  return text;
+}
+
+Figures figures_of(const Results& results, const RunOptions& options) {
+  FigureList list;
+  const bool measures_servers = options.share == 0;
+  if (measures_servers) add_cpu(list, results);
+  list.add("records_per_second",
+           ratio(results.load_ended.saved, in_seconds(results.load_ended.at - results.start)));
+  list.add("worst_second_share", worst_second_share(results, options), 2);
+  list.add("records_sent", results.sent);
+  list.add("records_saved", results.load_ended.saved);
+  list.add_delays("ack", results.acknowledgements);
+  list.add("ack_gap_max_ms", results.acknowledgements.summarize().longest_gap_ms, 1);
+  list.add_delays("final", results.finals_from_watermark);
+  list.add_delays("final_from_due", results.finals_from_due);
+  list.add("finals_timed", results.finals_from_due.summarize().weight);
+  list.add("final_rows", results.final_rows);
+  list.add("provisional_rows", results.provisional_rows);
+  list.add("subscriber_resumptions", results.resumptions);
+  if (measures_servers) {
+    const Storage& storage = results.settled.storage;
+    list.add_delays("analyst", results.analysts);
+    list.add("table_records", results.table_records);
+    list.add("bytes_per_record", ratio(storage.bytes, storage.records), 2);
+    list.add("disk_bytes", results.disk_bytes);
+    list.add("components", storage.components);
+    list.add("merge_backlog_bytes", results.load_ended.storage.merge_backlog_bytes);
+    list.add("unpaid_merge_bytes", storage.merge_backlog_bytes);
+    list.add("peak_rss_bytes", results.settled.usage.peak_rss_bytes);
+  }
+  list.add("sample_every", options.sample_every);
+  list.add("check_seconds", results.check_seconds, 1);
+  list.add("rows_checked", results.verdict.rows_checked);
+  list.add("windows_checked", results.verdict.windows_checked);
+  list.add("windows_wrong", results.wrong_windows.count());
+  list.add("outcomes_wrong", results.wrong_outcomes.count());
+  list.add("analyst_errors", results.failed_queries.count());
+  list.figures.emplace_back("right", results.right() ? "true" : "false");
+  return list.figures;
+}
+
+}  // namespace millrace::grid

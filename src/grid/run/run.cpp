@@ -1,0 +1,274 @@
+#include "grid/run/run.h"
+
+#include <csignal>
+#include <ctime>
+
+#include "base/error.h"
+#include "grid/load/senders.h"
+
+namespace millrace::grid {
+namespace {
+
+volatile std::sig_atomic_t interrupted = 0;
+
+// The first signal ends the run in good order, and a second one the process.
+void catch_interrupts() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { interrupted = 1; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+void stop_if_interrupted() {
+  if (interrupted != 0) throw Error(sqlstate::kCancelled, "interrupted");
+}
+
+}  // namespace
+
+Run::Run(Site& site, const RunOptions& options, const Workload& workload, std::vector<View> views,
+         Display display)
+    : site_(site),
+      options_(options),
+      workload_(workload),
+      views_(std::move(views)),
+      display_(std::move(display)),
+      pace_{options.pace, Instant::max(), workload.options().begin},
+      timed_through_(workload.options().end - workload.options().lateness -
+                     static_cast<int64_t>(options.pace.speed * 2 * kSecond)),
+      listener_{.on_window = display_.on_window,
+                .wrong = results_.wrong_windows,
+                .keeps_finals = !options.endless} {
+  listener_.on_final = [this](int64_t end) {
+    if (end > timed_through_ || end <= workload_.options().begin) return;
+    const std::scoped_lock lock(arrivals_mutex_);
+    arrivals_.emplace_back(end, now());
+    results_.finals_from_due.add(pace_.due(end + workload_.options().lateness), now());
+  };
+}
+
+const Results& Run::perform() {
+  catch_interrupts();
+  leads() ? create_schema() : await_schema();
+  subscribe();
+
+  const MetricsReader::Values metrics_before = leads() ? site_.metrics() : MetricsReader::Values();
+  const Sample first = monitor_.fresh();
+  const Duration lead_time =
+      options_.start_at ? std::chrono::floor<Duration>(*options_.start_at - std::chrono::system_clock::now())
+                        : 200ms;
+  results_.start = pace_.start = now() + lead_time;
+  results_.samples = {first};
+  results_.samples[0].at = results_.start;
+  const std::clock_t own_cpu_before = std::clock();
+  stage("Sending");
+  start_observers();
+  start_senders();
+  wait_until([&] { return senders_.done(); });
+  results_.load_ended = monitor_.recent();
+  results_.load_cpu_seconds = static_cast<double>(std::clock() - own_cpu_before) / CLOCKS_PER_SEC;
+
+  drain();
+  if (leads()) {
+    settle();
+    results_.metrics = site_.metrics();
+    for (const auto& [name, value] : metrics_before)
+      results_.metrics[name] -= name.contains("_total") ? value : 0;
+  }
+  listeners_.stop();
+  time_finals();
+  const std::optional<Answer> table = read_table();
+  site_.shut_down();
+  check(table);
+  return results_;
+}
+
+void Run::stage(std::string_view what) const {
+  if (display_.on_stage) display_.on_stage(what);
+}
+
+std::vector<int> Run::own_share_of(int count) const {
+  std::vector<int> numbers;
+  for (int number = options_.share; number < count; number += options_.shares) numbers.push_back(number);
+  return numbers;
+}
+
+void Run::create_schema() {
+  stage(fmt::format("Creating the table {} and {} views", options_.table, views_.size()));
+  const WorkloadOptions& workload = workload_.options();
+  http_.sql(create_table_sql(options_.table, workload, options_.table_options));
+  // So that readings from clocks that are days behind are late from the first moment, as on a running system.
+  http_.sql(
+      fmt::format("CALL seal('{}', timestamptz '{}')", options_.table, time_text(workload.begin - kMinute)));
+  for (int feed = 0; feed < workload.feeds; ++feed) {
+    http_.sql(fmt::format("CALL open_feed('{}', '{}')", options_.table, feed_name(feed)));
+  }
+  for (const View& view : views_) {
+    stop_if_interrupted();
+    http_.sql(fmt::format("CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS {}", view.name,
+                          select_sql(view.query, options_.table, workload.shape)));
+  }
+}
+
+void Run::await_schema() {
+  stage("Waiting for share 0 to create the table and its views");
+  const std::string last_view =
+      fmt::format("SELECT view_name FROM millrace.views WHERE view_name = '{}'", views_.back().name);
+  while (http_.sql(last_view).size() == 0) {
+    stop_if_interrupted();
+    std::this_thread::sleep_for(1s);
+  }
+}
+
+void Run::subscribe() {
+  const auto views = static_cast<int>(views_.size());
+  for (const int number : own_share_of(options_.subscribers)) {
+    Subscriber& subscriber = subscribers_.emplace_back(target_, listener_, number);
+    for (int view = number % views; view < views; view += options_.subscribers) {
+      subscriber.add_view({views_[view].name, views_[view].query, options_.sample_every});
+    }
+    listeners_.start([&subscriber](const std::stop_token& stop) { subscriber.run(stop); });
+  }
+  if (!wait_until([&] { return std::ranges::all_of(subscribers_, &Subscriber::connected); }, 60s)) {
+    throw Error(sqlstate::kUnavailable, "some subscribers could not connect");
+  }
+}
+
+void Run::start_senders() {
+  const std::vector<int> feeds = own_share_of(workload_.options().feeds);
+  if (options_.via != Via::kNative) {
+    const TextFormat format = options_.via == Via::kHttp ? TextFormat::kNdjson : TextFormat::kCsv;
+    for (const int feed : feeds) {
+      senders_.start([=, this](const std::stop_token& stop) {
+        options_.via == Via::kCopy ? send_copy(target_, feed, stop) : send_http(target_, feed, format, stop);
+      });
+    }
+    return;
+  }
+  constexpr double kRecordsPerThread = 500'000;
+  const double peak_speed =
+      options_.pace.speed * (options_.pace.burst_seconds > 0 ? options_.pace.burst_factor : 1);
+  const double rate = peak_speed * workload_.options().meters * kSecond / kReportPeriod / options_.shares;
+  const int threads = options_.sender_threads > 0
+                          ? options_.sender_threads
+                          : std::min(1 + static_cast<int>(rate / kRecordsPerThread), 20);
+  std::vector<std::vector<int>> groups(std::min<size_t>(threads, feeds.size()));
+  for (size_t i = 0; i < feeds.size(); ++i) groups[i % groups.size()].push_back(feeds[i]);
+  for (const std::vector<int>& group : groups) {
+    senders_.start([group, this](const std::stop_token& stop) { send_native(target_, group, stop); });
+  }
+}
+
+void Run::start_observers() {
+  monitor_.start();
+  if (options_.endless) return;
+  std::set<int64_t> ends;
+  for (const auto& [name, query] : views_) {
+    const int64_t first_end =
+        ((workload_.options().begin - query.size) / query.slide + 1) * query.slide + query.size;
+    for (int64_t end = first_end; end <= timed_through_; end += query.slide) ends.insert(end);
+  }
+  observers_.start([ends, this](const std::stop_token& stop) {
+    watermark_reached_ = watch_watermark(target_, {ends.begin(), ends.end()}, stop);
+  });
+  for (int analyst = 0; leads() && analyst < options_.analysts; ++analyst) {
+    observers_.start([analyst, this](const std::stop_token& stop) { ask_as_analyst(analyst, stop); });
+  }
+}
+
+void Run::ask_as_analyst(int analyst, const std::stop_token& stop) {
+  HttpClient http(site_.cluster().http, analyst + 1, 20s);
+  const Instant end = pace_.due(workload_.options().end);
+  int64_t number = analyst * int64_t{1'000'001};
+  for (Instant due = pace_.start + 5s; due < end && sleep_until(due, stop); due += 5s) {
+    try {
+      http.sql(analyst_sql(number++, options_.table, workload_, pace_.event_time(due)));
+      results_.analysts.add(due, now());
+    } catch (const Error& error) {
+      results_.failed_queries.add(error.message());
+    }
+  }
+}
+
+void Run::drain() {
+  stage("Waiting for the last finals");
+  for (const int feed : own_share_of(workload_.options().feeds)) finish_feed(target_, http_, feed);
+  // Whatever has not come by then is reported as missing.
+  wait_until([&] { return std::ranges::all_of(subscribers_, &Subscriber::complete); }, 120s);
+  observers_.stop();
+  results_.settled = monitor_.recent();
+}
+
+void Run::settle() {
+  constexpr Duration kFlushesStartWithin = 5s;
+  constexpr double kIdleCoresPerNode = 0.05;
+  stage("Waiting for flushes and merges, whose CPU counts too");
+  wait_until([] { return false; }, kFlushesStartWithin);
+  const auto quiet = [&] {
+    const Sample& to = results_.samples.back();
+    const Sample& from = results_.samples[results_.samples.size() - 2];
+    const double cores = (to.usage.cpu_seconds - from.usage.cpu_seconds) / in_seconds(to.at - from.at);
+    return to.storage.merge_backlog_bytes == 0 && cores < kIdleCoresPerNode * site_.cluster().listen.size();
+  };
+  wait_until(quiet, 30s);
+  monitor_.stop();
+  results_.settled = monitor_.fresh();
+  results_.disk_bytes = site_.disk_bytes();
+}
+
+std::optional<Answer> Run::read_table() {
+  results_.table_records = ledger_.saved_count();
+  if (!leads() || options_.table_options.contains("retention")) return std::nullopt;
+  const Query query = table_digest_query();
+  HttpClient http(site_.cluster().http, options_.fault.node, 10min);
+  Answer answer;
+  results_.table_records = 0;
+  for (const simdjson::dom::array row :
+       http.sql(select_sql(query, options_.table, workload_.options().shape))) {
+    answer.add_row(query, std::vector(row.begin(), row.end()));
+    results_.table_records += row.at(query.keys.size()).get_int64();
+  }
+  return answer;
+}
+
+void Run::time_finals() {
+  for (const auto& [end, arrived] : arrivals_) {
+    const auto reached = watermark_reached_.find(end);
+    if (reached != watermark_reached_.end())
+      results_.finals_from_watermark.add(std::min(reached->second, arrived), arrived);
+  }
+  results_.sent = ledger_.sent_count();
+  results_.final_rows = listener_.final_rows;
+  results_.provisional_rows = listener_.provisional_rows;
+  results_.resumptions = listener_.resumptions;
+}
+
+void Run::check(const std::optional<Answer>& table) {
+  stage("Recomputing the answers");
+  std::signal(SIGINT, SIG_DFL);
+  std::signal(SIGTERM, SIG_DFL);
+  const Instant began = now();
+  std::vector<const Finals*> finals;
+  for (const Subscriber& subscriber : subscribers_) subscriber.collect(finals);
+  results_.verdict =
+      check_answers(workload_, ledger_, finals, table_digest_query(), table, results_.wrong_windows);
+  results_.check_seconds = in_seconds(now() - began);
+}
+
+bool Run::wait_until(const std::function<bool()>& done, Duration patience) {
+  for (const Instant deadline = now() + patience; now() < deadline; std::this_thread::sleep_for(10ms)) {
+    stop_if_interrupted();
+    const bool started = !results_.samples.empty();
+    saboteur_.act(started ? in_seconds(now() - pace_.start) : -1);
+    const bool finished = done();
+    for (const Crew* crew : {&senders_, &listeners_, &observers_}) crew->check();
+    if (finished) return true;
+    if (started && now() >= results_.start + ((results_.samples.back().at - results_.start) / 1s + 1) * 1s) {
+      site_.require_disk_space();
+      results_.samples.push_back(monitor_.recent());
+      if (display_.on_sample) display_.on_sample(results_);
+    }
+  }
+  return false;
+}
+
+}  // namespace millrace::grid

@@ -1,0 +1,72 @@
+// One run: sets up the table and its views, loads them, and checks the answers.
+#pragma once
+
+#include "grid/load/subscriber.h"
+#include "grid/run/monitor.h"
+#include "grid/run/saboteur.h"
+
+namespace millrace::grid {
+
+class Run {
+ public:
+  // What the caller shows while it lasts. Any may be empty.
+  struct Display {
+    std::function<void(std::string_view)> on_stage;
+    std::function<void(const Results&)> on_sample;
+    std::function<void(simdjson::dom::element)> on_window;  // From the subscribers' threads.
+  };
+
+  Run(Site& site, const RunOptions& options, const Workload& workload, std::vector<View> views,
+      Display display);
+
+  // Throws if the run cannot be completed; with kCancelled after SIGINT or SIGTERM. It shuts the site down
+  // before it checks.
+  const Results& perform();
+
+ private:
+  void stage(std::string_view what) const;
+  bool leads() const { return options_.share == 0; }
+  std::vector<int> own_share_of(int count) const;
+
+  void create_schema();
+  void await_schema();
+  void subscribe();
+  void start_senders();
+  void start_observers();
+  void ask_as_analyst(int analyst, const std::stop_token& stop);
+  void drain();
+  void settle();
+  std::optional<Answer> read_table();
+  void time_finals();
+  void check(const std::optional<Answer>& table);
+
+  // Keeps watch until `done`. False if `patience` ran out first.
+  bool wait_until(const std::function<bool()>& done, Duration patience = 24h * 365 * 100);
+
+  Site& site_;
+  const RunOptions& options_;
+  const Workload& workload_;
+  std::vector<View> views_;
+  Display display_;
+  Results results_;
+  Pace pace_;
+  Ledger ledger_{workload_, results_.wrong_outcomes};
+  Target target_{site_.cluster(), options_.table, workload_, pace_, ledger_, results_.acknowledgements};
+  HttpClient http_{site_.cluster().http, 0, 20s};
+  Saboteur saboteur_{site_, options_};
+  Monitor monitor_{site_, target_, leads()};
+
+  // Finals for later windows are let out by the end of the load, not by its pace, and are not timed.
+  int64_t timed_through_;
+  std::mutex arrivals_mutex_;
+  std::vector<std::pair<int64_t, Instant>> arrivals_;  // Of finals, with their windows' ends.
+  std::map<int64_t, Instant> watermark_reached_;
+  Listener listener_;
+  std::deque<Subscriber> subscribers_;
+
+  Crew observers_;
+  Crew listeners_;
+  Crew senders_;
+};
+
+}  // namespace millrace::grid

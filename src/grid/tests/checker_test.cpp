@@ -1,0 +1,100 @@
+#include "grid/check/checker.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+namespace millrace::grid {
+namespace {
+
+using partition::Outcome;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int64_t kBegin = 500'000 * kHour;
+
+// Plays a server that sums the load per district, in the plainest way.
+class CheckerTest : public testing::Test {
+ protected:
+  void deliver(std::optional<size_t> refused = {}) {
+    std::vector<Delivery> deliveries;
+    for (int feed = 0; feed < workload_.options().feeds; ++feed) {
+      for (FeedQueue queue(workload_, feed, kSecond); !queue.done();) queue.take_tick(deliveries);
+    }
+    std::vector<Outcome> outcomes;
+    std::map<int64_t, std::map<int64_t, int64_t>> watts;
+    for (const auto& [id, resent] : deliveries) {
+      outcomes.push_back(refused == outcomes.size() ? Outcome::kLate : ledger_.expected(id));
+      const Record record = workload_.record(id);
+      if (resent || outcomes.back() != Outcome::kSaved || record[kLoad] == kNull) continue;
+      const int64_t first_end = (record[kTs] / kSlide + 1) * kSlide;
+      for (int64_t end = first_end; end <= std::min(first_end + 2 * kSlide, workload_.options().end);
+           end += kSlide) {
+        watts[end][record[kDistrict]] += record[kLoad];
+      }
+    }
+    ledger_.report(deliveries, outcomes);
+    for (const auto& [end, districts] : watts) {
+      for (const auto& [district, sum] : districts) {
+        finals_.by_end[end].keys.push_back(extend_key(0, district));
+        finals_.by_end[end].values.push_back(static_cast<double>(sum) / 1000);
+      }
+    }
+  }
+
+  std::vector<std::string> check() {
+    Findings wrong;
+    verdict_ = check_answers(workload_, ledger_, std::array{&std::as_const(finals_)}, {}, {}, wrong);
+    return wrong.first();
+  }
+
+  static constexpr int64_t kSlide = 10 * kSecond;
+  const Workload workload_{{.meters = 20'000, .begin = kBegin, .end = kBegin + 90 * kSecond}};
+  Findings surprises_;
+  Ledger ledger_{workload_, surprises_};
+  Finals finals_{"v",
+                 {.filters = {{.term = {kLoad}, .least = 0}},
+                  .keys = {{kDistrict}},
+                  .aggregates = {{Aggregate::kSum, kLoad}},
+                  .slide = kSlide,
+                  .size = 3 * kSlide}};
+  Verdict verdict_;
+};
+
+TEST_F(CheckerTest, AcceptsRightAnswers) {
+  deliver();
+  EXPECT_THAT(check(), ElementsAre());
+  EXPECT_EQ(verdict_.windows_checked, 10);
+  EXPECT_EQ(surprises_.count(), 0);
+}
+
+TEST_F(CheckerTest, FindsOneWattTooMany) {
+  deliver();
+  finals_.by_end[kBegin + kMinute].values[7] += 0.001;
+  EXPECT_THAT(check(), ElementsAre(HasSubstr("should be")));
+}
+
+TEST_F(CheckerTest, FindsAMissingRowAMissingFinalAndAStray) {
+  deliver();
+  finals_.by_end[kBegin + kSlide].keys.pop_back();
+  finals_.by_end.erase(kBegin + kMinute);
+  finals_.by_end[kBegin + kHour] = {};
+  EXPECT_THAT(check(), ElementsAre(HasSubstr("are missing"), HasSubstr("no final came"),
+                                   HasSubstr("should have none")));
+}
+
+TEST_F(CheckerTest, FindsAMissingFinalOutsideTheSample) {
+  deliver();
+  finals_.sample_every = 1'000'003;
+  finals_.by_end.erase(kBegin + kMinute);
+  EXPECT_THAT(check(), ElementsAre(HasSubstr("no final came")));
+}
+
+TEST_F(CheckerTest, FollowsAnUnexpectedOutcomeAndReportsIt) {
+  deliver(0);
+  EXPECT_THAT(check(), ElementsAre());
+  EXPECT_THAT(surprises_.first(), ElementsAre(HasSubstr("is late and should be saved")));
+}
+
+}  // namespace
+}  // namespace millrace::grid

@@ -1,0 +1,79 @@
+// Which feed sends each reading, and when: mostly at once, but some late and some twice.
+#pragma once
+
+#include <deque>
+
+#include "grid/workload/fleet.h"
+
+namespace millrace::grid {
+
+struct WorkloadOptions {
+  uint64_t seed = 1;
+  int64_t meters = 30'000'000;
+  int feeds = 40;
+  int64_t lateness = 30 * kSecond;  // The table's, and how old a delayed reading can get.
+  double delayed_percent = 5;
+  double resent_percent = 1;
+  bool hot_group = false;
+  Shape shape;
+  // Readings are due in [begin, end) of event time. What would be sent later is never sent.
+  int64_t begin = 0;
+  int64_t end = 0;
+};
+
+// One reading of one meter.
+struct ReadingId {
+  int64_t meter;
+  int64_t due;
+
+  auto operator<=>(const ReadingId&) const = default;
+};
+
+// Immutable, so any thread may use it.
+class Workload {
+ public:
+  explicit Workload(const WorkloadOptions& options);
+
+  const WorkloadOptions& options() const { return options_; }
+  const Fleet& fleet() const { return fleet_; }
+  Record record(ReadingId id) const { return fleet_.reading(id.meter, id.due); }
+
+  // A feed's readings that are due in [from, to), in order.
+  std::vector<ReadingId> due_between(int feed, int64_t from, int64_t to) const;
+
+  struct Sendings {
+    int64_t first;
+    int64_t again;  // Beyond any end, if it is sent once.
+  };
+  Sendings sendings(ReadingId id) const;
+
+ private:
+  WorkloadOptions options_;
+  Fleet fleet_;
+  std::vector<int64_t> first_meter_of_feed_;
+};
+
+struct Delivery {
+  ReadingId id;
+  bool resent;
+};
+
+// One feed's deliveries, in ticks of event time.
+class FeedQueue {
+ public:
+  FeedQueue(const Workload& workload, int feed, int64_t tick);
+
+  // All that is sent before this event time has been taken.
+  int64_t position() const { return position_; }
+  bool done() const { return position_ >= workload_->options().end; }
+  void take_tick(std::vector<Delivery>& out);
+
+ private:
+  const Workload* workload_;
+  int feed_;
+  int64_t tick_;
+  int64_t position_;
+  std::deque<std::vector<Delivery>> held_;  // For this tick, the next, and so on.
+};
+
+}  // namespace millrace::grid

@@ -1,0 +1,70 @@
+// A standing query as plain data, from which come both its SQL and the checker's recomputation.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "grid/workload/delivery.h"
+
+namespace millrace::grid {
+
+// A column, or with a modulus its remainder.
+struct Term {
+  Col column;
+  int64_t modulus = 0;
+
+  auto operator<=>(const Term&) const = default;
+};
+
+// least <= term <= greatest, in the record's units. NULL never passes.
+struct Filter {
+  static constexpr int64_t kUnbounded = INT64_MAX;
+
+  Term term;
+  int64_t least = -kUnbounded;
+  int64_t greatest = kUnbounded;
+
+  auto operator<=>(const Filter&) const = default;
+};
+
+struct Aggregate {
+  enum Function : uint8_t { kRows, kCount, kSum, kAvg, kMin, kMax, kIdDigest };
+
+  Function function = kRows;
+  Col column = kLoad;  // Or kVoltage.
+};
+
+// The first aggregate is above the threshold, or below it. It is never an average or a sum of voltages, where
+// rounding could decide.
+struct Having {
+  bool above = true;
+  int64_t threshold = 0;
+};
+
+struct Query {
+  std::vector<Filter> filters;
+  std::vector<Term> keys;  // At most two; only the first may be kMeter.
+  std::vector<Aggregate> aggregates;
+  std::optional<Having> having;
+  // Both zero for a query over the whole table.
+  int64_t slide = 0;
+  int64_t size = 0;
+};
+
+std::string create_table_sql(std::string_view table, const WorkloadOptions& workload,
+                             std::string_view more_options);
+// The columns are window_start and window_end if it has windows, then the keys, then the aggregates.
+std::string select_sql(const Query& query, std::string_view table, const Shape& shape);
+
+// `count` distinct queries. Any first few are a fair sample of the mix; the very first is the load per
+// feeder.
+std::vector<Query> grid_queries(int count);
+std::vector<Query> hard_queries(int count, const Workload& workload);
+// Sums up ids, loads and voltages, to compare the table with the records that were saved.
+Query table_digest_query();
+// The analysts' `number`th query, asked at event time `now`.
+std::string analyst_sql(int64_t number, std::string_view table, const Workload& workload, int64_t now);
+
+inline constexpr int64_t kIdDigestModulus = 1009;
+
+}  // namespace millrace::grid

@@ -1,0 +1,120 @@
+// Queries as SQL.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <utility>
+
+#include "grid/workload/query.h"
+
+namespace millrace::grid {
+namespace {
+
+bool is_text(Col column) { return column == kTariff || column == kStatus; }
+
+std::string literal(Col column, int64_t value) {
+  std::string text;
+  append_value(text, column, value);
+  return is_text(column) || column == kTs ? fmt::format("'{}'", text) : text;
+}
+
+std::string term_sql(Term term) {
+  const std::string_view name = kColumnNames[term.column];
+  return term.modulus == 0 ? std::string(name) : fmt::format("{} % {}", name, term.modulus);
+}
+
+std::string filter_sql(const Filter& filter) {
+  const std::string term = term_sql(filter.term);
+  const auto value = [&](int64_t bound) { return literal(filter.term.column, bound); };
+  if (filter.least == filter.greatest) return fmt::format("{} = {}", term, value(filter.least));
+  if (is_text(filter.term.column)) {
+    std::vector<std::string> values;
+    for (int64_t code = filter.least; code <= filter.greatest; ++code) values.push_back(value(code));
+    return fmt::format("{} IN ({})", term, fmt::join(values, ", "));
+  }
+  if (filter.least == -Filter::kUnbounded) return fmt::format("{} < {}", term, value(filter.greatest + 1));
+  if (filter.greatest == Filter::kUnbounded) return fmt::format("{} >= {}", term, value(filter.least));
+  return fmt::format("{} BETWEEN {} AND {}", term, value(filter.least), value(filter.greatest));
+}
+
+std::string aggregate_sql(Aggregate aggregate, const Shape& shape) {
+  constexpr std::string_view kNames[] = {"", "count", "sum", "avg", "min", "max"};
+  if (aggregate.function == Aggregate::kRows) return "count(*)";
+  if (aggregate.function == Aggregate::kIdDigest) {
+    return fmt::format("sum(({} + transformer_id + feeder_id + substation_id) % {})",
+                       shape.text_key ? "substr(meter_id, 3)::bigint" : "meter_id", kIdDigestModulus);
+  }
+  return fmt::format("{}({})", kNames[aggregate.function], kColumnNames[aggregate.column]);
+}
+
+std::string source_sql(const Query& query, std::string_view table) {
+  const auto interval = [](int64_t micros) { return fmt::format("INTERVAL '{} seconds'", micros / kSecond); };
+  if (query.size == 0) return std::string(table);
+  if (query.slide == query.size) return fmt::format("TUMBLE({}, ts, {})", table, interval(query.size));
+  return fmt::format("HOP({}, ts, {}, {})", table, interval(query.slide), interval(query.size));
+}
+
+}  // namespace
+
+std::string create_table_sql(std::string_view table, const WorkloadOptions& workload,
+                             std::string_view more_options) {
+  std::string extras;
+  for (int n = 1; n <= workload.shape.extra_columns; ++n) extras += fmt::format("extra_{} bigint, ", n);
+  return fmt::format(
+      "CREATE TABLE {} (meter_id {}, ts timestamptz, transformer_id int, feeder_id int, substation_id int, "
+      "district_id int, tariff text, load_kw numeric(9,3), voltage double precision, status text, {}"
+      "PRIMARY KEY (meter_id, ts)) WITH (event_time = 'ts', lateness = '{} seconds'{}{})",
+      table, workload.shape.text_key ? "text" : "bigint", extras, workload.lateness / kSecond,
+      more_options.empty() ? "" : ", ", more_options);
+}
+
+std::string select_sql(const Query& query, std::string_view table, const Shape& shape) {
+  std::vector<std::string> groups;
+  if (query.size != 0) groups = {"window_start", "window_end"};
+  std::vector<std::string> columns = groups;
+  for (const Term key : query.keys) {
+    groups.push_back(term_sql(key));
+    columns.push_back(key.modulus == 0 ? groups.back()
+                                       : fmt::format("{} AS k{}", groups.back(), groups.size()));
+  }
+  for (int n = 0; const Aggregate aggregate : query.aggregates) {
+    columns.push_back(fmt::format("{} AS v{}", aggregate_sql(aggregate, shape), ++n));
+  }
+  std::string sql = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), source_sql(query, table));
+  for (std::string_view word = " WHERE "; const Filter& filter : query.filters) {
+    sql.append(std::exchange(word, " AND ")).append(filter_sql(filter));
+  }
+  sql += fmt::format(" GROUP BY {}", fmt::join(groups, ", "));
+  if (query.having) {
+    const Aggregate tested = query.aggregates.front();
+    const int64_t threshold = query.having->threshold;
+    sql += fmt::format(
+        " HAVING {} {} {}", aggregate_sql(tested, shape), query.having->above ? '>' : '<',
+        tested.function <= Aggregate::kCount ? std::to_string(threshold) : literal(tested.column, threshold));
+  }
+  return sql;
+}
+
+std::string analyst_sql(int64_t number, std::string_view table, const Workload& workload, int64_t now) {
+  Dice dice(workload.options().seed, number);
+  const auto since = [&](int64_t age) {
+    return fmt::format("FROM {} WHERE ts >= {}", table, literal(kTs, now - age));
+  };
+  switch (number % 4) {
+    case 0:
+      return fmt::format(
+          "SELECT feeder_id, sum(load_kw) AS kw {} AND district_id = {} GROUP BY feeder_id ORDER BY kw DESC "
+          "LIMIT 10",
+          since(kMinute), dice.below(kDistrictCount));
+    case 1:
+      return fmt::format("SELECT ts, load_kw, voltage {} AND meter_id = '{}{}' ORDER BY ts",
+                         since(10 * kMinute), workload.options().shape.text_key ? kMeterPrefix : "",
+                         workload.fleet().meter_id(dice.below(workload.fleet().meters())));
+    case 2:
+      return fmt::format("SELECT district_id, count(*) {} AND status = 'outage' GROUP BY district_id",
+                         since(kMinute));
+    default:
+      return fmt::format("SELECT tariff, avg(load_kw), min(voltage) {} GROUP BY tariff", since(30 * kSecond));
+  }
+}
+
+}  // namespace millrace::grid
