@@ -14,6 +14,8 @@ constexpr int kSpareDigits = 24;
 // The greatest argument of exp() that PostgreSQL computes.
 constexpr double kExponentMax = 6000;
 
+constexpr int kExactPowerBitsMax = 500'000;
+
 const Decimal kOne{1};
 
 int result_scale(int weight, int scale_min) {
@@ -79,12 +81,12 @@ Decimal exp_to(const Decimal& value, int scale) {
   return Decimal{sum, working}.rounded(scale);
 }
 
-// |base|^exponent, for a base that is not zero.
+// The base is positive.
 Decimal power_by_logarithm(const Decimal& base, const Decimal& exponent, double weight, int scale) {
   if (weight * std::numbers::ln10 >= kExponentMax) overflow();
   if (weight * std::numbers::ln10 <= -kExponentMax) return {0, scale};
   const int working = scale + std::max(static_cast<int>(weight), 0) + std::max(exponent.exponent(), 0);
-  return exp_to(ln_to({abs(base.digits), base.scale}, working + kSpareDigits) * exponent, scale);
+  return exp_to(ln_to(base, working + kSpareDigits) * exponent, scale);
 }
 
 }  // namespace
@@ -133,18 +135,21 @@ Decimal power(const Decimal& base, const Decimal& exponent) {
   if (exponent.sign() == 0) return kOne.rounded(scale);
   if (base.sign() == 0) return {0, scale};
 
-  if (is_int32 && abs(whole.digits) * (msb(abs(base.digits)) + base.scale + 1) < 100'000) {
+  if (is_int32 && abs(whole.digits) * (msb(abs(base.digits)) + base.scale + 1) < kExactPowerBitsMax) {
     const auto times = static_cast<int>(abs(whole.digits));
     const Decimal exact{pow(base.digits, times), base.scale * times};
     if (exponent.sign() > 0) return exact.rounded(scale);
     return {divide_rounding(power_of_ten(exact.scale + scale), exact.digits), scale};
   }
 
-  const Decimal logarithm =
-      ln_to({abs(base.digits), base.scale}, std::max(exponent.exponent(), 0) + kSpareDigits);
-  const double weight = std::clamp(approximate(logarithm * exponent) * std::numbers::log10e, -1e6, 1e6);
+  // PostgreSQL takes the scale from this rough estimate, so a better one would give other answers.
+  const Decimal magnitude{abs(base.digits), base.scale};
+  const int rough_scale = std::max(8 - logarithm_weight(magnitude), 0);
+  const Decimal logarithm = ln_to(magnitude, rough_scale + kSpareDigits).rounded(rough_scale);
+  const double weight =
+      std::clamp(approximate((logarithm * exponent).rounded(rough_scale)) * 0.434294481903252, -1e6, 1e6);
   if (!is_int32) scale = result_scale(static_cast<int>(weight), std::max(base.scale, exponent.scale));
-  const Decimal size = power_by_logarithm(base, exponent, weight, scale);
+  const Decimal size = power_by_logarithm(magnitude, exponent, weight, scale);
   return base.sign() < 0 && whole.digits % 2 != 0 ? -size : size;
 }
 

@@ -140,8 +140,10 @@ Kernel from_float(const Expr& call) {
   if (to == kNumeric)
     return row_kernel(call, [digits](double value) { return Decimal::from_double(value, digits); });
   return with_fixed_slot(to, [&]<class To>(To) {
-    return row_kernel(
-        call, [=](double value) { return static_cast<To>(Decimal::from_double(value, digits).to_slot(to)); });
+    return row_kernel(call, [=](double value) {
+      if (std::isinf(value)) errors::out_of_range(to.name());
+      return static_cast<To>(Decimal::from_double(value, digits).to_slot(to));
+    });
   });
 }
 

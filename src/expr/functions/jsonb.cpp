@@ -118,10 +118,14 @@ class TextList {
   bool has_null_ = false;
 };
 
+bool is_named(const json::Items& item, const Key& key) {
+  return (item.key().empty() ? item.value() : item.key()) == key.quoted;
+}
+
 // As a key, as an element, or as the value itself.
 bool has_string(Text value, const Key& key) {
   for (json::Items items(value); items.next();) {
-    if ((items.key().empty() ? items.value() : items.key()) == key.quoted) return true;
+    if (is_named(items, key)) return true;
   }
   return value == key.quoted;
 }
@@ -146,16 +150,25 @@ BuiltJson concatenate(Json a, Json b) {
                                               inside(b.text), objects ? '}' : ']'))};
 }
 
-BuiltJson without(Json value, const Key& key) {
+template <class Drops>
+BuiltJson without(Json value, Drops drops) {
   if (!value.text.starts_with('{') && !value.text.starts_with('['))
     throw Error(sqlstate::kInvalidParameter, "cannot delete from scalar");
   std::string kept;
   for (json::Items items(value.text); items.next();) {
-    if ((items.key().empty() ? items.value() : items.key()) == key.quoted) continue;
+    if (drops(items)) continue;
     kept += fmt::format("{}{}{}{}", kept.empty() ? "" : ", ", items.key(), items.key().empty() ? "" : ": ",
                         items.value());
   }
   return {value.text.front() + kept + value.text.back()};
+}
+
+BuiltJson without_element(Json value, int32_t index) {
+  if (value.text.starts_with('{'))
+    throw Error(sqlstate::kInvalidParameter, "cannot delete from object using integer index");
+  const std::optional<Text> dropped = json::element(value.text, index);
+  return without(
+      value, [&](const json::Items& item) { return dropped && item.value().begin() == dropped->begin(); });
 }
 
 int32_t array_length(Json value) {
@@ -192,7 +205,10 @@ void add_jsonb(Registry& registry) {
     return json::contains(value.text, part.text);
   }).never_fails();
   define(registry, "||", concatenate);
-  define(registry, "-", without);
+  define(registry, "-", [](Json value, const Key& key) {
+    return without(value, [&](const json::Items& item) { return is_named(item, key); });
+  });
+  define(registry, "-", without_element);
   define(registry, "jsonb_typeof", [](Json value) { return json::type_of(value.text); }).never_fails();
   define(registry, "jsonb_array_length", array_length);
 }

@@ -126,6 +126,43 @@ std::string character(int32_t code) {
   return utf8::encode(code);
 }
 
+std::string enclose(Text text, char quote) {
+  return quote + replace(text, {&quote, 1}, std::string(2, quote)) + quote;
+}
+
+std::string quote_ident(Text name) {
+  // PostgreSQL's keywords, except those that it lets stand as any name.
+  constexpr Text kKeywords =
+      " all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean "
+      "both case cast"
+      " char character check coalesce collate collation column concurrently constraint create cross "
+      "current_catalog"
+      " current_date current_role current_schema current_time current_timestamp current_user dec decimal "
+      "default"
+      " deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from "
+      "full grant"
+      " greatest group grouping having ilike in initially inner inout int integer intersect interval into is "
+      "isnull join"
+      " lateral leading least left like limit localtime localtimestamp national natural nchar none normalize "
+      "not notnull"
+      " null nullif numeric offset on only or order out outer overlaps overlay placing position precision "
+      "primary real"
+      " references returning right row select session_user setof similar smallint some substring symmetric "
+      "table"
+      " tablesample then time timestamp to trailing treat trim true union unique user using values varchar "
+      "variadic"
+      " verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces "
+      "xmlparse"
+      " xmlpi xmlroot xmlserialize xmltable ";
+  const auto is_plain = [](char c) { return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '_'; };
+  const bool is_name = !name.empty() && !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, is_plain);
+  return is_name && !kKeywords.contains(fmt::format(" {} ", name)) ? std::string(name) : enclose(name, '"');
+}
+
+std::string quote_literal(Text text) {
+  return (text.contains('\\') ? "E" : "") + enclose(replace(text, "\\", "\\\\"), '\'');
+}
+
 // Defines the signature without the last parameter too, which is then a space.
 template <class Function>
 void define_with_spaces(Registry& registry, const std::string& name, Function function) {
@@ -179,6 +216,8 @@ void add_text(Registry& registry) {
   define(registry, "to_hex", [](int32_t value) { return fmt::format("{:x}", static_cast<uint32_t>(value)); });
   define(registry, "to_hex", [](int64_t value) { return fmt::format("{:x}", static_cast<uint64_t>(value)); });
   define(registry, "md5", md5);
+  define(registry, "quote_ident", quote_ident);
+  define(registry, "quote_literal", quote_literal);
 
   registry.add_alias("char_length", "length");
   registry.add_alias("character_length", "length");

@@ -1,0 +1,83 @@
+#include <gmock/gmock.h>
+
+#include "expr/evaluator.h"
+#include "expr/rewrite.h"
+#include "expr/tests/notation.h"
+
+namespace millrace::expr {
+namespace {
+
+using testing::ElementsAre;
+
+const std::vector<std::string> kNames = {"a", "b"};
+
+Expr parse(std::string_view sql) { return parse_notation(sql).expr; }
+
+// Puts the first column in place of $1, which saves repeating it.
+Rows passing(const std::string& values, std::string_view condition, Selection rows = {}) {
+  const Parsed column = parse_notation(values);
+  const Expr bound = rewrite(parse(condition), [&](const Expr& node) {
+    return node.kind == Expr::Kind::kParameter ? std::optional(column.expr) : std::nullopt;
+  });
+  return Evaluator(bound).filter(column.input, rows);
+}
+
+TEST(Evaluator, SkipsWhatAGuardRulesOut) {
+  const std::string values = "{0,5,NULL,20}::int";
+  EXPECT_THAT(passing(values, "($1 <> 0) and ((10 / $1) > 1)"), ElementsAre(1));
+  EXPECT_THAT(passing(values, "($1 = 0) or ((10 / $1) > 1)"), ElementsAre(0, 1));
+  EXPECT_THAT(
+      passing(values, "case when $1 = 0 then true when $1 < 0 then (1 / 0) > 0 else (10 / $1) = 0 end"),
+      ElementsAre(0, 3));
+  EXPECT_THAT(passing("{1,2}::int", "coalesce($1::int, 1 / 0) = 2"), ElementsAre(1));
+  EXPECT_THAT(passing(values, "(10 / $1) >= 0", Rows{3, 1}), ElementsAre(3, 1));
+  EXPECT_THROW(passing(values, "(10 / $1) > 1"), Error);
+}
+
+TEST(Evaluator, IgnoresDictionaryEntriesThatNoRowHas) {
+  const std::string values = "{x,7,7,7,7,7,7,7,NULL,7}::text";
+  EXPECT_EQ(passing(values, "($1 <> 'x') and ($1::text::int = 7)").size(), 8U);
+  EXPECT_EQ(passing(values, "$1::text is null").size(), 1U);
+}
+
+TEST(Builders, InferTheTypesOfParameters) {
+  std::vector<std::optional<Type>> types;
+  parameter_types(parse("({1}::int8 > $1) and (($2 * 1.5) > 2) and (length($4) = 1)"), types);
+  EXPECT_THAT(types, ElementsAre(kBigint, kNumeric, std::nullopt, kText));
+}
+
+TEST(Builders, NeedAClockForNow) {
+  EXPECT_EQ(call("now", {}, {.now = timestamp(5)}), constant(kTimestamp, int64_t{5}));
+  EXPECT_THROW(call("now", {}), Error);
+}
+
+TEST(Builders, RefuseNestingThatDoublesTheTree) {
+  Expr nested = column(0, kInteger);
+  const auto nest = [&] {
+    for (int depth = 0; depth < 40; ++depth) nested = call("nullif", {nested, number("1")});
+  };
+  EXPECT_THROW(nest(), Error);
+}
+
+TEST(Rewrite, FindsBoundsInTheColumnsOwnType) {
+  const auto bound = as_bound(parse("5 < {1}::numeric(9,3)"));
+  ASSERT_TRUE(bound);
+  EXPECT_EQ(bound->relation, Bound::Relation::kGreater);
+  EXPECT_THAT(bound->values, ElementsAre(constant({TypeId::kNumeric, 9, 3}, int64_t{5000})));
+  EXPECT_EQ(as_bound(parse("{1}::int2 in (1, 2, 3)"))->values.size(), 3U);
+  EXPECT_FALSE(as_bound(parse("{1}::int > 5.5")));
+  EXPECT_FALSE(as_bound(parse("{1}::int <> 5")));
+}
+
+TEST(Rewrite, SplitsRemapsAndPrints) {
+  const Expr condition = parse("({1}::int > (1 + 1)) and (true and not ({x}::text = 'it'))");
+  EXPECT_EQ(to_sql(condition, kNames), "((a > 2) AND (b <> 'it'))");
+  EXPECT_EQ(conjunction(conjuncts(condition)), condition);
+  EXPECT_THAT(columns_used(remap_columns(condition, [](uint32_t index) { return index + 5; })),
+              ElementsAre(5, 6));
+  EXPECT_FALSE(can_fail(condition));
+  EXPECT_TRUE(can_fail(parse("{1}::int + 1")));
+}
+
+}  // namespace
+}  // namespace millrace::expr
