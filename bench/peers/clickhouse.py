@@ -143,7 +143,7 @@ def replicated(workload: Workload, work: Path, base_port: int) -> dict[str, floa
         for server in range(3):
             stored = int(cluster.sql("SELECT sum(load_kw) FROM readings", server))
             assert stored == workload.total_load(len(workload.records)), f"replica {server} is wrong"
-        cluster.sql("OPTIMIZE TABLE readings FINAL")
+        cluster.sql("OPTIMIZE TABLE readings PARTITION tuple() FINAL")
         size = cluster.sql("SELECT sum(bytes_on_disk) / sum(rows) FROM system.parts WHERE active")
         return result | {"bytes_per_record": float(size)}
 

@@ -128,7 +128,7 @@ void LocalCluster::start(size_t node) {
 
 void LocalCluster::form() {
   const std::filesystem::path log = options_.directory / "init.log";
-  const pid_t init = spawn({"init", fmt::format("{}", fmt::join(addresses_, ","))}, log, {});
+  const pid_t init = spawn({"init", "--if-empty", fmt::format("{}", fmt::join(addresses_, ","))}, log, {});
   int status = 0;
   while (waitpid(init, &status, WNOHANG) == 0) {
     if (const std::vector<size_t> ended = reap(); !ended.empty()) {

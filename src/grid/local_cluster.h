@@ -38,7 +38,7 @@ class LocalCluster {
   // The first of `from`, `from` + 100 and so on that leaves all of the nodes' ports free.
   static int free_base_port(int from, int nodes);
 
-  // Starts the nodes, and forms a cluster of them. Throws Error.
+  // Starts the nodes, and forms a cluster of them if they are empty. Throws Error.
   explicit LocalCluster(Options options);
   ~LocalCluster();
 
