@@ -1,0 +1,94 @@
+"""millrace feed, watch and verify."""
+
+import gzip
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import PROGRAM, Cluster, eventually
+from meters import Meters, at, ndjson, reading
+
+
+@pytest.fixture
+def meters(shared_cluster: Cluster) -> Meters:
+    return Meters(shared_cluster[0])
+
+
+def feeds(meters: Meters) -> list[tuple[str, ...]]:
+    return meters.node.sql(f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' AND feed <> ''")
+
+
+def test_files_may_come_in_any_order(meters: Meters, shared_cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "new.ndjson").write_text(ndjson(reading(1, second) for second in range(500, 600)))
+    old = "TS;Meter\n" + "".join(f"{at(second)};1\n" for second in range(100))
+    (tmp_path / "old.csv.gz").write_bytes(gzip.compress(old.encode()))
+    arguments = ("feed", meters.table, "new.ndjson", "old.csv.gz", "--name", "history")
+    assert "200 saved, 0 duplicate" in shared_cluster.run(*arguments, cwd=tmp_path).stdout
+    assert "0 saved, 200 duplicate" in shared_cluster.run(*arguments, cwd=tmp_path).stdout
+    assert feeds(meters) == [("history", "closed")]
+    assert meters.watermark() is not None
+
+
+def test_a_mended_file_can_be_sent_whole(meters: Meters, shared_cluster: Cluster, tmp_path: Path) -> None:
+    file = tmp_path / "monday.csv"
+    good = "meter,ts\n" + "".join(f"1,{at(second)}\n" for second in range(100))
+    file.write_text(good + f"one,{at(0)}\n")
+    failed = shared_cluster.run("feed", meters.table, file, check=False)
+    assert failed.returncode == 1 and 'monday.csv: line 102, column "meter"' in failed.stderr
+    file.write_text(good + f"2,{at(0)}\n")
+    shared_cluster.run("feed", meters.table, file)
+    assert meters.count() == 101 and [state for _, state in feeds(meters)] == ["closed"]
+
+
+def test_rows_set_aside_fail_the_command_unless_expected(meters: Meters, shared_cluster: Cluster) -> None:
+    records = ndjson([reading(1, 0), reading(1, 0, 2)])
+    failed = shared_cluster.run("feed", meters.table, input=records, check=False)
+    assert failed.returncode == 1 and "1 conflict" in failed.stderr
+    passed = shared_cluster.run("feed", meters.table, "--on-error", "aside", input=records + "{oops\n")
+    assert "1 conflict, 1 invalid" in passed.stderr and "line 3" in passed.stderr
+
+
+def test_mistakes_are_named(meters: Meters, shared_cluster: Cluster) -> None:
+    for *arguments, words in [("feed", "nothing", '"nothing" does not exist'),
+                              ("feed", meters.table, "missing.csv", "cannot open missing.csv"),
+                              ("watch", "nothing", '"nothing" does not exist'),
+                              ("verify", meters.view, "--from", "soon", "soon")]:
+        failed = shared_cluster.run(*arguments, input="", check=False)
+        assert failed.returncode == 1 and words in failed.stderr
+
+
+def test_verify_recomputes_finals(meters: Meters, shared_cluster: Cluster) -> None:
+    meters.send(*(reading(second % 2, second) for second in range(30)), feed="north", progress=at(30))
+    shown = shared_cluster.run("watch", meters.view, "--emit", "final", "--from", at(20), "--finals", 1).stdout
+    heading, *table = [line.split() for line in shown.splitlines()]
+    assert heading == [at(20), "to", at(30), "final"]
+    assert sorted(table) == [["0", "5.000"], ["1", "5.000"], ["meter", "kw"]]
+    assert "3 of 3 final windows (6 rows) match" in shared_cluster.run("verify", meters.view).stdout
+    assert "1 of 1 final" in shared_cluster.run("verify", meters.view, "--from", at(10), "--to", at(20)).stdout
+
+
+def test_a_live_pipe_and_its_watcher_outlast_their_node(cluster: Cluster) -> None:
+    meters = Meters(cluster[1])
+    common = ["--cluster", cluster[0].address]
+    watch = ["watch", meters.view, "--json", "--emit", "final", "--from", at(0), "--finals", "4"]
+    with subprocess.Popen([str(PROGRAM), "feed", meters.table, *common], stdin=subprocess.PIPE, text=True) as feeder, \
+            subprocess.Popen([str(PROGRAM), *watch, *common], stdout=subprocess.PIPE, text=True) as watcher:
+        try:
+            assert feeder.stdin and watcher.stdout
+            finals = (message for message in map(json.loads, watcher.stdout) if message["type"] == "window")
+            for second in range(0, 50, 10):
+                print(ndjson(reading(meter, second + 9) for meter in range(100)), file=feeder.stdin, flush=True)
+                eventually(lambda: meters.count() == 10 * second + 100)
+                if second == 20:
+                    assert next(finals)["window_end"] == at(10)
+                    cluster[0].kill()
+            feeder.stdin.close()
+            assert feeder.wait(60) == 0
+            meters.node.sql(f"CALL seal('{meters.table}', timestamptz '{at(50)}')")
+            assert [(final["window_end"], len(final["rows"])) for final in finals] == [
+                (at(end), 100) for end in (20, 30, 40)]
+        finally:
+            feeder.kill()
+            watcher.kill()

@@ -1,0 +1,190 @@
+"""PostgreSQL's drivers, each run for real."""
+
+import asyncio
+import os
+import shutil
+import socket
+import struct
+import subprocess
+import threading
+import uuid
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import asyncpg  # type: ignore
+import psycopg
+import pytest
+
+from cluster import ROOT, Cluster, Node
+from meters import START, Meters, at, reading
+
+CLIENTS = Path(__file__).parent / "clients"
+TYPES = {
+    "boolean": True, "smallint": -32768, "integer": 2**31 - 1, "bigint": -2**63, "numeric(9,3)": Decimal("-12.500"),
+    "numeric(30,10)": Decimal("12345678901234567890.0000000001"), "real": 0.5, "double precision": 0.1 + 0.2,
+    "text": "é\n'", "uuid": uuid.UUID("ffeeddcc-bbaa-9988-7766-554433221100"),
+    "timestamptz": datetime(1969, 7, 20, 20, 17, 40, 123456, timezone.utc),
+}
+
+
+@pytest.fixture
+def node(shared_cluster: Cluster) -> Node:
+    return shared_cluster[0]
+
+
+def create_typed_table(node: Node, name: str) -> None:
+    columns = ", ".join(f"c{index} {type_name}" for index, type_name in enumerate(TYPES))
+    node.sql(f"CREATE TABLE {name} (id int, ts timestamptz, {columns}, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 2)")
+
+
+ROWS: list[tuple[Any, ...]] = [(1, START, *TYPES.values()), (2, START, *[None] * len(TYPES))]
+
+
+@pytest.mark.parametrize("mark", ["%t", "%b"])
+def test_psycopg_carries_every_type(node: Node, mark: str) -> None:
+    table = f"psycopg_{mark[1]}"
+    create_typed_table(node, table)
+    with node.connect(autocommit=False) as connection:
+        cursor = connection.cursor(binary=mark == "%b")
+        cursor.executemany(f"INSERT INTO {table} VALUES ({', '.join([mark] * len(ROWS[0]))})", ROWS)
+        for _ in range(10):  # The driver prepares a statement once it has seen it five times.
+            assert cursor.execute(f"SELECT * FROM {table} WHERE id < {mark} ORDER BY id", [3]).fetchall() == ROWS
+        others = (date(2027, 1, 5), timedelta(days=-1, seconds=5), Decimal("0.00012"), datetime(2027, 1, 5, 12))
+        assert cursor.execute(f"SELECT {', '.join([mark] * 4)}", others).fetchone() == others
+
+
+def test_psycopg_goes_on_after_errors_and_resets(node: Node) -> None:
+    with node.connect(autocommit=False, options="-c TimeZone=Asia/Tokyo") as connection:
+        assert connection.execute("SHOW TimeZone").fetchone() == ("Asia/Tokyo",)
+        for reset in "DEALLOCATE ALL", "RESET ALL", "":
+            assert connection.execute("SELECT %s + 1", [1], prepare=True).fetchone() == (2,)
+            with pytest.raises(psycopg.errors.DivisionByZero):
+                connection.execute("SELECT 1 / %s", [0])
+            connection.rollback()
+            connection.execute(reset)
+    with pytest.raises(psycopg.OperationalError, match='"other" does not exist'):
+        node.connect(dbname="other")
+
+
+def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Node) -> None:
+    meters = Meters(node, view=False)
+    data = "".join(f"{meter},{at(0)}\n" for meter in [1, "x", *range(2, 100_000)])
+    warnings: list[Any] = []
+    with node.connect() as connection:
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+
+        def copy() -> None:
+            with connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as target:
+                target.write(data)
+
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='line 2, column "meter"'):
+            copy()
+        connection.execute("SET millrace.on_error = 'aside'")
+        copy()
+    assert "1 invalid" in warnings[0] and meters.count() == 99_999
+
+
+def test_a_subscription_through_copy_runs_until_it_is_cancelled(node: Node) -> None:
+    meters = Meters(node)
+    with node.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
+        query = f"COPY (SELECT meter, kw, window_status FROM subscribe('{meters.view}', emit => 'final')) TO STDOUT"
+        with connection.cursor().copy(query) as source:
+            meters.send(reading(7, 1), feed="north", progress=at(10))
+            assert source.read_row() == ("7", "1.000", "final")
+            threading.Thread(target=connection.cancel).start()
+            source.read_row()
+
+
+def test_asyncpg(node: Node) -> None:
+    create_typed_table(node, "asyncpg")
+    meters = Meters(node)
+    meters.send(reading(7, 1, extra={"a": 1}), feed="north", progress=at(10))
+
+    async def run() -> None:
+        async with asyncpg.create_pool(host="127.0.0.1", port=node.sql_port, user="millrace", database="millrace",
+                                       min_size=1, max_size=1) as pool:
+            marks = ", ".join(f"${index + 1}" for index in range(len(ROWS[0])))
+            await pool.executemany(f"INSERT INTO asyncpg VALUES ({marks})", ROWS)
+            copied = [(row[0] + 2, *row[1:]) for row in ROWS]
+            assert await pool.copy_records_to_table("asyncpg", records=copied) == "COPY 2"
+            assert [tuple(row) for row in await pool.fetch("SELECT * FROM asyncpg ORDER BY id")] == ROWS + copied
+            assert await pool.fetchval(f"SELECT extra FROM {meters.table} WHERE ts >= $1", START) == '{"a": 1}'
+            async with pool.acquire() as connection, connection.transaction():
+                numbers = connection.cursor("SELECT n FROM generate_series(1, $1::int) AS n", 25, prefetch=10)
+                assert [row["n"] async for row in numbers] == list(range(1, 26))
+                finals = await connection.cursor(f"SELECT * FROM subscribe('{meters.view}', emit => 'final')")
+                assert (await finals.fetchrow())["meter"] == 7
+                with pytest.raises(asyncio.TimeoutError):
+                    await finals.fetchrow(timeout=0.2)
+            assert await pool.fetchval("SELECT 1") == 1
+
+    asyncio.run(run())
+
+
+def run_client(meters: Meters, *command: object, **options: Any) -> None:
+    meters.send(reading(7, 1), reading(7, 11), feed="north", progress=at(20))
+    done = subprocess.run([*map(str, command), str(meters.node.sql_port), meters.table, meters.view, at(0)],
+                          capture_output=True, text=True, timeout=120, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_jdbc(node: Node) -> None:
+    run_client(Meters(node), "java", "-cp", "/usr/share/java/postgresql.jar", CLIENTS / "Jdbc.java")
+
+
+def test_node_pg(node: Node) -> None:
+    installed = ROOT / "build/npm"
+    if not (installed / "node_modules/pg").exists():
+        assert shutil.which("npm"), "this test needs Node.js and npm"
+        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1"], check=True)
+    run_client(Meters(node), "node", CLIENTS / "node_pg.js",
+               env={**os.environ, "NODE_PATH": str(installed / "node_modules")})
+
+
+# Grafana's PostgreSQL source limits its lists to the search path in this roundabout way.
+IN_SEARCH_PATH = """quote_ident(table_schema) IN (
+    SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+    FROM generate_series(array_lower(string_to_array(current_setting('search_path'),','),1),
+                         array_upper(string_to_array(current_setting('search_path'),','),1)) as i,
+         string_to_array(current_setting('search_path'),',') s)"""
+
+
+def test_the_queries_that_grafana_sends(node: Node) -> None:
+    meters = Meters(node)
+    meters.send(reading(7, 1, 2), reading(7, 61, 4), feed="north", progress=at(70))
+    assert node.sql("SELECT current_setting('server_version_num')::int/100 as version") == [(1500,)]
+    assert node.sql("SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == []
+
+    tables = [name for (name,) in node.sql(f"""
+        SELECT CASE WHEN {IN_SEARCH_PATH} THEN quote_ident(table_name)
+                    ELSE quote_ident(table_schema) || '.' || quote_ident(table_name) END AS "table"
+        FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
+        ORDER BY CASE WHEN {IN_SEARCH_PATH} THEN 0 ELSE 1 END, 1""")]
+    assert tables.index(meters.table) < tables.index(meters.view) < tables.index("millrace.nodes")
+    for name in f"'{meters.view}'", f"'public.{meters.view}'":
+        assert node.sql(f"""
+            SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns
+            WHERE CASE WHEN array_length(parse_ident({name}),1) = 2
+                       THEN quote_ident(table_schema) = (parse_ident({name}))[1]
+                        AND quote_ident(table_name) = (parse_ident({name}))[2]
+                       ELSE quote_ident(table_name) = {name} AND {IN_SEARCH_PATH} END""")[1:4] == [
+            ("window_end", "timestamp with time zone"), ("meter", "bigint"), ("kw", "numeric")]
+
+    # What $__timeGroupAlias and $__timeFilter become.
+    assert node.sql(f"""SELECT floor(extract(epoch from window_end)/60)*60 AS "time", avg(kw) FROM {meters.view}
+                        WHERE window_end BETWEEN '{at(0)}' AND '{at(120)}' GROUP BY 1 ORDER BY 1""") == [
+        (START.timestamp(), 2), (START.timestamp() + 60, 4)]
+
+
+@pytest.mark.parametrize("logs_in, message", [
+    (False, b"GET / HTTP/1.1\r\n\r\n"), (False, struct.pack(">II", 8, 2 << 16)), (True, b"Q\x7f\xff\xff\xff"),
+    (True, b"Q\0\0\0\0"), (True, b"?\0\0\0\4"),
+])
+def test_a_client_that_breaks_the_protocol_is_sent_away(node: Node, logs_in: bool, message: bytes) -> None:
+    startup = struct.pack(">II", 16, 3 << 16) + b"user\0a\0\0"
+    with socket.create_connection(("127.0.0.1", node.sql_port), timeout=60) as client:
+        client.sendall(startup * logs_in + message)
+        assert b"SFATAL\0" in client.makefile("rb").read()

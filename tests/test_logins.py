@@ -1,0 +1,101 @@
+"""Passwords, tokens and TLS on the SQL and HTTP ports."""
+
+import base64
+import http.client
+import json
+import ssl
+import subprocess
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import Cluster, eventually
+from meters import Meters, at, ndjson, next_with, reading, stream
+
+
+def basic(user: str, password: str) -> dict[str, str]:
+    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
+
+
+def test_users_have_only_their_rights_on_both_ports(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node)
+    hidden = Meters(node)
+    node.sql("CREATE USER boss SUPERUSER PASSWORD 'b0ss'")
+    boss = {"user": "boss", "password": "b0ss"}
+    node.sql(f"CREATE USER ana PASSWORD 'pä:ss'; GRANT SELECT ON {meters.table} TO ana", **boss)
+    ana = basic("ana", "pä:ss")
+
+    assert cluster[1].sql("SELECT current_user", user="ana", password="pä:ss") == [("ana",)]
+    for user, password in ("ana", "wrong"), ("nobody", "pä:ss"):
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            node.connect(user=user, password=password)
+        assert node.http("/v1/sql", "SELECT 1", basic(user, password)).status == 401
+    for path in "/", "/metrics", "/v1/views", f"/v1/subscribe?view={meters.view}":
+        reply = node.http(path)
+        assert reply.status == 401 and reply.headers["WWW-Authenticate"].startswith("Basic")
+    assert node.http("/health").status == 200
+
+    assert [view["name"] for view in node.http("/v1/views", headers=ana).json()["views"]] == [meters.view]
+    assert node.http(f"/v1/subscribe?view={hidden.view}", headers=ana).status == 403
+    assert node.http("/v1/sql", f"SELECT * FROM {hidden.table}", ana).status == 403
+    assert node.http("/v1/sql", "SELECT 1", {**ana, "Origin": "https://example.com"}).status == 403
+    assert node.http(meters.path(), ndjson([reading(1, 0)]), ana).status == 403
+    node.sql(f"GRANT INSERT ON {meters.table} TO ana", **boss)
+    assert node.http(meters.path(), ndjson([reading(1, 0)]), ana).status == 200
+
+    with stream(node, f"/v1/subscribe?view={meters.view}", ana) as response:
+        node.sql(f"REVOKE SELECT ON {meters.table} FROM ana", **boss)
+        assert next_with(map(json.loads, response), type="error")["error"]["code"] == "42501"
+
+
+def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("CREATE USER boss SUPERUSER PASSWORD 'first'")
+
+    def new_token(seconds: int) -> str:
+        return str(node.http(f"/v1/tokens?seconds={seconds}", "", basic("boss", "first")).json()["token"])
+
+    def status(token: str, path: str = "/v1/sql") -> int:
+        return cluster[1].http(path, "SELECT 1", {"Authorization": f"Bearer {token}"}).status
+
+    eventually(lambda: cluster[1].http("/metrics").status == 401)
+    token, brief = new_token(3600), new_token(1)
+    assert (status(token), status(token, "/v1/tokens")) == (200, 403)
+    user, expiry, signature = token.split(".")
+    assert status(f"{user}.{int(expiry) + 1}.{signature}") == 401
+    eventually(lambda: status(brief) == 401)
+    node.sql("ALTER USER boss PASSWORD 'second'", user="boss", password="first")
+    eventually(lambda: status(token) == 401)
+    assert node.http("/metrics", headers=basic("boss", "first")).status == 401
+
+
+@pytest.mark.parametrize("own_certificate", [False, True])
+def test_both_ports_serve_tls(make_cluster: Callable[..., Cluster], tmp_path: Path, own_certificate: bool) -> None:
+    secret, password, trusted, key = (tmp_path / name for name in ("secret", "password", "trusted.crt", "own.key"))
+    secret.write_text("a secret that the nodes share")
+    password.write_text("adm1n")
+    arguments: list[object] = ["--secret-file", secret]
+    if own_certificate:
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=own", "-addext",
+                        "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", trusted], check=True, capture_output=True)
+        arguments += ["--tls-cert", trusted, "--tls-key", key]
+    cluster = make_cluster(arguments=arguments)
+    cluster.form("--secret-file", secret, "--admin-password-file", password)
+    if not own_certificate:
+        [trusted] = cluster.directory.glob("*ca*")
+    node = cluster[0]
+    node.dsn += f" user=admin password=adm1n sslmode=verify-full sslrootcert={trusted}"
+    meters = Meters(node, view=False)
+
+    context = ssl.create_default_context(cafile=trusted)
+    with closing(http.client.HTTPSConnection(node.http_address, context=context)) as connection:
+        body = "meter,ts\n" + "".join(f"{meter},{at(0)}\n" for meter in range(200_000))
+        connection.request("POST", meters.path(), body, basic("admin", "adm1n"))
+        assert json.load(connection.getresponse())["saved"] == 200_000
+        connection.request("POST", "/v1/sql", f"SELECT * FROM {meters.table}", basic("admin", "adm1n"))
+        assert len(json.load(connection.getresponse())["rows"]) == 200_000
+    assert len(node.sql(f"SELECT * FROM {meters.table}")) == 200_000
