@@ -1,5 +1,6 @@
 // POST /v1/sql
 
+#include "format/parse.h"
 #include "format/print.h"
 #include "format/writer.h"
 #include "query/session.h"
@@ -23,6 +24,7 @@ Task<std::string> read_sql(Connection& connection) {
                   query::Statement::kTextBytesMax);
     }
   }
+  format::check_utf8(sql);
   co_return sql;
 }
 

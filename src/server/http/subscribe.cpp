@@ -1,18 +1,26 @@
 // GET /v1/subscribe
 
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <deque>
+#include <ranges>
 
 #include "format/parse.h"
 #include "server/http/call.h"
 #include "server/running.h"
+#include "window/cursor.h"
 #include "window/service.h"
 
 namespace millrace::server::http {
 namespace {
+
+// The last one given for each.
+std::map<uint32_t, std::string> by_view(const std::vector<std::string>& cursors) {
+  std::map<uint32_t, std::string> last;
+  for (const std::string& cursor : cursors) last[window::Cursor::parse(cursor).view] = cursor;
+  return last;
+}
 
 Task<window::SubscribeRequest> subscription_of(const Call& call) {
   const Request& request = call.request;
@@ -21,10 +29,13 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
                                   .after = request.parameter_list("after"),
                                   .json = true};
   if (const auto from = request.parameter("from")) wanted.from = timestamp(format::parse_timestamp(*from));
-  // A browser that reconnects sends the last id that it got.
   if (const std::string id(request.header("last-event-id")); !id.empty()) {
-    wanted.after = absl::StrSplit(id, ' ', absl::SkipEmpty());
-    for (std::string& cursor : wanted.after) cursor = percent_decode(cursor);
+    // A browser that reconnects repeats its URL, and adds the last id that it got, which is newer.
+    const std::vector<std::string> newer = absl::StrSplit(id, ',', absl::SkipEmpty());
+    wanted.after.insert(wanted.after.end(), newer.begin(), newer.end());
+    const auto newest = by_view(wanted.after);
+    wanted.after.clear();
+    for (const auto& [view, cursor] : newest) wanted.after.push_back(cursor);
   }
   for (const std::string& name : request.parameter_list("view")) {
     window::ViewPtr view = catalog::find((co_await call.catalog_with(name))->views, name);
@@ -43,7 +54,7 @@ class Subscriber {
       : call_(call),
         as_events_(call.request.header("accept").contains("text/event-stream")),
         views_(wanted.views),
-        first_cursors_(wanted.after) {
+        cursors_(by_view(wanted.after)) {
     check_rights();
     subscription_ = call.services.windows.subscribe(std::move(wanted));
   }
@@ -83,12 +94,8 @@ class Subscriber {
 
   // An id holds the newest cursor of every view.
   std::string id_line(const window::Event& event) {
-    cursors_[event.view->id] = escaped(event.cursor);
-    return fmt::format("id: {}\n", fmt::join(std::views::values(cursors_), " "));
-  }
-
-  static std::string escaped(const std::string& cursor) {
-    return absl::StrReplaceAll(cursor, {{"%", "%25"}, {" ", "%20"}, {"\n", "%0A"}, {"\r", "%0D"}});
+    cursors_[event.view->id] = event.cursor;
+    return fmt::format("id: {}\n", fmt::join(std::views::values(cursors_), ","));
   }
 
   // A subscription may outlast the grant that it started under.
@@ -101,7 +108,7 @@ class Subscriber {
   const Call& call_;
   bool as_events_;
   std::vector<window::ViewPtr> views_;
-  std::vector<std::string> first_cursors_;
+
   std::map<uint32_t, std::string> cursors_;  // By view.
   std::optional<uint64_t> checked_version_;
   std::unique_ptr<window::Subscription> subscription_;

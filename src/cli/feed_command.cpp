@@ -1,0 +1,283 @@
+// millrace feed
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "catalog/client.h"
+#include "cli/client.h"
+#include "cli/command.h"
+#include "partition/clock/client.h"
+#include "server/record_stream.h"
+#include "server/upload.h"
+
+namespace millrace::cli {
+namespace {
+
+using feed::Outcome;
+
+const std::map<std::string, format::Syntax> kSyntaxes = {{"auto", format::Syntax::kDetect},
+                                                         {"csv", format::Syntax::kCsv},
+                                                         {"ndjson", format::Syntax::kNdjson},
+                                                         {"json", format::Syntax::kJson}};
+
+struct Options {
+  std::string table;
+  std::vector<std::string> files;
+  std::string name;
+  std::string format = "auto";
+  std::string epoch;
+  std::string on_error = "error";
+  bool hold = false;
+  bool keep_open = false;
+  ClientOptions client;
+};
+
+// A file, or standard input for "-". Reading blocks, so it happens on a worker.
+class Input {
+ public:
+  explicit Input(const std::string& path)
+      : name_(path == "-" ? "standard input" : path),
+        descriptor_(path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    if (descriptor_ < 0) throw Error(sqlstate::kIo, "cannot open {}: {}", name_, std::strerror(errno));
+  }
+  Input(const Input&) = delete;
+  ~Input() { ::close(descriptor_); }
+
+  const std::string& name() const { return name_; }
+
+  // Empty at the end, and nothing if the writer of a pipe has been quiet for a while.
+  std::optional<Bytes> read() const {
+    constexpr int kQuietMillis = 100;
+    Buffer data;
+    pollfd readable{.fd = descriptor_, .events = POLLIN};
+    if (::poll(&readable, 1, kQuietMillis) <= 0) return std::nullopt;
+    char* const room = data.extend(server::kGatherBytes);
+    size_t size = 0;
+    const auto deadline = std::chrono::steady_clock::now() + server::kGatherTime;
+    do {
+      const ssize_t got = ::read(descriptor_, room + size, server::kGatherBytes - size);
+      if (got < 0) throw Error(sqlstate::kIo, "{}", std::strerror(errno));
+      if (got == 0) break;
+      size += got;
+    } while (size < server::kGatherBytes && std::chrono::steady_clock::now() < deadline &&
+             ::poll(&readable, 1, 5) > 0);
+    return data.share().slice(0, size);
+  }
+
+ private:
+  std::string name_;
+  int descriptor_;
+};
+
+// Nothing for a pipe or a terminal.
+std::optional<uint64_t> size_of(const std::string& path) {
+  struct stat status{};
+  if ((path == "-" ? ::fstat(STDIN_FILENO, &status) : ::stat(path.c_str(), &status)) != 0) {
+    throw Error(sqlstate::kIo, "cannot open {}: {}", path, std::strerror(errno));
+  }
+  return S_ISREG(status.st_mode) ? std::optional<uint64_t>(status.st_size) : std::nullopt;
+}
+
+// The same files get the same name, so that running a failed load again takes over the feed that it left
+// open.
+std::string default_feed_name(const std::vector<std::string>& files) {
+  std::array<char, 256> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  uint32_t id = checksum(host.data());
+  for (const std::string& file : files) {
+    id = checksum(file == "-" ? std::to_string(::getpid()) : std::filesystem::absolute(file).string(), id);
+  }
+  return fmt::format("load-{:08x}", id);
+}
+
+class Feeder {
+ public:
+  Feeder(const Options& options, Client& client) : options_(options), client_(client) {
+    for (const std::string& file : options.files) {
+      const std::optional<uint64_t> size = size_of(file);
+      total_bytes_ = size && total_bytes_ ? std::optional(*total_bytes_ + *size) : std::nullopt;
+    }
+  }
+
+  // Returns the exit status.
+  Task<int> run() {
+    table_ = catalog::find(or_throw(co_await catalog::fetch_state(client_.rpc, client_.seeds)).tables,
+                           options_.table);
+    if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", options_.table);
+    background_.spawn(follow_placement());
+    if (::isatty(STDERR_FILENO) != 0) background_.spawn(show_progress());
+
+    const std::optional<Error> error = co_await server::failure_of(send_all());
+    if (upload_) co_await upload_->drain();
+    background_.cancel();
+    print_summary();
+    if (error) throw Error(*error);
+    if (!options_.keep_open) co_await partition::close_feed(router_, table_->id, options_.name);
+    co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
+  }
+
+ private:
+  // A stream's requests end this often, so that its progress moves.
+  static constexpr Duration kRequestTime = 500ms;
+  static constexpr uint64_t kCausesMax = 10;
+
+  Task<> send_all() {
+    co_await partition::open_feed(router_, table_->id, options_.name);
+    for (const std::string& file : options_.files) {
+      const auto input = std::make_shared<const Input>(file);
+      const bool endless = options_.files.size() == 1 && file == "-" && !total_bytes_ && !options_.hold;
+      if (const auto error = co_await server::failure_of(send(input, endless))) {
+        throw Error(error->code(), "{}: {}", input->name(), error->message());
+      }
+    }
+    co_await end_request();
+  }
+
+  Task<> send(std::shared_ptr<const Input> input, bool endless) {
+    format::ReadOptions reading = server::read_options_for(*table_);
+    reading.syntax = kSyntaxes.at(options_.format);
+    reading.keep_invalid = options_.on_error == "aside";
+    if (!options_.epoch.empty()) reading.values.epoch = format::parse_epoch_unit(options_.epoch);
+    server::RecordStream stream(client_.runtime, std::move(reading), [&] { return read(input, endless); });
+    while (std::optional<format::Records> records = co_await stream.next()) {
+      for (const format::InvalidRecord& invalid : records->invalid) {
+        if (++causes_ <= kCausesMax)
+          fmt::print(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
+      }
+      if (!upload_) begin_request();
+      co_await upload_->add(std::move(*records), feed::Request::kForever);
+    }
+  }
+
+  Task<Bytes> read(std::shared_ptr<const Input> input, bool endless) {
+    while (true) {
+      if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
+      const auto read_input = [input] { return input->read(); };
+      if (const std::optional<Bytes> data =
+              co_await offload(client_.runtime, Priority::kIntake, read_input)) {
+        read_bytes_ += data->size();
+        co_return *data;
+      }
+    }
+  }
+
+  void begin_request() {
+    request_began_ = client_.runtime.now();
+    upload_.emplace(client_.runtime, feeds_.begin(table_, options_.name),
+                    [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
+  }
+
+  Task<> end_request() {
+    if (upload_) co_await upload_->finish({});
+    upload_.reset();
+  }
+
+  // Replicas may move during a long load.
+  Task<> follow_placement() {
+    while (true) {
+      co_await sleep(client_.runtime, 5s);
+      std::vector<Address> nodes = client_.seeds;
+      nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+      const Result<catalog::State> state = co_await catalog::fetch_state(client_.rpc, std::move(nodes));
+      if (!state) continue;
+      if (partition::TablePtr newer = catalog::find(state->tables, table_->id)) {
+        table_ = std::move(newer);
+      } else {
+        dropped_ = true;
+      }
+    }
+  }
+
+  uint64_t handled() const {
+    return tally_[Outcome::kSaved] + tally_[Outcome::kDuplicate] + tally_.set_aside();
+  }
+  double seconds() const { return std::chrono::duration<double>(client_.runtime.now() - began_).count(); }
+  static std::string_view erase_line() { return ::isatty(STDERR_FILENO) != 0 ? "\r\033[K" : ""; }
+
+  Task<> show_progress() {
+    constexpr uint64_t kBarWidth = 30;
+    while (true) {
+      co_await sleep(client_.runtime, 200ms);
+      std::string bar;
+      if (const uint64_t total = total_bytes_.value_or(0); total > 0) {
+        const uint64_t done = std::min(read_bytes_, total);
+        bar = fmt::format("[{:<{}}] {:3}%  ", std::string(done * kBarWidth / total, '#'), kBarWidth,
+                          done * 100 / total);
+      }
+      fmt::print(stderr, "{}{}{} records, {:.0f} a second", erase_line(), bar, handled(),
+                 handled() / seconds());
+    }
+  }
+
+  void print_summary() const {
+    fmt::print(stderr, "{}", erase_line());
+    fmt::print("{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
+               tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
+    std::ignore = std::fflush(stdout);
+    if (tally_.set_aside() > 0)
+      fmt::print(stderr, "{}; see {}_aside\n", tally_.describe_aside(), table_->name);
+  }
+
+  const Options& options_;
+  Client& client_;
+  partition::TablePtr table_;
+  bool dropped_ = false;
+  partition::Router router_{client_.rpc, [this](partition::TableId) { return dropped_ ? nullptr : table_; }};
+  feed::Client feeds_{router_};
+  std::optional<server::Upload> upload_;
+  Instant began_ = client_.runtime.now();
+  Instant request_began_;
+  std::optional<uint64_t> total_bytes_ = 0;
+  uint64_t read_bytes_ = 0;
+  uint64_t causes_ = 0;
+  feed::Tally tally_;
+  TaskScope background_;
+};
+
+int run_feed(Options options) {
+  if (options.files.empty()) options.files = {"-"};
+  if (options.name.empty()) options.name = default_feed_name(options.files);
+  Client client(options.client);
+  Feeder feeder(options, client);
+  return client.runtime.run(feeder.run());
+}
+
+const Command kCommand(
+    "feed", "Send CSV or NDJSON from files or standard input to a table",
+    [](CLI::App& app) -> Command::Action {
+      const auto options = std::make_shared<Options>();
+      app.add_option("table", options->table, "The stream table")->required();
+      app.add_option(
+          "files", options->files,
+          "CSV with a header, NDJSON or JSON; plain, gzip or zstd. None, or -, for standard input");
+      app.add_option("--name", options->name,
+                     "The feed's name. By default one is made from the files' paths");
+      app.add_option("--format", options->format, "For input that is not what it starts like")
+          ->check(CLI::IsMember(kSyntaxes))
+          ->capture_default_str();
+      app.add_option("--epoch", options->epoch, "The unit of timestamps that are numbers")
+          ->check(CLI::IsMember({"s", "ms", "us"}));
+      app.add_option("--on-error", options->on_error,
+                     "With aside, invalid rows are set aside too, and that is no failure")
+          ->check(CLI::IsMember({"error", "aside"}))
+          ->capture_default_str();
+      app.add_flag("--hold", options->hold,
+                   "Hold progress until standard input ends, as for a file that is not in time order");
+      app.add_flag("--keep-open", options->keep_open,
+                   "Leave the feed open, so that the watermark waits for its next load");
+      app.footer(
+          "Progress is held until the last file is in, so files may be in any order. Sending a record again "
+          "is safe.\n"
+          "Exits with 1 if a row is invalid or was set aside.\n\nExamples:\n"
+          "  millrace feed readings monday.csv tuesday.csv.gz\n"
+          "  tail -F readings.ndjson | millrace feed readings --name north");
+      options->client.add_to(app);
+      return [options] { return run_feed(*options); };
+    });
+
+}  // namespace
+}  // namespace millrace::cli

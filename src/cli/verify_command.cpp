@@ -1,0 +1,55 @@
+// millrace verify
+
+#include "cli/command.h"
+#include "cli/view_client.h"
+
+namespace millrace::cli {
+namespace {
+
+struct Options {
+  std::string view;
+  std::string from;
+  std::string to;
+  int64_t windows = INT64_MAX;
+  ClientOptions client;
+};
+
+int report(const std::string& view, const window::Verification& result) {
+  for (const TimeRange& window : result.wrong) fmt::print("WRONG  {}\n", describe_window(window));
+  if (result.windows == 0) {
+    fmt::print("{}: there is no final window to check\n", view);
+  } else {
+    fmt::print("{}: {} of {} final windows ({} rows) match a recomputation from stored records\n", view,
+               result.windows - std::ssize(result.wrong), result.windows, result.rows);
+  }
+  return result.wrong.empty() ? 0 : 1;
+}
+
+int verify(const Options& options) {
+  TimeRange ends;
+  if (const auto from = parse_time_option(options.from)) ends.begin = *from + 1us;
+  if (const auto to = parse_time_option(options.to)) ends.end = *to + 1us;
+  ViewClient client(options.client, options.view);
+  for (size_t attempt = 0; attempt < client.node_count(); ++attempt) {
+    const auto result = client.call(server::VerifyRequest{client.view().id, ends, options.windows}, 24h);
+    if (result) return report(options.view, *result);
+  }
+  throw Error(sqlstate::kUnavailable, "{}", client.last_failure());
+}
+
+const Command kCommand(
+    "verify", "Recompute a view's finals from stored records, and compare",
+    [](CLI::App& app) -> Command::Action {
+      const auto options = std::make_shared<Options>();
+      app.add_option("view", options->view, "The view to check")->required();
+      app.add_option("--from", options->from, "Only windows that end after this time");
+      app.add_option("--to", options->to, "Only windows that end at or before this time");
+      app.add_option("--windows", options->windows, "Only the newest N windows")->check(CLI::PositiveNumber);
+      app.footer(
+          "Exits with 1 if any window differs.\n\nExample:\n  millrace verify feeder_load --windows 100");
+      options->client.add_to(app);
+      return [options] { return verify(*options); };
+    });
+
+}  // namespace
+}  // namespace millrace::cli

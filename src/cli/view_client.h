@@ -1,0 +1,55 @@
+// What the commands about one view share.
+#pragma once
+
+#include "catalog/client.h"
+#include "cli/client.h"
+#include "format/parse.h"
+#include "format/print.h"
+#include "server/remote.h"
+
+namespace millrace::cli {
+
+class ViewClient {
+ public:
+  ViewClient(const ClientOptions& options, const std::string& name) : client_(options) {
+    const catalog::State state = or_throw(runtime().run(catalog::fetch_state(client_.rpc, client_.seeds)));
+    view_ = catalog::find(state.views, name);
+    if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    nodes_ = client_.seeds;
+    for (const catalog::NodeDef& node : state.nodes) nodes_.push_back(node.address);
+  }
+
+  SystemRuntime& runtime() { return client_.runtime; }
+  const catalog::ViewDef& view() const { return *view_; }
+  size_t node_count() const { return nodes_.size(); }
+
+  // Nothing if the node is unavailable, and then the next call goes to another. Throws any other error.
+  template <class Request>
+  std::optional<typename Request::Reply> call(const Request& request, Duration timeout) {
+    auto reply = runtime().run(client_.rpc.call(nodes_.front(), request, timeout));
+    if (reply || !reply.error().is(sqlstate::kUnavailable)) return or_throw(std::move(reply));
+    last_failure_ = reply.error().message();
+    std::ranges::rotate(nodes_, nodes_.begin() + 1);
+    runtime().run(sleep(runtime(), 100ms));
+    return std::nullopt;
+  }
+
+  const std::string& last_failure() const { return last_failure_; }
+
+ private:
+  Client client_;
+  window::ViewPtr view_;
+  std::vector<Address> nodes_;
+  std::string last_failure_;
+};
+
+inline std::optional<Timestamp> parse_time_option(const std::string& text) {
+  return text.empty() ? std::nullopt : std::optional(timestamp(format::parse_timestamp(text)));
+}
+
+inline std::string describe_window(TimeRange window) {
+  return fmt::format("{} to {}", format::to_rfc3339(micros(window.begin)),
+                     format::to_rfc3339(micros(window.end)));
+}
+
+}  // namespace millrace::cli

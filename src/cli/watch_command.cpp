@@ -1,0 +1,121 @@
+// millrace watch
+
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "cli/view_client.h"
+
+namespace millrace::cli {
+namespace {
+
+struct Options {
+  std::string view;
+  std::string emit = "all";
+  std::string from;
+  std::vector<std::string> after;
+  bool json = false;
+  uint64_t finals = UINT64_MAX;
+  ClientOptions client;
+};
+
+// A value on one line, with nothing in it that a terminal would obey.
+std::string cell_text(const Column& column, size_t row) {
+  std::string text = column.is_null(row) ? "NULL" : format::to_text(column, row);
+  std::ranges::replace_if(text, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
+  return text;
+}
+
+// The window's bounds are left out, since its heading has them.
+void print_rows(const Schema& columns, const Batch& rows) {
+  if (rows.rows == 0) return;
+  std::vector<std::string> lines(rows.rows + 1);
+  for (size_t column = 0; column < rows.columns.size(); ++column) {
+    std::vector<std::string> cells = {columns[column].name};
+    if (cells[0] == "window_start" || cells[0] == "window_end") continue;
+    for (size_t row = 0; row < rows.rows; ++row) cells.push_back(cell_text(rows.columns[column], row));
+    const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
+    for (size_t line = 0; line < lines.size(); ++line)
+      lines[line] += fmt::format("  {:>{}}", cells[line], width);
+  }
+  fmt::print("{}\n", fmt::join(lines, "\n"));
+}
+
+class Printer {
+ public:
+  void print(const window::Event& event) {
+    if (event.type == window::Event::Type::kProgress) return print_progress(event);
+    fmt::print("{}  {}", describe_window(event.window), name_of(event.status));
+    if (!event.missing_feeds.empty()) fmt::print(", without feed {}", fmt::join(event.missing_feeds, ", "));
+    if (event.error) fmt::print(": {}", event.error->message());
+    fmt::print("\n");
+    print_rows(event.view->columns, event.rows);
+    if (event.removed.rows > 0) fmt::print("removed:\n");
+    print_rows(event.view->columns, event.removed);
+  }
+
+ private:
+  // Speaks only when the watermark stands still, and once for each reason.
+  void print_progress(const window::Event& event) {
+    const bool stalled = std::exchange(watermark_, event.watermark) == event.watermark;
+    if (!stalled || event.waiting_for.empty() || std::exchange(told_, event.waiting_for) == event.waiting_for)
+      return;
+    fmt::print(stderr, "waiting for {}\n", fmt::join(event.waiting_for, ", "));
+  }
+
+  std::optional<Timestamp> watermark_;
+  std::vector<std::string> told_;
+};
+
+int watch(const Options& options) {
+  const std::optional<Timestamp> from = parse_time_option(options.from);
+  ViewClient client(options.client, options.view);
+  server::WatchRequest request{0, client.view().id, options.emit == "final", options.after, from};
+  Printer printer;
+  std::vector<window::EventPtr>
+      parts;  // A window is printed once it is whole, so a failover repeats nothing.
+  bool connected = true;
+  for (uint64_t finals = 0; finals < options.finals;) {
+    const auto events = client.call(request, 10s);
+    if (std::exchange(connected, events.has_value()) && !connected) {
+      fmt::print(stderr, "{}; trying another node\n", client.last_failure());
+    }
+    if (!events) {
+      ++request.id;
+      parts.clear();
+      continue;
+    }
+    for (const window::EventPtr& event : *events) {
+      parts.push_back(event);
+      if (parts.front()->more && event->cursor.empty()) continue;
+      for (const window::EventPtr& part : std::exchange(parts, {})) {
+        options.json ? fmt::print("{}", part->json.view()) : printer.print(*part);
+      }
+      if (!event->cursor.empty()) request.after = {event->cursor};
+      const bool closed = event->status == window::Status::kFinal || event->status == window::Status::kFailed;
+      if (event->type == window::Event::Type::kWindow && closed && ++finals == options.finals) break;
+    }
+    std::ignore = std::fflush(stdout);
+    if (std::ferror(stdout) != 0) return 1;
+  }
+  return 0;
+}
+
+const Command kCommand("watch", "Follow a view's results", [](CLI::App& app) -> Command::Action {
+  const auto options = std::make_shared<Options>();
+  app.add_option("view", options->view, "The view to follow")->required();
+  app.add_option("--emit", options->emit, "Provisional results too, or only finals")
+      ->check(CLI::IsMember({"all", "final"}))
+      ->capture_default_str();
+  app.add_option("--from", options->from, "Start with the first window that ends after this time");
+  app.add_option("--after", options->after, "Start just after this cursor")->expected(1);
+  app.add_flag("--json", options->json, "Print the messages of /v1/subscribe, one a line");
+  app.add_option("--finals", options->finals, "Stop after this many final windows");
+  app.footer(
+      "Starts with the newest final. If its node fails, it goes on at another.\n\nExample:\n"
+      "  millrace watch feeder_load --emit final --from 2027-01-05T09:00Z");
+  options->client.add_to(app);
+  return [options] { return watch(*options); };
+});
+
+}  // namespace
+}  // namespace millrace::cli
