@@ -130,7 +130,7 @@ class Host::Impl {
       oldest_since_ = runtime.now();
       return false;
     }
-    const bool forced = log.bytes() > log_bytes_max_;
+    const bool forced = log.bytes() > std::min(log_bytes_max_, runtime.disk().free_bytes());
     const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
     bool may = true;
     for (const auto [id, last] : std::map(oldest->last_indexes)) {

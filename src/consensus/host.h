@@ -16,8 +16,9 @@
 namespace millrace::consensus {
 
 struct HostOptions {
-  // Past this size, machines are made to persist and the log is no longer kept for replicas that lag.
-  uint64_t log_bytes_max = uint64_t{1} << 30;
+  // Past this size, or that of the disk's free space, machines are made to persist and the log is no longer
+  // kept for replicas that lag.
+  uint64_t log_bytes_max = uint64_t{4} << 30;
   uint64_t segment_bytes = uint64_t{32} << 20;
   // For all the snapshots that this node fetches, together.
   uint64_t snapshot_bytes_per_second = uint64_t{200} << 20;

@@ -142,6 +142,9 @@ void Replica::update_leading() {
     machine_.on_leading(false);
   }
   if (!leads || leading() || needs_snapshot()) return;
+  // A machine that was rebuilt while its replica led has proposals of this same term that it knows nothing
+  // of.
+  if (applied_ < log_.last_command_through(log_.last_index())) return;
   leading_term_ = term();
   machine_.on_leading(true);
 }

@@ -86,7 +86,7 @@ class Raft {
   void conclude_recovery();
   void finish_recovery_if_caught_up();
   void set_standing(Standing standing);
-  std::vector<std::vector<Address>> known_voter_sets() const;
+  Recovery::Knowledge knowledge() const { return {log_.last(), members().voters, wanted_voters_}; }
   // Whether its acknowledgements and votes may count.
   bool informed() const { return !recovery_ || recovery_->floor(); }
 

@@ -19,26 +19,30 @@ const Report* Recovery::best() const {
   return best == reports_.end() ? nullptr : &best->second;
 }
 
-std::set<Address> Recovery::peers(std::vector<std::vector<Address>> voter_sets) const {
-  if (const Report* report = best()) voter_sets.push_back(report->voters);
-  std::set<Address> peers;
-  for (const auto& voters : voter_sets) peers.insert(voters.begin(), voters.end());
+const std::vector<Address>& Recovery::newest_voters(const Knowledge& own) const {
+  const Report* report = best();
+  return report != nullptr && report->last > own.last ? report->voters : own.logged_voters;
+}
+
+std::set<Address> Recovery::peers(const Knowledge& own) const {
+  std::set<Address> peers(own.wanted_voters.begin(), own.wanted_voters.end());
+  peers.insert(newest_voters(own).begin(), newest_voters(own).end());
   peers.erase(self_);
   return peers;
 }
 
+// A voter needs all the others: the next membership may be one voter smaller, and known to only one of them.
+// A newcomer needs a majority, one of which would know if it had ever been made a voter.
 bool Recovery::covers(const std::vector<Address>& voters) const {
-  const size_t others = voters.size() - std::ranges::count(voters, self_);
-  const size_t silent = std::ranges::count_if(
-      voters, [&](const Address& voter) { return voter != self_ && !has_reported(voter); });
-  return silent == 0 || silent + 1 < majority_of(others + 1);
+  const size_t reported =
+      std::ranges::count_if(voters, [&](const Address& voter) { return has_reported(voter); });
+  if (std::ranges::count(voters, self_) > 0) return reported + 1 == voters.size();
+  return voters.empty() || reported >= majority_of(voters.size());
 }
 
-void Recovery::conclude(std::vector<std::vector<Address>> voter_sets) {
-  const Report* report = best();
-  if (report != nullptr) voter_sets.push_back(report->voters);
-  if (!std::ranges::all_of(voter_sets, [&](const auto& voters) { return covers(voters); })) return;
-  floor_ = report != nullptr ? report->last : EntryId{};
+void Recovery::conclude(const Knowledge& own) {
+  if (!covers(newest_voters(own)) || !covers(own.wanted_voters)) return;
+  floor_ = best() != nullptr ? best()->last : EntryId{};
 }
 
 }  // namespace millrace::consensus

@@ -21,17 +21,27 @@ class Recovery {
   uint64_t nonce() const { return nonce_; }
   void on_report(const Address& from, const Report& report);
   // Counts a replica that is gone for good as having reported an empty log.
-  void write_off(const Address& peer) { reports_.try_emplace(peer); }
+  void write_off(const Address& peer) {
+    if (peer != self_) reports_.try_emplace(peer);
+  }
 
-  // Those whose reports would help, given each set of voters that the replica knows of.
-  std::set<Address> peers(std::vector<std::vector<Address>> voter_sets) const;
+  // What the replica itself knows of the group. Any of it may be out of date.
+  struct Knowledge {
+    EntryId last;
+    const std::vector<Address>& logged_voters;
+    const std::vector<Address>& wanted_voters;
+  };
+
+  // Those whose reports count: the voters of the best log known, and those that the group is moving to.
+  std::set<Address> peers(const Knowledge& own) const;
   bool has_reported(const Address& peer) const { return reports_.contains(peer); }
   // Sets the floor from the latest reports, if they are enough.
-  void conclude(std::vector<std::vector<Address>> voter_sets);
+  void conclude(const Knowledge& own);
   const std::optional<EntryId>& floor() const { return floor_; }
 
  private:
   const Report* best() const;
+  const std::vector<Address>& newest_voters(const Knowledge& own) const;
   bool covers(const std::vector<Address>& voters) const;
 
   Address self_;

@@ -32,14 +32,10 @@ void Raft::lose_from(LogIndex index) {
   start_recovery();
 }
 
-std::vector<std::vector<Address>> Raft::known_voter_sets() const {
-  return {members().voters, wanted_voters_};
-}
-
 std::vector<Address> Raft::awaited_reports() const {
   std::vector<Address> awaited;
   if (informed()) return awaited;
-  for (const Address& peer : recovery_->peers(known_voter_sets())) {
+  for (const Address& peer : recovery_->peers(knowledge())) {
     if (!recovery_->has_reported(peer)) awaited.push_back(peer);
   }
   return awaited;
@@ -50,7 +46,7 @@ std::vector<Address> Raft::awaited_reports() const {
 void Raft::inquire() {
   inquire_at_ = world_.now() + kInquiryInterval;
   if (informed() && leader_) return;
-  const std::set<Address> peers = recovery_->peers(known_voter_sets());
+  const std::set<Address> peers = recovery_->peers(knowledge());
   for (const Address& peer : peers) {
     if (world_.hears(peer)) world_.send(peer, Inquiry{recovery_->nonce()});
   }
@@ -72,7 +68,7 @@ void Raft::handle(const Address& from, Report& report) {
 
 void Raft::conclude_recovery() {
   const bool was_informed = informed();
-  recovery_->conclude(known_voter_sets());
+  recovery_->conclude(knowledge());
   if (was_informed || !informed()) return;
   log_.set_ballot({term(), world_.self(), log_.ballot().standing});
   reply_due_ = true;
