@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
+#include "server/server.h"
 
 namespace millrace::cli {
 namespace {
@@ -64,8 +65,8 @@ Address reachable(const Address& port, const Address& self) {
   return self.substr(0, self.rfind(':')) + port.substr(port.rfind(':'));
 }
 
-[[maybe_unused]] TlsContext tls_for_users(const Options& options, const std::optional<Authority>& authority,
-                                          const catalog::NodeDef& self) {
+TlsContext tls_for_users(const Options& options, const std::optional<Authority>& authority,
+                         const catalog::NodeDef& self) {
   if (!options.key_file.empty()) return server_context(options.certificate_file, options.key_file);
   if (!authority) return nullptr;
   std::vector<std::string> hosts = {boost::asio::ip::host_name()};
@@ -91,6 +92,11 @@ Address reachable(const Address& port, const Address& self) {
                               .http = reachable(options.http, name)};
   node::Node node(runtime, {.catalog = {self, options.join, authority.has_value(),
                                         std::chrono::seconds(options.replace_after_seconds)}});
+
+  const server::Server server(
+      runtime.io(),
+      {runtime, node.catalog, node.feeds, node.windows, node.queries, [&] { return node.ready(); }},
+      {options.sql, options.http, tls_for_users(options, authority, self)});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
   if (!node.ready())

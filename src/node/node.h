@@ -2,11 +2,16 @@
 #pragma once
 
 #include "node/storage.h"
+#include "query/service.h"
+#include "window/service.h"
 
 namespace millrace::node {
 
 struct Node : Storage {
   Node(Runtime& runtime, const Options& options) : Storage(runtime, options) {}
+
+  window::Service windows{rpc, catalog, partitions, router};
+  query::Service queries{rpc, catalog, partitions, feeds, windows};
 };
 
 }  // namespace millrace::node

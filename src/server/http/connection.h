@@ -17,7 +17,7 @@ class Connection {
   Connection(Runtime& runtime, Socket& socket);
   ~Connection();
 
-  const Socket& socket() const { return socket_; }
+  Socket& socket() const { return socket_; }
 
   // Waits for the next request's head. Throws Error if it is malformed.
   Task<Request> read_request();
