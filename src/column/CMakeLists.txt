@@ -1,1 +1,1 @@
-millrace_layer(column USES millrace_base zstd)
+millrace_layer(column USES millrace_base zstd hwy_contrib hwy)

@@ -26,6 +26,7 @@ void copy_selected(const T* from, RowRange rows, T* to) {
 
 template <class T>
 void copy_selected(const T* from, RowSpan rows, T* __restrict to) {
+#pragma unroll 4
   for (size_t i = 0; i < rows.size(); ++i) to[i] = from[rows[i]];
 }
 
@@ -47,6 +48,7 @@ class ColumnBuilder::Dictionary {
 
   size_t size() const { return offsets_.size() / sizeof(uint32_t) - 1; }
   Strings view() const { return {offsets_.share(), chars_.share()}; }
+  Strings borrow() const { return {{nullptr, offsets_.view()}, {nullptr, chars_.view()}}; }
   size_t memory_bytes() const {
     return offsets_.capacity() + chars_.capacity() + slots_.size() * sizeof(Slot);
   }
@@ -221,6 +223,13 @@ Column ColumnBuilder::view() const {
   return {type_, values_.share(), nulls_.share(), dictionary_ ? dictionary_->view() : Strings()};
 }
 
+Column ColumnBuilder::borrow() const {
+  return {type_,
+          {nullptr, values_.view()},
+          {nullptr, nulls_.view()},
+          dictionary_ ? dictionary_->borrow() : Strings()};
+}
+
 size_t ColumnBuilder::memory_bytes() const {
   return values_.capacity() + nulls_.capacity() + (dictionary_ ? dictionary_->memory_bytes() : 0);
 }
@@ -262,6 +271,13 @@ Batch BatchBuilder::view() const {
   Batch batch{.rows = size()};
   batch.columns.reserve(columns_.size());
   for (const ColumnBuilder& column : columns_) batch.columns.push_back(column.view());
+  return batch;
+}
+
+Batch BatchBuilder::borrow() const {
+  Batch batch{.rows = size()};
+  batch.columns.reserve(columns_.size());
+  for (const ColumnBuilder& column : columns_) batch.columns.push_back(column.borrow());
   return batch;
 }
 

@@ -43,6 +43,8 @@ class ColumnBuilder {
   void truncate(size_t rows);
 
   Column view() const;
+  // Cheaper than view(), but valid only until the next change.
+  Column borrow() const;
   size_t memory_bytes() const;
 
  private:
@@ -80,6 +82,7 @@ class BatchBuilder {
   void add_column(Type type);
 
   Batch view() const;
+  Batch borrow() const;
   size_t memory_bytes() const;
 
  private:

@@ -14,6 +14,7 @@ Bytes gather(const Bytes& values, RowSpan rows) {
   Buffer out;
   T* __restrict to = out.extend<T>(rows.size());
   const T* from = values.as<T>().data();
+#pragma unroll 8
   for (size_t i = 0; i < rows.size(); ++i) to[i] = from[rows[i]];
   return out.share();
 }

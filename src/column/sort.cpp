@@ -1,5 +1,8 @@
-// Sorting reads each key as a series of 64-bit words whose unsigned order is the key's order. Rows are radix
-// sorted by one word, and only those that tie go on to the next.
+// Sorting reads each key as a series of 64-bit words whose unsigned order is the key's order. Each row's word
+// and number are packed into one integer for a vectorised sort, and only rows that tie go on to the next
+// word.
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -16,7 +19,6 @@ constexpr size_t kInsertionRowsMax = 24;
 constexpr size_t kCharsPerWord = 7;  // The last byte says how many there are, or that more follow.
 constexpr int kStringWordsMax = 8;   // Longer common prefixes are left to comparison.
 constexpr int kNullWord = -1;
-constexpr int kDigitBitsMax = 11;
 
 uint64_t ordered_word(double value) {
   if (value != value) return ~uint64_t{0};
@@ -35,34 +37,14 @@ uint64_t ordered_word(std::string_view text, size_t index) {
   return word | text.size();
 }
 
-// Stably sorts by the `bits` bits above the low 32. Returns whichever array holds the result.
-uint64_t* radix_sort(uint64_t* items, uint64_t* spare, size_t count, int bits) {
-  const int passes = bits > kDigitBitsMax ? 2 : 1;
-  const int digit_bits = (bits + passes - 1) / passes;
-  const size_t mask = (size_t{1} << digit_bits) - 1;
-  uint32_t starts[2][1 << kDigitBitsMax];
-  for (auto& counts : starts) std::fill_n(counts, mask + 1, 0);
-  for (size_t i = 0; i < count; ++i) {
-    ++starts[0][items[i] >> 32 & mask];
-    if (passes == 2) ++starts[1][items[i] >> (32 + digit_bits)];
-  }
-  for (int pass = 0; pass < passes; ++pass) {
-    uint32_t* next = starts[pass];
-    std::exclusive_scan(next, next + mask + 1, next, 0U);
-    const int shift = 32 + pass * digit_bits;
-    for (size_t i = 0; i < count; ++i) spare[next[items[i] >> shift & mask]++] = items[i];
-    std::swap(items, spare);
-  }
-  return items;
-}
-
 class Sorter {
  public:
   Sorter(const Batch& batch, std::span<const SortKey> keys)
       : batch_(batch),
         keys_(keys),
         rows_(batch.rows),
-        scratch_(std::make_unique_for_overwrite<uint64_t[]>(2 * batch.rows)) {}
+        scratch_(std::make_unique_for_overwrite<uint64_t[]>(batch.rows)),
+        row_bits_(std::bit_width(batch.rows)) {}
 
   Rows run() && {
     std::iota(rows_.begin(), rows_.end(), 0);
@@ -124,7 +106,14 @@ class Sorter {
           return static_cast<uint64_t>(int64_t{slot}) ^ kSignBit;
         }
       };
-      for (size_t i = 0; i < rows.size(); ++i) words[i] = word_of(slots[rows[i]]) ^ flip;
+      if (rows.size() < rows_.size()) {
+        for (size_t i = 0; i < rows.size(); ++i) words[i] = word_of(slots[rows[i]]) ^ flip;
+        return;
+      }
+      // Rows that all tie so far are still in their first order.
+      vectorized([=, count = rows.size()] {
+        for (size_t row = 0; row < count; ++row) words[row] = word_of(slots[row]) ^ flip;
+      });
     });
   }
 
@@ -134,8 +123,9 @@ class Sorter {
     if (!has_words(level)) return sort_by_comparing(rows, level.key);
     uint64_t* words = scratch_.get() + begin;
     load_words(rows, level, words);
+    if (std::adjacent_find(words, words + count, std::greater_equal()) == words + count) return;
     if (count > kInsertionRowsMax && !std::is_sorted(words, words + count))
-      return sort_by_radix(begin, count, level);
+      return sort_packed(begin, count, level);
 
     for (size_t i = 1; i < count; ++i) {
       for (size_t at = i; at > 0 && words[at] < words[at - 1]; --at) {
@@ -149,8 +139,8 @@ class Sorter {
     }
   }
 
-  // Sorts by just enough of the words' leading bits to leave few ties, then takes up the ties again.
-  void sort_by_radix(size_t begin, size_t count, Level level) {
+  // If the words vary in more bits than fit beside a row number, ties in the leading ones are taken up again.
+  void sort_packed(size_t begin, size_t count, Level level) {
     uint32_t* rows = rows_.data() + begin;
     uint64_t* items = scratch_.get() + begin;
     const auto [low, high] = vectorized([=] {
@@ -159,25 +149,26 @@ class Sorter {
         range = {std::min(range.first, items[i]), std::max(range.second, items[i])};
       return range;
     });
-    const int width = std::bit_width(high - low);
-    const int bits = std::min({width, static_cast<int>(std::bit_width(count)) + 4, 2 * kDigitBitsMax});
+    const int row_bits = row_bits_;
+    const int dropped_bits = std::max(0, row_bits - std::countl_zero(high - low));
     vectorized([=, low = low] {
-      for (size_t i = 0; i < count; ++i) items[i] = (items[i] - low) >> (width - bits) << 32 | rows[i];
+      for (size_t i = 0; i < count; ++i) items[i] = (items[i] - low) >> dropped_bits << row_bits | rows[i];
     });
-    const uint64_t* sorted = radix_sort(items, items + rows_.size(), count, bits);
+    thread_local const hwy::Sorter sort_integers;
+    sort_integers(items, count, hwy::SortAscending());
     vectorized([=] {
-      for (size_t i = 0; i < count; ++i) rows[i] = static_cast<uint32_t>(sorted[i]);
+      for (size_t i = 0; i < count; ++i) rows[i] = items[i] & ((uint64_t{1} << row_bits) - 1);
     });
 
     // Even entries are the first row of a tie, and odd ones its last.
-    const auto ties_next = [sorted](size_t i) { return (sorted[i] ^ sorted[i + 1]) >> 32 == 0; };
+    const auto ties_next = [=](size_t i) { return (items[i] ^ items[i + 1]) >> row_bits == 0; };
     Rows edges = rows_where(count - 2, [=](size_t i) { return ties_next(i) != ties_next(i + 1); });
     for (uint32_t& edge : edges) ++edge;
     if (ties_next(0)) edges.insert(edges.begin(), 0);
     if (ties_next(count - 2)) edges.push_back(count - 1);
     for (size_t i = 0; i < edges.size(); i += 2) {
       sort(begin + edges[i], edges[i + 1] + 1 - edges[i],
-           bits == width ? after(level, rows[edges[i]]) : level);
+           dropped_bits == 0 ? after(level, rows[edges[i]]) : level);
     }
   }
 
@@ -197,6 +188,7 @@ class Sorter {
   std::span<const SortKey> keys_;
   Rows rows_;
   std::unique_ptr<uint64_t[]> scratch_;
+  int row_bits_;
 };
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr std::string_view kMagic = "Millrace";
+constexpr size_t kWarmedRowsMax = 512 << 10;
 constexpr size_t kWriteBytesMin = 256 << 10;
 constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
 
@@ -24,7 +25,18 @@ struct EncodedColumn {
   }
 };
 
+// Reading in order first lets the processor stream what a gather would miss on line by line.
+void warm(const Bytes& bytes) {
+  constexpr size_t kLineBytes = 64;
+  const volatile char* data = bytes.data();
+  for (size_t at = 0; at < bytes.size(); at += kLineBytes) std::ignore = char{data[at]};
+}
+
 EncodedColumn encode_blocks(const Column& column, std::span<const RowSpan> blocks, bool sorted) {
+  if (column.size() <= kWarmedRowsMax) {
+    warm(column.values);
+    warm(column.nulls);
+  }
   EncodedColumn encoded;
   ColumnBuilder zones(column.type);
   for (const RowSpan rows : blocks) {

@@ -1,6 +1,7 @@
 // Finds a slice's rows by the hash of their key.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -55,6 +56,20 @@ class IdentitySet {
   size_t home(Tag tag) const { return uint64_t{tag} * slots_.size() >> 32; }
 
   std::vector<Slot> slots_;
+};
+
+// A Bloom filter for a few hundred tags.
+class TagFilter {
+ public:
+  void add(IdentitySet::Tag tag) { words_[tag >> 26] |= bits_of(tag); }
+  bool may_hold(IdentitySet::Tag tag) const { return (words_[tag >> 26] & bits_of(tag)) == bits_of(tag); }
+
+ private:
+  static uint64_t bits_of(IdentitySet::Tag tag) {
+    return uint64_t{1} << (tag >> 1 & 63) | uint64_t{1} << (tag >> 7 & 63) | uint64_t{1} << (tag >> 13 & 63);
+  }
+
+  std::array<uint64_t, 64> words_{};
 };
 
 }  // namespace millrace::lsm

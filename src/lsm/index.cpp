@@ -34,14 +34,16 @@ void add_number_zone(const Column& column, ColumnBuilder& zones) {
     constexpr Key kLeast = std::numeric_limits<Key>::min();
     Key low = kMost;
     Key high = kLeast;
-    const auto widen = [&](auto is_null) {
+    const auto widen = [&](auto null_mask) {
       for (size_t i = 0; i < values.size(); ++i) {
+        // A NULL's slot is zero, so setting bits turns it into a value that cannot widen the zone.
         const Key key = ordered(values[i]);
-        low = std::min<Key>(low, is_null(i) ? kMost : key);
-        high = std::max<Key>(high, is_null(i) ? kLeast : key);
+        low = std::min<Key>(low, key | (null_mask(i) & kMost));
+        high = std::max<Key>(high, key | (null_mask(i) & kLeast));
       }
     };
-    nulls.empty() ? widen([](size_t) { return false; }) : widen([nulls](size_t i) { return nulls[i] != 0; });
+    nulls.empty() ? widen([](size_t) { return Key{0}; })
+                  : widen([nulls](size_t i) { return static_cast<Key>(-Key(nulls[i])); });
     return std::pair(low, high);
   });
   if (low > high) return zones.add_nulls(2);

@@ -151,7 +151,7 @@ class MemoryTable::Admission {
   // Leaves only the new rows in the route.
   void decide(Route& route, IdentitySet& set) {
     Held held{*route.slice, route.rows};
-    const Slice::StrayFilter* filter = route.slice == &table_.strays_ ? nullptr : &stray_filter(*route.slice);
+    const TagFilter* filter = route.slice == &table_.strays_ ? nullptr : &stray_filter(*route.slice);
     const size_t size = route.slice->size();
     const std::span<uint32_t> rows = route.rows;
     size_t inserted = 0;
@@ -160,7 +160,7 @@ class MemoryTable::Admission {
       const uint32_t row = rows[i];
       const IdentitySet::Tag tag = tag_of(row);
       IdentitySet::Slot& slot = set.probe(tag, [&](uint32_t other) { return judge(row, held, other); });
-      if (slot.taken() || (filter != nullptr && (*filter)[bit_of(tag)] && judge_by_strays(row))) continue;
+      if (slot.taken() || (filter != nullptr && filter->may_hold(tag) && judge_by_strays(row))) continue;
       const Timestamp time = timestamp(times_[row]);
       if (flushed_.contains(time)) {
         verdicts_[row] = Verdict::kUnknown;
@@ -187,7 +187,6 @@ class MemoryTable::Admission {
   };
 
   IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row - first_row_]); }
-  static size_t bit_of(IdentitySet::Tag tag) { return (tag >> 1) % Slice::StrayFilter().size(); }
 
   // If `row` has the key of the held row `other`, gives it its verdict.
   [[gnu::noinline]] bool judge(uint32_t row, Held& held, size_t other) {
@@ -195,6 +194,10 @@ class MemoryTable::Admission {
     if (stored && !held.rows) held.rows = held.slice.all_rows();
     const Batch& rows = stored ? *held.rows : batch_;
     if (!stored) other = held.joining[other - held.slice.size()];
+    for (const Column& column : rows.columns) {
+      __builtin_prefetch(column.values.data() + other * column.type.width());
+      if (!column.nulls.empty()) __builtin_prefetch(column.nulls.data() + other);
+    }
     for (const uint32_t column : key_) {
       if (compare_values(batch_.columns[column], row, rows.columns[column], other) != 0) return false;
     }
@@ -210,13 +213,13 @@ class MemoryTable::Admission {
   }
 
   // No stray joins a period that has a slice, so this is worked out once.
-  const Slice::StrayFilter& stray_filter(Slice& slice) const {
+  const TagFilter& stray_filter(Slice& slice) const {
     if (slice.stray_filter) return *slice.stray_filter;
     const Batch strays = table_.strays_.all_rows();
-    Slice::StrayFilter& filter = slice.stray_filter.emplace();
+    TagFilter& filter = slice.stray_filter.emplace();
     for (const uint64_t hash :
          hash_rows(strays.take(rows_within(strays.columns[table_.shape_.time], slice.time())), key_)) {
-      filter.set(bit_of(IdentitySet::tag_of(hash)));
+      filter.add(IdentitySet::tag_of(hash));
     }
     return filter;
   }

@@ -7,7 +7,7 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kStepBlocks = 12;
+constexpr size_t kStepBlocks = 8;
 
 }  // namespace
 

@@ -7,7 +7,7 @@
 
 namespace millrace::lsm {
 
-// Each step reads the few blocks that come next in key order, and radix sorts all rows that no unread block
+// Each step reads the few blocks that come next in key order, and sorts all rows that no unread block
 // can precede. Unlike a heap's, its cost per row does not grow with the number of inputs.
 class Merge {
  public:

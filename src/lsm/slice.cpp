@@ -54,7 +54,7 @@ void Slice::copy_staged(Position position, BatchBuilder& out) const {
   const auto staged = marks().subspan(committed_marks_);
   const auto found = std::ranges::lower_bound(staged, position, {}, &Mark::position);
   if (found == staged.end() || found->position != position) return;
-  out.append(columns_.view(), found == staged.begin() ? committed() : found[-1].end, found->end);
+  out.append(all_rows(), found == staged.begin() ? committed() : found[-1].end, found->end);
 }
 
 void Slice::commit(Position position, const Commit& preceding) {
@@ -112,7 +112,7 @@ IdentitySet& Slice::identity(std::span<const uint32_t> key, size_t more, size_t 
   identity_.reserve(std::max(size_ + more, room_for(entered_, size_ + more, expected_rows)));
   if (entered_ == size_) return identity_;
   constexpr size_t kPrefetchRows = 16;
-  const std::vector<uint64_t> hashes = hash_rows(columns_.view().slice(entered_, size_), key);
+  const std::vector<uint64_t> hashes = hash_rows(all_rows().slice(entered_, size_), key);
   for (size_t i = 0; i < hashes.size(); ++i) {
     identity_.prefetch(IdentitySet::tag_of(hashes[std::min(i + kPrefetchRows, hashes.size() - 1)]));
     identity_.insert({IdentitySet::tag_of(hashes[i]), static_cast<uint32_t>(entered_++)});

@@ -1,8 +1,6 @@
 // Rows in memory, in the order of their log positions: first the committed ones, then the staged.
 #pragma once
 
-#include <bitset>
-
 #include "column/builder.h"
 #include "lsm/identity_set.h"
 #include "lsm/manifest.h"
@@ -50,16 +48,15 @@ class Slice {
   void retain(Rows rows, size_t rest, std::span<const Type> types, const Commit& preceding);
 
   SliceView view() const;
-  // With the staged rows.
-  Batch all_rows() const { return columns_.view(); }
+  // With the staged rows. Valid until the next change.
+  Batch all_rows() const { return columns_.borrow(); }
 
   // Holds every row, with room for `more`. The caller enters the rows that it then appends.
   IdentitySet& identity(std::span<const uint32_t> key, size_t more, size_t expected_rows);
   void note_entered(size_t rows) { entered_ += rows; }
 
-  // Which tags the stray rows in this slice's time have, folded. Worked out with the identity set.
-  using StrayFilter = std::bitset<4096>;
-  std::optional<StrayFilter> stray_filter;
+  // Of the stray rows in this slice's time. Dropped with the identity set.
+  std::optional<TagFilter> stray_filter;
   Instant touched;
 
  private:
