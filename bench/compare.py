@@ -14,6 +14,7 @@ from peers import clickhouse, flink, workload
 
 Figures = dict[str, float]
 
+ROOT = Path(__file__).resolve().parents[1]
 STORING = ["clickhouse-replicated"]
 QUERYING = ["clickhouse-shared-views", "clickhouse-as-written", "flink-folded", "flink-as-written"]
 JOBS = ["millrace", *STORING, *QUERYING]
@@ -21,8 +22,8 @@ JOBS = ["millrace", *STORING, *QUERYING]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--millrace", type=Path, default=Path(__file__).parents[1] / "build/release/bin/millrace")
-    parser.add_argument("--flink", type=Path, help="the conda environment that holds Flink; without it, no Flink")
+    parser.add_argument("--millrace", type=Path, default=ROOT / "build/release/bin/millrace")
+    parser.add_argument("--flink", type=Path, help="its conda environment; without it, no Flink")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS)
     parser.add_argument("--seconds", type=int, default=60, help="of event time")
     parser.add_argument("--meters", type=int, default=30_000_000)

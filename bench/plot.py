@@ -28,7 +28,8 @@ def main() -> None:
     for panel, (title, unit, columns) in zip(panels, PANELS):
         for column in columns:
             measured = [row for row in rows if row[column]]
-            panel.plot([float(row["second"]) for row in measured], [float(row[column]) / unit for row in measured],
+            panel.plot([float(row["second"]) for row in measured],
+                       [float(row[column]) / unit for row in measured],
                        "-" if len(measured) > len(rows) / 2 else ".", label=column)
         panel.set_title(title, loc="left", fontsize=10)
         panel.set_ylim(bottom=0)

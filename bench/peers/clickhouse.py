@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from subprocess import DEVNULL
 
 import numpy as np
 
@@ -28,7 +29,8 @@ CONFIG = """<yandex><logger><level>warning</level><log>{home}/log</log></logger>
 <interserver_http_port>{replication_port}</interserver_http_port>
 <path>{home}/data/</path><users_config>users.xml</users_config><default_profile>default</default_profile>
 <timezone>UTC</timezone><mark_cache_size>5368709120</mark_cache_size>
-<merge_tree><old_parts_lifetime>5</old_parts_lifetime><cleanup_delay_period>5</cleanup_delay_period></merge_tree>
+<merge_tree><old_parts_lifetime>5</old_parts_lifetime>
+<cleanup_delay_period>5</cleanup_delay_period></merge_tree>
 <zookeeper><node><host>127.0.0.1</host><port>{keeper_port}</port></node></zookeeper></yandex>"""
 
 
@@ -69,7 +71,8 @@ class Cluster:
         self.processes = processes
 
     def sql(self, statement: str, server: int = 0, data: bytes = b"", settings: str = "") -> str:
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.ports[server], timeout=600)) as link:
+        link = http.client.HTTPConnection("127.0.0.1", self.ports[server], timeout=600)
+        with contextlib.closing(link):
             link.request("POST", "/?" + settings, statement.encode() + b"\n" + data)
             reply = link.getresponse()
             text = reply.read().decode()
@@ -96,7 +99,8 @@ class Cluster:
         while idle_looks < 3:
             time.sleep(0.5)
             idle_looks = 0 if self.busy() else idle_looks + 1
-        return {"records": len(records), "records_per_cpu_second": len(records) / (self.cpu_seconds() - before)}
+        used = self.cpu_seconds() - before
+        return {"records": len(records), "records_per_cpu_second": len(records) / used}
 
 
 @contextlib.contextmanager
@@ -121,7 +125,7 @@ def running(work: Path, base_port: int, servers: int) -> Iterator[Cluster]:
         commands.append(["/usr/sbin/clickhouse-server", f"--config-file={home}/config.xml"])
     try:
         for command in commands:
-            cluster.processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+            cluster.processes.append(subprocess.Popen(command, stdout=DEVNULL, stderr=DEVNULL))
             time.sleep(2 if command[0] == "java" else 0)
         wait_until(lambda: all(cluster.sql("SELECT 1", server) for server in range(servers)))
         yield cluster
@@ -136,8 +140,8 @@ def replicated(workload: Workload, work: Path, base_port: int) -> dict[str, floa
     """Stores every record on three replicas, acknowledged by two, without syncs and without queries."""
     with running(work, base_port, 3) as cluster:
         for server in range(3):
-            cluster.sql(f"CREATE TABLE readings ({SCHEMA}) ENGINE = ReplicatedMergeTree('/readings', 'r{server}') "
-                        "ORDER BY (meter_id, ts)", server)
+            cluster.sql(f"CREATE TABLE readings ({SCHEMA}) "
+                        f"ENGINE = ReplicatedMergeTree('/readings', 'r{server}') ORDER BY (meter_id, ts)", server)
         wait_until(lambda: cluster.sql("SELECT active_replicas FROM system.replicas") == "3")
         result = cluster.load(workload.records, "insert_quorum=2")
         for server in range(3):
@@ -163,7 +167,7 @@ def create_panes(cluster: Cluster, name: str, seconds: int, keys: str, states: l
 
 
 def shared_views(workload: Workload, work: Path, base_port: int) -> dict[str, float]:
-    """Keeps the panes that all 600 queries need in four views. It stores no records, and assembles no window."""
+    """Keeps the panes that all 600 queries need. It stores no records, and assembles no window."""
     load = ["sum(load_kw)", "count(load_kw)", "min(load_kw)", "max(load_kw)"]
     voltage = [aggregate.replace("load_kw", "voltage") for aggregate in load]
     every = [state(aggregate) for aggregate in [*load, *voltage, "count(*)"]]
@@ -175,7 +179,8 @@ def shared_views(workload: Workload, work: Path, base_port: int) -> dict[str, fl
         cluster.sql("CREATE MATERIALIZED VIEW extremes ENGINE = MergeTree ORDER BY ts AS "
                     f"SELECT * FROM readings WHERE {EXTREME}")
         result = cluster.load(workload.records)
-        assert int(cluster.sql("SELECT sumMerge(a0) FROM feeders")) == workload.total_load(len(workload.records))
+        watts = int(cluster.sql("SELECT sumMerge(a0) FROM feeders"))
+        assert watts == workload.total_load(len(workload.records))
         return result
 
 

@@ -17,9 +17,11 @@ MEASURES = {f"{function}_{column}": (function, column)
             for column in ("load_kw", "voltage") for function in ("sum", "count", "min", "max")}
 
 
+def interval(seconds: int) -> str:
+    return f"INTERVAL '{seconds}' SECOND(4)"
+
+
 def windows(table: str, slide: int, size: int) -> str:
-    def interval(seconds: int) -> str:
-        return f"INTERVAL '{seconds}' SECOND" if seconds % 60 else f"INTERVAL '{seconds // 60}' MINUTE"
     if slide == size:
         return f"TABLE(TUMBLE(TABLE {table}, DESCRIPTOR(ts), {interval(size)}))"
     return f"TABLE(HOP(TABLE {table}, DESCRIPTOR(ts), {interval(slide)}, {interval(size)}))"
@@ -34,8 +36,9 @@ def select(query: Query, table: str = "readings") -> str:
 
 def pane_view(name: str, keys: str, more: list[str]) -> str:
     columns = [f"{function}({column}) AS {alias}" for alias, (function, column) in MEASURES.items()]
-    return (f"CREATE VIEW {name} AS SELECT window_time AS ts, {keys}, count(*) AS n, {', '.join(columns + more)} "
-            f"FROM {windows('readings', 10, 10)} GROUP BY window_start, window_end, window_time, {keys}")
+    return (f"CREATE VIEW {name} AS SELECT window_time AS ts, {keys}, count(*) AS n, "
+            f"{', '.join(columns + more)} FROM {windows('readings', 10, 10)} "
+            f"GROUP BY window_start, window_end, window_time, {keys}")
 
 
 def folded_statements(workload: Workload) -> list[str]:
@@ -60,7 +63,8 @@ def folded_statements(workload: Workload) -> list[str]:
         statements.append(select(query, "tariffs" if keys == "tariff" else "feeders"))
     return [*statements,
             select(Query("district_id", ["sum(outages)"], 3600, 3600, "1 = 1", ""), "feeders"),
-            select(Query("district_id, transformer_id", ["sum(load_kw)"], 60, 60, WATCHED, "sum(load_kw) > 500000")),
+            select(Query("district_id, transformer_id", ["sum(load_kw)"], 60, 60, WATCHED,
+                         "sum(load_kw) > 500000")),
             f"SELECT * FROM readings WHERE {EXTREME}"]
 
 
@@ -79,13 +83,16 @@ def run(workload: Workload, work: Path, home: Path, base_port: int, statements: 
         "parallelism.default": 4, "pipeline.object-reuse": "true", "state.backend.type": "hashmap",
         "table.optimizer.agg-phase-strategy": "TWO_PHASE", "table.local-time-zone": "UTC",
         "table.optimizer.reuse-optimize-block-with-digest-enabled": "true", "restart-strategy.type": "none",
-        "execution.checkpointing.interval": "10s", "execution.checkpointing.dir": (work / "checkpoints").as_uri(),
+        "execution.checkpointing.interval": "10s",
+        "execution.checkpointing.dir": (work / "checkpoints").as_uri(),
         "execution.buffer-timeout.interval": "1s", "pekko.ask.timeout": "300s", "heartbeat.timeout": "300s",
         "taskmanager.memory.managed.size": f"{memory_gb}g" if len(statements) > 100 else "2g",
-        "taskmanager.memory.network.min": f"{memory_gb // 8}g", "taskmanager.memory.network.max": f"{memory_gb // 8}g",
+        "taskmanager.memory.network.min": f"{memory_gb // 8}g",
+        "taskmanager.memory.network.max": f"{memory_gb // 8}g",
         "rest.bind-port": base_port, "blob.server.port": base_port + 1,
         **{key: "127.0.0.1" for key in ("rest.address", "rest.bind-address", "jobmanager.bind-host",
-                                        "jobmanager.rpc.address", "taskmanager.bind-host", "taskmanager.host")},
+                                        "jobmanager.rpc.address", "taskmanager.bind-host",
+                                        "taskmanager.host")},
     }
     opens = [f"--add-opens=java.base/java.{package}=ALL-UNNAMED"
              for package in ("lang", "util", "util.concurrent", "io", "nio", "net", "time")]
