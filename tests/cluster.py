@@ -12,6 +12,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -37,8 +38,8 @@ def eventually(check: Callable[[], T], seconds: float = 60) -> T:
 
 def millrace(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end. `options` go to subprocess.run."""
-    done = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True,
-                          **{"timeout": 180, **options})
+    options.setdefault("timeout", 180)
+    done = subprocess.run([str(PROGRAM), *map(str, arguments)], capture_output=True, text=True, **options)
     assert not check or done.returncode == 0, f"millrace {arguments} failed:\n{done.stdout}{done.stderr}"
     return done
 
@@ -46,16 +47,29 @@ def millrace(*arguments: object, check: bool = True, **options: Any) -> subproce
 class Port:
     """A free port, which no other test takes while this object lives."""
 
-    def __init__(self) -> None:
-        for self.number in PORTS:
+    def __init__(self, candidates: Sequence[int] = PORTS) -> None:
+        for number in candidates:
+            self.number = number
             self._claim = socket.socket(socket.AF_UNIX)
             try:
-                self._claim.bind(f"\0millrace-test-port-{self.number}")
-                socket.create_server(("127.0.0.1", self.number)).close()
+                self._claim.bind(f"\0millrace-test-port-{number}")
+                socket.create_server(("127.0.0.1", number)).close()
                 return
             except OSError:
                 self._claim.close()
-        raise RuntimeError(f"no free port in {PORTS}")
+        raise LookupError(f"no free port in {candidates}")
+
+    @staticmethod
+    def block(count: int) -> list[Port]:
+        """Consecutive ports."""
+        for first in reversed(PORTS[:-count:count]):
+            with suppress(LookupError):
+                return [Port([first + offset]) for offset in range(count)]
+        raise LookupError(f"no {count} free ports in {PORTS}")
+
+    def is_open(self) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.number)) == 0
 
     def __del__(self) -> None:
         self._claim.close()
@@ -72,6 +86,17 @@ class Response:
 
     def json(self) -> Any:
         return json.loads(self.body)
+
+
+def fetch(url: str, body: str | bytes | None = None, headers: dict[str, str] | None = None) -> Response:
+    """A GET, or a POST if there is a body."""
+    request = urllib.request.Request(url, body.encode() if isinstance(body, str) else body, headers or {})
+    try:
+        reply = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60)
+    except urllib.error.HTTPError as error:
+        reply = error
+    with reply:
+        return Response(reply.status, dict(reply.headers), reply.read())
 
 
 class Node:
@@ -99,8 +124,7 @@ class Node:
 
     def _listens(self) -> bool:
         self.assert_alive()
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", self.http_port)) == 0
+        return self._ports[-1].is_open()
 
     def assert_alive(self) -> None:
         """Fails if the process has ended without being killed."""
@@ -134,18 +158,11 @@ class Node:
 
     def http(self, path: str, body: str | bytes | None = None,
              headers: dict[str, str] | None = None) -> Response:
-        """A GET, or a POST if there is a body."""
-        data = body.encode() if isinstance(body, str) else body
-        request = urllib.request.Request(self.url + path, data, headers or {})
-        try:
-            reply = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60)
-        except urllib.error.HTTPError as error:
-            reply = error
-        with reply:
-            return Response(reply.status, dict(reply.headers), reply.read())
+        return fetch(self.url + path, body, headers)
 
     def connect(self, **options: Any) -> psycopg.Connection[Any]:
-        return psycopg.connect(self.dsn, **{"autocommit": True, **options})
+        options.setdefault("autocommit", True)
+        return psycopg.connect(self.dsn, **options)
 
     def sql(self, statement: str, **options: Any) -> list[tuple[Any, ...]]:
         """Runs a statement on a new connection. `options` go to connect()."""

@@ -180,6 +180,7 @@ void apply_change(State& state, PutNode put) {
 
 void apply_change(State& state, const SetNodeState& set) {
   NodeDef& node = *existing_node(state, set.node);
+  if (set.state > NodeState::kLost) throw Error(sqlstate::kInvalidParameter, "unknown state for a node");
   if (set.only_from.value_or(node.state) == node.state) node.state = set.state;
 }
 

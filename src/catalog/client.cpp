@@ -42,9 +42,6 @@ State first_state(const std::vector<Inquire::Reply>& founders, const std::option
     if (state.find_node(founder.node.address)) {
       throw Error(sqlstate::kInvalidParameter, "node {} is named twice", founder.node.address);
     }
-    if (founder.secured && !admin) {
-      throw Error(sqlstate::kNotAllowed, "node {} has a secret, so pass --secret-file", founder.node.address);
-    }
     state.nodes.push_back(founder.node);
   }
   state.keeper_history.founders = state.keepers = place_groups(state.nodes, 1, 0).front();
@@ -94,6 +91,9 @@ Task<Result<State>> found_cluster(Rpc& rpc, Founding founding) {
   try {
     co_return co_await found(rpc, founding);
   } catch (const Error& error) {
+    // Only a node that knows of users has this answer for a stranger.
+    if (error.is(sqlstate::kNotAllowed))
+      co_return fail(sqlstate::kDuplicateObject, "a node already belongs to a cluster");
     co_return std::unexpected(error);
   }
 }

@@ -12,7 +12,7 @@ Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration t
 
 struct Founding {
   std::vector<Address> nodes;
-  std::optional<User> admin;  // Required if the nodes have a secret.
+  std::optional<User> admin;
   Duration timeout = 2min;
   // Called every few seconds with a node that has not answered yet.
   std::function<void(const Address&)> on_waiting = [](const Address&) {};
@@ -21,7 +21,7 @@ struct Founding {
 };
 
 // Forms a new cluster, and returns once its catalog has a leader. Waits for the nodes to start, and changes
-// nothing unless all of them are empty.
+// nothing unless all of them are empty: it fails with kDuplicateObject if one is not.
 Task<Result<State>> found_cluster(Rpc& rpc, Founding founding);
 
 }  // namespace millrace::catalog

@@ -17,9 +17,12 @@ Gate::Gate(Rpc& rpc, Service& catalog) : rpc_(rpc), catalog_(catalog) {
 Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Permission> permission) {
   const auto state = catalog_.state();
   if (!state->requires_login()) return "";
-  if (!permission) return fail(sqlstate::kNotAllowed, "that needs the cluster's --secret-file");
-  if (state->cluster == 0)
+  if (state->cluster == 0) {
+    if (!permission)
+      return fail(sqlstate::kWrongPassword, "node {} has a secret, so pass --secret-file", rpc_.self());
     return fail(sqlstate::kUnavailable, "node {} belongs to no cluster yet", rpc_.self());
+  }
+  if (!permission) return fail(sqlstate::kNotAllowed, "only nodes may ask that of a cluster that has users");
   if (const Result<> checked = check_password(*state, credentials); !checked)
     return std::unexpected(checked.error());
   if (state->allows(credentials.user, permission->right, permission->relation)) return credentials.user;

@@ -72,7 +72,6 @@ struct Inquire {
   struct Reply {
     NodeDef node;
     bool empty = false;
-    bool secured = false;
     uint64_t run = 0;  // Tells this process from earlier and later ones.
   };
 

@@ -6,6 +6,8 @@ namespace millrace::catalog {
 namespace {
 
 constexpr Duration kSyncPatience = 2s;
+// Once the catalog is known to be down, each query should not wait to find that out again.
+constexpr Duration kSyncPatienceWhileDown = 200ms;
 constexpr Duration kChangePatience = 8s;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kFoundingTime = 3s;
@@ -44,6 +46,7 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.listen<Update>([this](const Address& from, const Update& update) {
     if (copy_.newest()->cluster == 0) return;
     leader_ = from;
+    is_down_ = false;
     if (!copy_.absorb(update) && !syncing_) tasks_.spawn(run_syncs());
   }));
   tasks_.spawn(keep_in_touch());
@@ -119,8 +122,9 @@ Task<Result<>> ReplicatedService::change(Change change) {
 
 Task<Result<>> ReplicatedService::sync() {
   const Future<Result<>> synced = sync_waiters_.emplace_back(runtime_);
-  const Timer timer = runtime_.after(
-      kSyncPatience, [synced] { synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority")); });
+  const Timer timer = runtime_.after(is_down_ ? kSyncPatienceWhileDown : kSyncPatience, [synced] {
+    synced.set(fail(sqlstate::kUnavailable, "the catalog has no majority"));
+  });
   if (!syncing_) tasks_.spawn(run_syncs());
   co_return co_await synced;
 }
@@ -155,10 +159,12 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
       continue;
     }
     leader_ = asked;
+    is_down_ = false;
     while (state_->version < reply->version) co_await changes_.wait();
     if (reply->refusal) co_return std::unexpected(*reply->refusal);
     co_return {};
   }
+  is_down_ = state_->cluster != 0;
   co_return fail(sqlstate::kUnavailable, "the catalog has no majority");
 }
 
@@ -235,7 +241,7 @@ bool ReplicatedService::is_empty() const {
 
 Task<Inquire::Reply> ReplicatedService::answer(Inquire /*request*/) {
   if (is_empty()) founding_until_ = runtime_.now() + kFoundingTime;
-  co_return Inquire::Reply{options_.self, is_empty(), options_.secured, run_};
+  co_return Inquire::Reply{options_.self, is_empty(), run_};
 }
 
 Task<std::monostate> ReplicatedService::answer(Found request) {

@@ -71,6 +71,7 @@ class ReplicatedService final : public Service {
   Address leader_;  // A guess.
   size_t guesses_ = 0;
   bool has_synced_ = false;
+  bool is_down_ = false;
   bool was_member_ = false;
   bool syncing_ = false;
   std::vector<Future<Result<>>> sync_waiters_;

@@ -1,0 +1,26 @@
+# The runtime and its simulation
+
+## Two pools of workers
+
+Scans and merges should give way to everything else, also within a step. Linux lets an unprivileged thread lower its
+priority but not take it back, so they have threads of their own at niceness 5. As a result they can never occupy the
+workers that flushes and panes need. Within a pool every fourth job is taken by age, so steady scans cannot starve merges.
+
+## The witness is named by address
+
+Naming it after the data directory looks natural, and is unsafe. Run a node in directory A, copy A to B, run it in B,
+and go back to A: the old disk then meets the equally old witness of its path, and passes for current. An address has
+one witness, whichever directory it uses.
+
+## Silence is counted in ticks
+
+A node that was paused wakes to find that it has heard nothing for seconds. Measured by the clock, every peer would
+be suspect and every call would fail, with the answers waiting in its sockets. So silence is five of the node's own
+ticks in a row.
+
+## A crash in the simulation
+
+The code under test cannot be stopped in the middle of a function, yet power must fail between any two writes. So at
+the moment of the crash the machine takes a copy of its disk and drops or tears what was not synced in that. The dying
+process keeps the original, runs to the end of its turn on a disk that still makes sense, and is then destroyed. No
+product code knows about crashes.

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Usage: bundle.sh PROGRAM DIRECTORY
+#
+# Copies the program with the time zones and every library that it loads, except glibc's own. Those cannot be
+# moved, since they must match the machine's loader and name services.
+set -euo pipefail
+program=$1
+root=$2
+
+rm -rf "$root"
+mkdir -p "$root/lib"
+ldd "$program" | grep -oE '/[^ ]+' | grep -vE '/(ld-linux[^/]*|lib(c|m|dl|rt|pthread|resolv))\.so' |
+  xargs cp --dereference --target-directory "$root/lib" "$program"
+cp -r /usr/share/zoneinfo "$root"
+
+cat >"$root/millrace" <<'EOF'
+#!/bin/sh
+root=$(dirname "$(readlink -f "$0")")
+[ -d /usr/share/zoneinfo ] || export TZDIR="$root/zoneinfo"
+LD_LIBRARY_PATH="$root/lib" exec "$root/lib/millrace" "$@"
+EOF
+chmod +x "$root/millrace"

@@ -1,0 +1,65 @@
+#include <fmt/ranges.h>
+
+#include "cli/client.h"
+#include "cli/command.h"
+#include "grid/local_cluster.h"
+#include "runtime/endpoint.h"
+
+namespace millrace::cli {
+namespace {
+
+// A node that ends is reported and left down, since killing one is a good way to try the cluster out.
+Task<> report_deaths(Runtime& runtime, grid::LocalCluster& cluster) {
+  for (size_t running = cluster.addresses().size(); running > 0; co_await sleep(runtime, 250ms)) {
+    for (const size_t node : cluster.reap()) {
+      --running;
+      fmt::print(stderr, "Node {} has ended. Its log ends with:\n{}", cluster.addresses()[node],
+                 cluster.last_words(node));
+    }
+  }
+  throw Error(sqlstate::kUnavailable, "all of the nodes have ended");
+}
+
+int up(grid::LocalCluster::Options options) {
+  const size_t memory_bytes = std::max(usable_memory_bytes() / 2 / options.nodes, size_t{128} << 20);
+  options.node_arguments = {"--memory", std::to_string(memory_bytes)};
+  grid::LocalCluster cluster(options);
+
+  const Address& first = cluster.addresses().front();
+  fmt::print(
+      "A cluster of {} nodes is up, with its data and logs in {}.\n\n"
+      "  psql -h 127.0.0.1 -p {} millrace\n"
+      "  http://{}/\n"
+      "  export MILLRACE_CLUSTER={}\n\n"
+      "Ctrl-C stops it.\n",
+      options.nodes, options.directory.native(), parse_address(grid::sql_address(first))->port,
+      grid::http_address(first), fmt::join(cluster.addresses(), ","));
+  std::fflush(stdout);
+
+  SystemRuntime runtime;
+  runtime.on_interrupt([&] { runtime.stop(); });
+  try {
+    runtime.run(report_deaths(runtime, cluster));
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kCancelled)) throw;
+  }
+  return EXIT_SUCCESS;
+}
+
+const Command kCommand("up", "Start, or restart, a cluster on this machine",
+                       [](CLI::App& app) -> Command::Action {
+                         const auto options = std::make_shared<grid::LocalCluster::Options>("millrace-data");
+                         app.add_option("--nodes", options->nodes, "How many")
+                             ->check(CLI::Range(3, 1000))
+                             ->capture_default_str();
+                         app.add_option("--data", options->directory, "Where they keep their data and logs")
+                             ->capture_default_str();
+                         app.add_option("--base-port", options->base_port,
+                                        "The first node's --listen port; SQL is at +32 and HTTP at +80")
+                             ->check(CLI::Range(1, 60000))
+                             ->capture_default_str();
+                         return [options] { return up(*options); };
+                       });
+
+}  // namespace
+}  // namespace millrace::cli

@@ -1,0 +1,100 @@
+"""The secret between nodes, and logins on the port that the millrace commands use."""
+
+import os
+import ssl
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from cluster import Cluster, Port, eventually, millrace
+
+
+@dataclass
+class Secured:
+    cluster: Cluster
+    secret: Path
+    authority: Path
+    password: str
+
+    def sql(self, statement: str) -> list[tuple[Any, ...]]:
+        return self.cluster[0].sql(statement, user="admin", password=self.password, sslmode="verify-full",
+                                   sslrootcert=str(self.authority))
+
+    def run_as(self, user: str, password: str, *command: object, text: str = "") -> tuple[int, str]:
+        done = millrace(*command, "--cluster", self.cluster.addresses, "--user", user,
+                        "--ca-file", self.authority, check=False, input=text,
+                        env={**os.environ, "MILLRACE_PASSWORD": password})
+        return done.returncode, done.stdout + done.stderr
+
+
+@pytest.fixture
+def secured(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Secured:
+    secret = tmp_path / "secret"
+    secret.write_text(os.urandom(32).hex() + "\n")
+    cluster = make_cluster(3, ["--secret-file", secret])
+    printed = cluster.form("--secret-file", secret)
+    password = printed.split("Password of user admin: ")[1].split()[0]
+    return Secured(cluster, secret, cluster.directory / "millrace-ca.pem", password)
+
+
+@pytest.mark.parametrize("option", ["--listen", "--sql", "--http"])
+def test_no_port_opens_off_loopback_without_a_secret(option: str, tmp_path: Path) -> None:
+    done = millrace("node", "--data", tmp_path, option, f"0.0.0.0:{Port().number}", check=False)
+    assert done.returncode == 1 and "--secret-file" in done.stderr
+
+
+def test_init_needs_the_secret(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    secret, wrong = tmp_path / "secret", tmp_path / "wrong"
+    secret.write_text("the right secret, long enough")
+    wrong.write_text("the wrong secret, long enough")
+    cluster = make_cluster(3, ["--secret-file", secret])
+    for node in cluster.nodes:
+        node.start()
+    assert "--secret-file" in millrace("init", cluster.addresses, check=False).stderr
+    refused = millrace("init", cluster.addresses, "--secret-file", wrong, "--timeout", 1, check=False,
+                       cwd=tmp_path)
+    assert refused.returncode == 1 and "same secret" in refused.stderr
+
+
+def test_commands_need_a_login_or_the_secret(secured: Secured) -> None:
+    assert "--user" in secured.cluster.run("status", check=False).stderr
+    assert "authentication failed" in secured.run_as("admin", "wrong", "status")[1]
+    assert secured.run_as("admin", secured.password, "status", "--wait", 60)[0] == 0
+    secured.cluster.run("status", "--secret-file", secured.secret)
+
+
+def test_rights_are_checked_on_the_native_port(secured: Secured) -> None:
+    secured.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
+    secured.sql("CREATE USER ann PASSWORD 'hers'")
+    row = "id,ts\n1,2024-01-01T00:00:00Z\n"
+    assert "permission denied" in secured.run_as("ann", "hers", "feed", "t", text=row)[1]
+    assert "permission denied" in secured.run_as("ann", "hers", "drain", secured.cluster[0].address)[1]
+    assert secured.sql("SELECT count(*) FROM t") == [(0,)]
+
+    secured.sql("GRANT INSERT ON t TO ann")
+    eventually(lambda: secured.run_as("ann", "hers", "feed", "t", text=row)[0] == 0)
+    assert secured.sql("SELECT count(*) FROM t") == [(1,)]
+
+
+def test_the_authority_vouches_for_every_node_after_a_wipe(secured: Secured) -> None:
+    node = secured.cluster[0]
+    node.wipe()
+    node.start()
+    secured.cluster.run("status", "--secret-file", secured.secret, "--wait", 60)
+    context = ssl.create_default_context(cafile=secured.authority)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    with socket.create_connection(("127.0.0.1", node.http_port)) as plain:
+        context.wrap_socket(plain, server_hostname="localhost").close()
+    assert secured.sql("SELECT 1") == [(1,)]
+
+
+def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:
+    with pytest.raises(psycopg.Error):
+        secured.sql("DROP USER admin")
+    with pytest.raises(psycopg.OperationalError):
+        secured.cluster[0].sql("SELECT 1")
