@@ -24,7 +24,7 @@ def exchange(node: Node, request: bytes) -> bytes:
 
 
 def test_sql_gives_columns_and_exact_values(node: Node) -> None:
-    reply = node.http("/v1/sql", """SELECT 9007199254740993 AS n, 0.1234567890123456789012 AS d, NULL::text AS t,
+    reply = node.http("/v1/sql", """SELECT 9007199254740993 AS n, 0.1234567890123456789012::numeric AS d, NULL::text AS t,
                                            timestamptz '2027-01-05 15:00+01' AS at, '{"a": [1]}'::jsonb AS j""")
     assert json.loads(reply.body, parse_float=Decimal) == {
         "columns": [{"name": "n", "type": "bigint"}, {"name": "d", "type": "numeric"}, {"name": "t", "type": "text"},

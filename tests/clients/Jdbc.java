@@ -61,7 +61,7 @@ public class Jdbc {
   static void subscription(Connection connection, String view, String start) throws SQLException {
     connection.setAutoCommit(false);
     PreparedStatement follow = connection.prepareStatement(
-        "SELECT meter, kw FROM subscribe('" + view + "', emit => 'final', \"from\" => '" + start + "')");
+        "SELECT meter, kw FROM subscribe('" + view + "', emit => 'final', since => '" + start + "')");
     follow.setFetchSize(1);
     for (int use = 0; use < 10; ++use) {
       try (ResultSet rows = follow.executeQuery()) {

@@ -24,7 +24,7 @@ struct Phrase {
 constexpr Phrase kPhrases[] = {
     // What Millrace has none of: policies, statistics objects, publications, inheritance, functions, foreign
     // keys.
-    {"SELECT pol.polname, ___ ORDER BY 1", "SELECT 1 WHERE false"},
+    {"SELECT pol.polname, ___ pol.polrelid = _1 ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT oid, stxrelid ___ ORDER BY nsp, stxname", "SELECT 1 WHERE false"},
     {"SELECT pubname ___ pg_catalog.pg_relation_is_publishable(_1) ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT c.oid::pg_catalog.regclass FROM ___ ORDER BY inhseqno", "SELECT 1 WHERE false"},

@@ -109,7 +109,20 @@ void RowEncoder::write_line(Buffer& out, const Batch& batch, size_t row) const {
   for (size_t index = 0; index < writers_.size(); ++index) {
     if (index > 0) out.put(copy_->delimiter);
     const Column& column = batch.columns[index];
-    column.is_null(row) ? out.append(copy_->null_text) : writers_[index]->write(out, column, row);
+    if (column.is_null(row)) {
+      out.append(copy_->null_text);
+      continue;
+    }
+    const size_t begin = out.size();
+    writers_[index]->write(out, column, row);
+    // Unquoted, these would be read back as NULL and as the end of the data.
+    const std::string_view field = out.view().substr(begin);
+    if (copy_->format == CopyFormat::kCsv &&
+        (field == copy_->null_text || (field == "\\." && writers_.size() == 1))) {
+      const std::string quoted = fmt::format("\"{}\"", field);
+      out.truncate(begin);
+      out.append(quoted);
+    }
   }
   out.put('\n');
 }
