@@ -1,0 +1,141 @@
+// Queries while nodes fail, and their limits.
+#include <gmock/gmock.h>
+
+#include "query/exec/admission.h"
+#include "query/tests/sql_cluster.h"
+
+namespace millrace::query {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+void load(SqlCluster& cluster, int rows) {
+  cluster.sql(
+      "CREATE TABLE t (id bigint, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = "
+      "10)");
+  ASSERT_THAT(cluster.sql(fmt::format("INSERT INTO t SELECT i, now() FROM generate_series(1, {}) i", rows)),
+              ElementsAre(fmt::format("INSERT 0 {}", rows)));
+}
+
+Task<> store_outcome(Session& session, std::string sql, Lines& outcome) {
+  outcome = co_await outcome_of(session, sql);
+}
+
+TEST(Distribution, EachPartitionCountsOnceWheneverANodeDies) {
+  int64_t attempts_failed = 0;
+  for (int seed = 1; seed <= 24; ++seed) {
+    SqlCluster cluster(3, seed);
+    load(cluster, 1000);
+    Lines outcome;
+    TaskScope scope;
+    scope.spawn(store_outcome(cluster[0].session, "SELECT count(*), sum(id) FROM t", outcome));
+    cluster.world.run_for(seed * 500us);
+    if (seed % 2 == 0) {
+      cluster.machine(1).kill();
+    } else {
+      cluster.world.isolate(SqlCluster::address(2));
+    }
+    cluster.world.run_until([&] { return !outcome.empty(); });
+    EXPECT_THAT(outcome, ElementsAre("1000 | 500500")) << "seed " << seed;
+    attempts_failed += cluster.machine(0).runtime().metrics()["query_attempts_failed_total"];
+  }
+  EXPECT_GT(attempts_failed, 0);
+}
+
+TEST(Distribution, AReadWithoutAMajorityFailsInTenSecondsOrWarns) {
+  SqlCluster cluster;
+  load(cluster, 100);
+  cluster.machine(1).kill();
+  cluster.machine(2).pause();
+  const Duration started = cluster.world.elapsed();
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"),
+              ElementsAre(AllOf(StartsWith("ERROR 57P03"), HasSubstr("partition 3"))));
+  EXPECT_LE(cluster.world.elapsed() - started, 10s);
+
+  cluster.sql("SET millrace.allow_incomplete = on");
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), ElementsAre("0", HasSubstr("incomplete")));
+  EXPECT_THAT(cluster.sql("INSERT INTO t VALUES (0, now())"), ElementsAre(StartsWith("ERROR 57P03")));
+  EXPECT_THAT(cluster.sql("SELECT state FROM millrace.nodes ORDER BY node"),
+              ElementsAre("up", "down", "down"));
+}
+
+TEST(Distribution, AReadOnAnotherNodeSeesWhatWasAcknowledged) {
+  SqlCluster cluster(5);
+  load(cluster, 1);
+  cluster.sql("CREATE TABLE names (id int)");
+  for (int i = 2; i < 30; ++i) {
+    cluster.sql(fmt::format("INSERT INTO t VALUES ({}, now())", i), i % 5);
+    cluster.sql(fmt::format("INSERT INTO names VALUES ({})", i), i % 5);
+    EXPECT_THAT(cluster.sql("SELECT count(*) FROM t JOIN names USING (id)", (i + 1) % 5),
+                ElementsAre(std::to_string(i - 1)));
+  }
+}
+
+TEST(Distribution, ALargeResultStreamsWithinALittleMemory) {
+  SqlCluster cluster;
+  load(cluster, 1000);
+  cluster.sql("SET millrace.query_memory = '16MB'");
+  EXPECT_THAT(
+      cluster.sql("SELECT count(*), count(DISTINCT id) FROM (SELECT id, md5((id * 1000 + n)::text) AS digest "
+                  "FROM t, generate_series(1, 800) n OFFSET 0) rows WHERE digest <> ''"),
+      ElementsAre("800000 | 1000"));
+}
+
+TEST(Distribution, AQueryOverItsMemoryLimitFailsAloneAndGivesItBack) {
+  SqlCluster cluster;
+  load(cluster, 1000);
+  cluster.sql("SET millrace.query_memory = '1MB'");
+  const std::string groups =
+      "SELECT count(*) FROM (SELECT id * 1000 + n FROM t, generate_series(1, 300) n GROUP BY 1) g";
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(cluster.sql(groups), ElementsAre(StartsWith("ERROR 53200")));
+  EXPECT_THAT(cluster.sql(groups, 1), ElementsAre("300000"));
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t"), ElementsAre("1000"));
+}
+
+TEST(Distribution, ATimeoutStopsTheWorkOnEveryNode) {
+  SqlCluster cluster;
+  load(cluster, 1000);
+  const size_t idle_bytes = cluster.machine(1).runtime().memory().used_bytes();
+  cluster.sql("SET statement_timeout = '100ms'");
+  EXPECT_THAT(
+      cluster.sql("SELECT sum(a + b) FROM t, generate_series(1, 50000) a, generate_series(1, 50000) b"),
+      ElementsAre(StartsWith("ERROR 57014")));
+  cluster.world.run_for(100ms);
+  EXPECT_LE(cluster.machine(1).runtime().memory().used_bytes(),
+            idle_bytes + 100'000);  // A join's rows take more.
+}
+
+TEST(Distribution, MoreQueriesThanMayRunAllEnd) {
+  SqlCluster cluster;
+  load(cluster, 100);
+  std::list<Session> sessions;
+  std::vector<Lines> outcomes(3 * Admission::kRunningMax);
+  TaskScope scope;
+  for (Lines& outcome : outcomes) {
+    scope.spawn(
+        store_outcome(sessions.emplace_back(cluster[0].queries, "tester"), "SELECT sum(id) FROM t", outcome));
+  }
+  EXPECT_TRUE(
+      cluster.world.run_until([&] { return cluster.machine(0).runtime().metrics()["queries_waiting"] > 0; }));
+  cluster.world.run_until([&] { return scope.size() == 0; });
+  EXPECT_THAT(outcomes, testing::Each(ElementsAre("5050")));
+}
+
+TEST(Distribution, ConcurrentChangesToAReferenceTableAllCount) {
+  SqlCluster cluster;
+  cluster.sql("CREATE TABLE counter (n int)");
+  cluster.sql("INSERT INTO counter VALUES (0)");
+  std::vector<Lines> outcomes(3);
+  TaskScope scope;
+  for (size_t node = 0; node < 3; ++node) {
+    scope.spawn(store_outcome(cluster[node].session, "UPDATE counter SET n = n + 1", outcomes[node]));
+  }
+  cluster.world.run_until([&] { return scope.size() == 0; });
+  EXPECT_THAT(cluster.sql("TABLE counter"), ElementsAre("3"));
+}
+
+}  // namespace
+}  // namespace millrace::query

@@ -1,0 +1,117 @@
+-- Defining stream tables, and what becomes of their records. The clock starts at 2026-01-01 00:00 UTC.
+CREATE TABLE t (id int, ts timestamptz) WITH (event_time = 'ts');
+> ERROR 42P16: a stream table needs a primary key that includes its event time, "ts"
+CREATE TABLE t (id int PRIMARY KEY, ts timestamptz) WITH (event_time = 'ts');
+> ERROR 42P16: a stream table needs a primary key that includes its event time, "ts"
+CREATE TABLE t (id int, ts date, PRIMARY KEY (id, ts)) WITH (event_time = 'ts');
+> ERROR 42P16: the column in event_time must have type timestamp with time zone
+CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (lateness = '1 s');
+> ERROR 42P16: a table with options or partitions needs the option event_time
+CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', latenes = '1 s');
+> ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, open_column, max_ahead, feed_timeout and idle_advance
+CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', retention = '1 month');
+> ERROR 0A000: giving retention in months or years is not supported
+CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) PARTITION BY HASH (n) WITH (event_time = 'ts');
+> ERROR 42P16: PARTITION BY column "n" is not in the primary key
+CREATE TABLE t (id int DEFAULT 1);
+> ERROR 0A000: DEFAULT is not supported
+CREATE TABLE t (id varchar(3));
+> ERROR 0A000: type "varchar" with a length or precision is not supported
+CREATE TABLE t (id int, ts timestamptz, n int, extra jsonb, PRIMARY KEY (id, ts))
+  WITH (event_time = 'ts', lateness = '10 seconds', retention = '7 days', partitions = 3, open_column = 'extra');
+> CREATE TABLE
+CREATE TABLE t (id int);
+> ERROR 42P07: relation "t" already exists
+CREATE TABLE IF NOT EXISTS t (id int);
+> CREATE TABLE
+> WARNING: relation "t" already exists, skipping
+
+INSERT INTO t VALUES (1, '2025-12-31 23:00', 1), (2, '2025-12-31 23:00', 2);
+> INSERT 0 2
+-- A duplicate is as good as saved.
+INSERT INTO t VALUES (1, '2025-12-31 23:00', 1);
+> INSERT 0 1
+INSERT INTO t VALUES (NULL, '2025-12-31 23:00', 1);
+> ERROR 23502: null value in column "id" of relation "t" violates not-null constraint
+CALL seal('t', '2025-12-31 23:30');
+> CALL
+-- The rows that can be saved are, and the rest are set aside.
+INSERT INTO t VALUES (1, '2025-12-31 23:00', 9), (3, '2025-12-31 23:10', 3), (4, '2025-12-31 23:40', 4),
+  (5, '2026-01-02', 5), (6, '2025-01-01', 6);
+> ERROR 22000: 4 rows were set aside (1 late, 1 future, 1 expired, 1 conflict); 1 saved. See t_aside
+SET millrace.on_error = 'aside';
+> SET
+SET millrace.feed = 'north';
+> SET
+INSERT INTO t VALUES (3, '2025-12-31 23:10', 3), (7, '2025-12-31 23:20', 7);
+> INSERT 0 0
+> WARNING: 2 rows were set aside (2 late); 0 saved. See t_aside
+ALTER TABLE t ADD COLUMN note text, SET (lateness = '1 minute'), RESET (retention);
+> ALTER TABLE
+SELECT id, n, note, aside_reason, aside_feed FROM t_aside ORDER BY id;
+> 1 | 9 | NULL | conflict | NULL
+> 3 | 3 | NULL | late | NULL
+> 5 | 5 | NULL | future | NULL
+> 6 | 6 | NULL | expired | NULL
+> 7 | 7 | NULL | late | north
+CALL restate('t', '2025-12-31 23:00', '2025-12-31 23:15');
+> CALL
+SELECT id, n, note FROM t ORDER BY id;
+> 1 | 1 | NULL
+> 2 | 2 | NULL
+> 3 | 3 | NULL
+> 4 | 4 | NULL
+SELECT first(n), last(n) FROM t;
+> 1 | 4
+
+CALL open_feed('t', 'south');
+> CALL
+CALL close_feed('t', 'north');
+> CALL
+SELECT table_name, feed, state, holds_watermark FROM millrace.feeds ORDER BY feed;
+> t | north | closed | f
+> t | south | open | t
+SELECT table_name, watermark, records, partitions, lateness, retention FROM millrace.tables;
+> t | 2025-12-31 23:30:00+00 | 4 | 3 | 00:01:00 | NULL
+SELECT role, count(*) FROM millrace.replicas GROUP BY role ORDER BY role;
+> follower | 6
+> leader | 3
+SELECT node, state FROM millrace.nodes ORDER BY node;
+> n0:1 | up
+> n1:1 | up
+> n2:1 | up
+
+UPDATE t SET n = 0;
+> ERROR 0A000: UPDATE or DELETE on a stream table, which is append-only, is not supported
+ALTER TABLE t SET (partitions = 8);
+> ERROR 0A000: changing a table's partitions is not supported
+ALTER TABLE t DROP COLUMN n;
+> ERROR 0A000: ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table, is not supported
+CALL seal('t');
+> ERROR 42883: the arguments of seal are (table, through)
+CALL seal('u', now());
+> ERROR 42P01: relation "u" does not exist
+
+BEGIN;
+> BEGIN
+SELECT count(*) FROM t;
+> 4
+ROLLBACK;
+> ROLLBACK
+BEGIN;
+> BEGIN
+INSERT INTO t VALUES (8, '2025-12-31 23:50');
+> INSERT 0 1
+ROLLBACK;
+> ERROR 0A000: ROLLBACK cannot undo writes: each was saved when its statement returned
+BEGIN READ ONLY;
+> BEGIN
+INSERT INTO t VALUES (9, '2025-12-31 23:50');
+> ERROR 25006: cannot write in a read-only transaction
+ROLLBACK;
+> ROLLBACK
+DROP TABLE t;
+> DROP TABLE
+DROP TABLE IF EXISTS t;
+> DROP TABLE
+> WARNING: relation "t" does not exist, skipping

@@ -1,0 +1,132 @@
+"""Millrace's answers beside a real PostgreSQL's.
+
+For a longer run, name more seeds: MILLRACE_SQL_SEEDS=100-200 pytest -s tests/sql
+"""
+
+import os
+import re
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+
+import psycopg
+import pytest
+
+from cluster import Cluster
+from postgres import Answer, Connection, ask, running_postgres
+from random_data import TABLES, ZONES, inserts
+from random_queries import Generator
+
+SEEDS = range(*map(int, os.environ.get("MILLRACE_SQL_SEEDS", "0-3").split("-")))
+QUERIES_PER_SEED = 400
+VIEWS_PER_SEED = 25
+FLOAT8 = 701
+
+
+@pytest.fixture(scope="module")
+def postgres_server() -> Iterator[str]:
+    with running_postgres() as server:
+        yield server
+
+
+@pytest.fixture
+def postgres(postgres_server: str) -> Iterator[Connection]:
+    with psycopg.connect(postgres_server, autocommit=True) as connection:
+        connection.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        yield connection
+
+
+@pytest.mark.parametrize("script", sorted(Path(__file__).parent.glob("standard/*.sql")), ids=lambda p: p.stem)
+def test_the_standard_scripts_expect_what_postgres_gives(postgres: Connection, script: Path) -> None:
+    text = re.sub(r"^--.*\n", "", script.read_text(), flags=re.MULTILINE)
+    for statement, written in re.findall(r"(?s:(.*?;))\n((?:>.*\n)+)", text):
+        answer = ask(postgres, re.sub(r"WITH \(event_time.*\)", "", statement))
+        outcome = [f"ERROR {answer.error}"] if answer.error else [" | ".join(row) for row in answer.rows]
+        expected = [re.sub(r"^(ERROR \w+):.*", r"\1", line[2:]) for line in written.splitlines()]
+        assert (outcome or [answer.message]) == expected, statement
+
+
+class Comparison:
+    def __init__(self, millrace: Connection, postgres: Connection) -> None:
+        self.millrace = millrace
+        self.postgres = postgres
+        self.tally: Counter[str] = Counter()
+        self.differences: list[str] = []
+
+    def both(self, statement: str, millrace_only: str = "") -> None:
+        self.millrace.execute(f"{statement} {millrace_only}".encode())
+        self.postgres.execute(statement.encode())
+
+    def check(self, kind: str, ours: str, theirs: str, ordered: bool = False) -> Answer:
+        expected = normalized(ask(self.postgres, theirs), ordered)
+        if expected.error in ("57014", "0A000"):  # Too slow, or a FULL JOIN that it cannot plan.
+            self.tally["beyond PostgreSQL"] += 1
+            return expected
+        actual = normalized(ask(self.millrace, ours), ordered)
+        if actual == expected:
+            self.tally[f"{kind}, same {'error' if actual.error else 'rows' if actual.rows else 'no rows'}"] += 1
+        elif {actual.error, expected.error} == {None, "22003"}:
+            # SQL leaves open whether a value that the result does not need is computed.
+            self.tally["overflow in only one"] += 1
+        else:
+            self.tally["different"] += 1
+            self.differences.append(f"{ours}\n  Millrace:   {summary(actual, expected)}\n"
+                                    f"  PostgreSQL: {summary(expected, actual)}")
+        return actual
+
+
+def normalized(answer: Answer, ordered: bool) -> Answer:
+    """Zero and minus zero are equal, so either may stand for a group or be a minimum."""
+    rows = [tuple("0" if value == "-0" and oid == FLOAT8 else value for value, (_, oid) in zip(row, answer.columns))
+            for row in answer.rows]
+    return Answer(answer.error, answer.columns, rows if ordered else sorted(rows), answer.message)
+
+
+def summary(answer: Answer, other: Answer) -> str:
+    if answer.error:
+        return f"{answer.error} {answer.message}"
+    extra = list(Counter(answer.rows) - Counter(other.rows))
+    return f"{answer.columns if answer.columns != other.columns else ''} {len(answer.rows)} rows, {extra[:3]}"
+
+
+def check_view(compare: Comparison, generator: Generator, name: str, sealed: bool) -> None:
+    query = generator.standing()
+    columns = [column for column, _ in compare.check("windows", query.millrace, query.postgres).columns]
+    if not columns:
+        return
+    compare.millrace.execute(f"CREATE MATERIALIZED VIEW {name} AS {query.millrace}".encode())
+    # A window is not published until the records have come near its end.
+    rows = "@" if sealed else f"(SELECT * FROM @ WHERE window_end <= (SELECT max(ts) FROM {query.table})) begun"
+    for read, ordered in ((f"SELECT {', '.join(columns)} FROM @", False), (generator.view_read(columns), True)):
+        read = read.replace("@", rows)
+        compare.check("view", f"{read.replace('@', name)} /* {query.millrace} */",
+                      read.replace("@", f"({query.postgres}) {name}"), ordered)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, seed: int) -> None:
+    rng = Random(seed)
+    generator = Generator(rng)
+    with shared_cluster[seed % 3].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        postgres.execute("SET statement_timeout = '3s'")
+        millrace.execute("SET statement_timeout = '60s'")
+        for table in TABLES:
+            compare.both(f"DROP TABLE IF EXISTS {table.name} CASCADE")
+            compare.both(table.definition(), table.options)
+            for statement in inserts(rng, table):
+                compare.both(statement)
+        compare.both(f"SET TIME ZONE '{rng.choice(ZONES)}'")
+
+        for _ in range(QUERIES_PER_SEED):
+            ordered = generator.chance(0.3)
+            statement = generator.statement(ordered)
+            compare.check("ad hoc", statement, statement, ordered)
+        for number in range(VIEWS_PER_SEED):
+            if number == VIEWS_PER_SEED // 2:
+                millrace.execute("CALL seal('a', now()); CALL seal('b', now())")
+            check_view(compare, generator, f"v{number}", sealed=number >= VIEWS_PER_SEED // 2)
+    print(f"\nseed {seed}: {dict(sorted(compare.tally.items()))}")
+    if compare.differences:
+        pytest.fail("\n\n".join(sorted(compare.differences, key=len)[:5]), pytrace=False)
