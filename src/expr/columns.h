@@ -18,6 +18,29 @@ Bytes generate(size_t rows, Value value) {
   return out.share();
 }
 
+// Calls `visit(is_null)`, where `is_null(row)` tests `nulls`, which may be null. A loop inside it is compiled
+// for both cases, which it must be to use vector instructions.
+template <class Visit>
+decltype(auto) with_null_test(const char* nulls, Visit&& visit) {
+  if (nulls == nullptr) return visit([](size_t) { return false; });
+  return visit([nulls](size_t row) { return nulls[row] != 0; });
+}
+
+// Null if no row is NULL.
+inline const char* null_flags(const Column& column) {
+  return column.nulls.empty() ? nullptr : column.nulls.data();
+}
+
+// std::min and std::max take references, which keep a loop in vectorized() scalar.
+template <class T>
+T lesser(T a, T b) {
+  return b < a ? b : a;
+}
+template <class T>
+T greater(T a, T b) {
+  return b > a ? b : a;
+}
+
 // A column whose NULLs' slots may hold anything, which this sets to zero.
 Column with_nulls(Column column, Bytes nulls);
 

@@ -14,13 +14,20 @@ constexpr int kQuotientDigitsMin = 16;
 constexpr int kQuotientScaleMax = 1000;
 constexpr double kDigitsPerBit = 0.30103;
 
-bool is_small(const BigInt& value) { return value.is_zero() || msb(abs(value)) < 126; }
+bool is_small(const BigInt& value) {
+  const auto& limbs = value.backend();
+  return limbs.size() == 1 || (limbs.size() == 2 && limbs.limbs()[1] >> 62 == 0);
+}
 
 int count_digits(UInt128 value) {
   const auto high = static_cast<uint64_t>(value >> 64);
   const int bits = high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(value));
   const int guess = bits * 1233 >> 12;
   return guess + (value >= static_cast<UInt128>(kPowersOfTen[guess]) ? 1 : 0);
+}
+
+UInt128 quotient_of(UInt128 a, UInt128 b) {
+  return (a | b) >> 64 == 0 ? static_cast<uint64_t>(a) / static_cast<uint64_t>(b) : a / b;
 }
 
 // PostgreSQL stores numerics in base 10,000, and chooses a quotient's scale from the leading such digits.
@@ -33,8 +40,8 @@ LeadingGroup leading_group(UInt128 digits, int scale) {
   if (digits == 0) return {};
   const int weight = (count_digits(digits) - 1 - scale) >> 2;
   const int shift = weight * 4 + scale;
-  return {weight,
-          static_cast<int>(shift >= 0 ? digits / kPowersOfTen[shift] : digits * kPowersOfTen[-shift])};
+  if (shift <= 0) return {weight, static_cast<int>(digits * kPowersOfTen[-shift])};
+  return {weight, static_cast<int>(quotient_of(digits, kPowersOfTen[shift]))};
 }
 
 LeadingGroup leading_group(const Decimal& value) {
@@ -72,6 +79,10 @@ BigInt power_of_ten(int exponent) {
 }
 
 BigInt divide_rounding(const BigInt& dividend, const BigInt& divisor) {
+  if (is_small(dividend) && is_small(divisor) && divisor.sign() > 0) {
+    const auto by = static_cast<UInt128>(divisor);
+    return BigInt(quotient_of(static_cast<UInt128>(abs(dividend)) + by / 2, by)) * dividend.sign();
+  }
   BigInt quotient;
   BigInt rest;
   divide_qr(dividend, divisor, quotient, rest);
@@ -186,7 +197,8 @@ std::optional<SmallDecimal> try_divide(SmallDecimal a, SmallDecimal b) {
                                    std::max(a.scale, b.scale));
   const int shift = scale + b.scale - a.scale;
   if (scale > kFixedDigitsMax || count_digits(dividend) + shift > kFixedDigitsMax) return std::nullopt;
-  const auto quotient = static_cast<Int128>((dividend * kPowersOfTen[shift] + divisor / 2) / divisor);
+  const auto quotient =
+      static_cast<Int128>(quotient_of(dividend * kPowersOfTen[shift] + divisor / 2, divisor));
   return SmallDecimal{(a.digits < 0) != (b.digits < 0) ? -quotient : quotient, scale};
 }
 

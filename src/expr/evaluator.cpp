@@ -206,9 +206,36 @@ class Interleaver {
   Rows source_;
 };
 
+// `then` where the flag is set, and `otherwise` elsewhere. Not for strings.
+Column blend(const Bytes& flags, const Column& then, const Column& otherwise) {
+  const auto select = [&]<class T>(const Bytes& a, const Bytes& b, T) {
+    return generate<T>(flags.size(),
+                       [flag = flags.data(), x = a.as<T>().data(), y = b.as<T>().data()](size_t row) {
+                         const T first = x[row];
+                         const T second = y[row];
+                         return flag[row] != 0 ? first : second;
+                       });
+  };
+  Column result{then.type, with_slot_type(then.type.layout(), [&](auto slot) {
+                  return select(then.values, otherwise.values, slot);
+                })};
+  if (then.nulls.empty() && otherwise.nulls.empty()) return result;
+  const Bytes none = generate<uint8_t>(flags.size(), [](size_t) { return 0; });
+  result.nulls = select(then.nulls.empty() ? none : then.nulls,
+                        otherwise.nulls.empty() ? none : otherwise.nulls, uint8_t{});
+  return result;
+}
+
+// Whether it is safe, and likely cheaper, to compute all arguments after the first for every row and blend.
+bool can_blend(const Expr& expr) {
+  constexpr size_t kArgsMax = 9;
+  return expr.type.layout() != Layout::kString && expr.args.size() <= kArgsMax &&
+         std::none_of(expr.args.begin() + 1, expr.args.end(), can_fail);
+}
+
 class CaseNode final : public Node {
  public:
-  explicit CaseNode(const Expr& expr) : Node(expr), args_(compile_all(expr.args)) {
+  explicit CaseNode(const Expr& expr) : Node(expr), args_(compile_all(expr.args)), blends_(can_blend(expr)) {
     for (const Expr& arg : expr.args)
       constants_.push_back(arg.is_constant() ? std::optional(repeat(arg)) : std::nullopt);
   }
@@ -223,6 +250,14 @@ class CaseNode final : public Node {
       const size_t count = count_true(taken);
       if (count == batch.rows) return args_[when + 1]->evaluate(batch);
       if (count > 0) break;
+    }
+
+    if (blends_) {
+      Column result = args_.back()->evaluate(batch);
+      for (size_t then = args_.size() - 2; then > when + 1; then -= 2) {
+        result = blend(args_[then - 1]->evaluate(batch).values, args_[then]->evaluate(batch), result);
+      }
+      return blend(taken, args_[when + 1]->evaluate(batch), result);
     }
 
     Interleaver result(type(), batch.rows);
@@ -246,16 +281,24 @@ class CaseNode final : public Node {
   }
 
   std::vector<NodePtr> args_;
+  bool blends_;
   std::vector<std::optional<Column>> constants_;
 };
 
 class CoalesceNode final : public Node {
  public:
-  explicit CoalesceNode(const Expr& expr) : Node(expr), args_(compile_all(expr.args)) {}
+  explicit CoalesceNode(const Expr& expr)
+      : Node(expr), args_(compile_all(expr.args)), blends_(can_blend(expr)) {}
 
   Column evaluate(const Batch& batch) const override {
     Column value = args_[0]->evaluate(batch);
     if (count_true(value.nulls) == 0) return value;
+    if (blends_) {
+      for (size_t next = 1; next < args_.size() && !value.nulls.empty(); ++next) {
+        value = blend(value.nulls, args_[next]->evaluate(batch), value);
+      }
+      return value;
+    }
     Interleaver result(type(), batch.rows);
     Rows left = all_rows(batch.rows);
     for (size_t next = 1;; ++next) {
@@ -268,6 +311,7 @@ class CoalesceNode final : public Node {
 
  private:
   std::vector<NodePtr> args_;
+  bool blends_;
 };
 
 // Compares a quotient of numerics with a constant, as `HAVING avg(x) > 5.2` does. Floating point settles

@@ -12,9 +12,7 @@ namespace {
 
 // Rows are taken this many at a time, so that the intermediate arrays stay in the first-level cache.
 constexpr size_t kChunkRows = 1024;
-constexpr size_t kPrefetchDistance = 16;
-// Tables smaller than this are in cache anyway.
-constexpr size_t kPrefetchSlotsMin = size_t{1} << 15;
+constexpr size_t kPrefetchDistance = 32;
 
 // An array is used while it has at most this many slots for each group, or this many in all.
 constexpr size_t kArraySlotsPerGroup = 32;
@@ -39,17 +37,18 @@ struct Packing {
 // Adds one word to packed keys. False if some value is outside the packing's range.
 template <class T>
 bool pack_word(const T* values, const char* nulls, Packing packing, size_t rows, uint64_t* keys) {
-  return vectorized([=] {
-    uint64_t* __restrict const out = keys;
-    const uint64_t null_code = packing.null_code();
-    uint64_t greatest = 0;
-    for (size_t row = 0; row < rows; ++row) {
-      const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packing.base);
-      const bool is_null = nulls != nullptr && nulls[row] != 0;
-      greatest = std::max(greatest, is_null ? 0 : code);
-      out[row] |= (is_null ? null_code : std::min(code, null_code)) << packing.shift;
-    }
-    return greatest < null_code;
+  return with_null_test(nulls, [&](auto is_null) {
+    return vectorized([=] {
+      uint64_t* __restrict const out = keys;
+      const uint64_t null_code = packing.null_code();
+      uint64_t greatest = 0;
+      for (size_t row = 0; row < rows; ++row) {
+        const uint64_t code = static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(packing.base);
+        greatest = greater(greatest, is_null(row) ? 0 : code);
+        out[row] |= (is_null(row) ? null_code : lesser(code, null_code)) << packing.shift;
+      }
+      return greatest < null_code;
+    });
   });
 }
 
@@ -71,17 +70,24 @@ class GroupTable::Impl {
   void assign(const Batch& keys, Rows& groups) {
     groups.resize(keys.rows);
     if (keys.rows == 0) return;
+    if (types_.empty()) {
+      size_ = 1;
+      std::ranges::fill(groups, 0);
+      return;
+    }
     const Words words = keys_.learn_words(keys);
     Rows added;
     for (size_t begin = 0; begin < keys.rows; begin += kChunkRows) {
       const size_t rows = std::min(kChunkRows, keys.rows - begin);
       Chunk chunk;
-      if (mode_ == Mode::kNone || !prepare(words, begin, rows, chunk) || is_outgrown(rows)) {
+      if (mode_ == Mode::kNone || !prepare(words, begin, rows, chunk) ||
+          (mode_ == Mode::kPacked && suits_array(size_ + rows))) {
         keys_.append(keys, words, added);
         added.clear();
         reorganize(words, rows);
         prepare(words, begin, rows, chunk);
       }
+      if (mode_ != Mode::kArray) reserve_slots(size_ + rows);
       probe(chunk, rows, &groups[begin], [&](size_t row, Place place) {
         added.push_back(static_cast<uint32_t>(begin + row));
         return insert(chunk, row, place);
@@ -92,8 +98,8 @@ class GroupTable::Impl {
   }
 
   void find(const Batch& keys, Rows& groups) const {
-    groups.assign(keys.rows, kNoGroup);
-    if (size_ == 0) return;
+    groups.assign(keys.rows, size_ == 0 ? kNoGroup : 0);
+    if (size_ == 0 || types_.empty()) return;
     const Words words = keys_.known_words(keys);
     for (size_t begin = 0; begin < keys.rows; begin += kChunkRows) {
       const size_t rows = std::min(kChunkRows, keys.rows - begin);
@@ -111,6 +117,9 @@ class GroupTable::Impl {
   struct [[gnu::packed]] Slot {
     uint64_t key = 0;
     uint32_t group = kNoGroup;
+
+    // kNoGroup is all ones, so two of these combine with AND, into no more than the lesser.
+    uint32_t group_if(uint64_t wanted) const { return group | -static_cast<uint32_t>(key != wanted); }
   };
 
   struct Chunk {
@@ -192,26 +201,31 @@ class GroupTable::Impl {
   void probe_slots(const Chunk& chunk, size_t rows, uint32_t* groups, OnMissing on_missing,
                    Confirm confirm) const {
     const Slot* const slots = slots_.data();
-    const size_t mask = slots_.size() - 1;
+    const uint64_t* const keys = chunk.keys.data();
     std::array<uint32_t, kChunkRows + kPrefetchDistance> homes;
-    vectorized([rows, out = homes.data(), keys = chunk.keys.data(), shift = std::countl_zero(mask)] {
-      for (size_t row = 0; row < rows; ++row) out[row] = static_cast<uint32_t>(scramble(keys[row]) >> shift);
+    vectorized([rows, keys, out = homes.data(), mask = slot_mask_] {
+      for (size_t row = 0; row < rows; ++row) out[row] = home_of(keys[row], mask);
     });
     std::fill_n(&homes[rows], kPrefetchDistance, 0);
-    const bool prefetch = mask >= kPrefetchSlotsMin;
+
+    // Most keys are in their home slot or the next, where they are found without a branch to mispredict.
     for (size_t row = 0; row < rows; ++row) {
-      if (prefetch) __builtin_prefetch(&slots[homes[row + kPrefetchDistance]]);
-      for (size_t at = homes[row];; at = (at + 1) & mask) {
-        const Slot slot = slots[at];
-        if (slot.group == kNoGroup) {
-          groups[row] = on_missing(row, at);
-          break;
-        }
-        if (slot.key == chunk.keys[row] && confirm(row, slot.group)) {
-          groups[row] = slot.group;
-          break;
-        }
+      __builtin_prefetch(&slots[homes[row + kPrefetchDistance]]);
+      const Slot* const home = &slots[homes[row]];
+      groups[row] = home[0].group_if(keys[row]) & home[1].group_if(keys[row]);
+    }
+    std::array<uint16_t, kChunkRows> missed;
+    size_t misses = 0;
+    for (size_t row = 0; row < rows; ++row) {
+      missed[misses] = static_cast<uint16_t>(row);
+      misses += groups[row] == kNoGroup || !confirm(row, groups[row]) ? 1 : 0;
+    }
+    for (const size_t row : std::span(missed).first(misses)) {
+      size_t at = homes[row];
+      while (slots[at].group != kNoGroup && (slots[at].key != keys[row] || !confirm(row, slots[at].group))) {
+        at = (at + 1) & slot_mask_;
       }
+      groups[row] = slots[at].group == kNoGroup ? on_missing(row, at) : slots[at].group;
     }
   }
 
@@ -228,31 +242,43 @@ class GroupTable::Impl {
     return group;
   }
 
-  // A small table is kept sparser, since there a collision's mispredicted branch costs more than the memory.
-  static size_t slots_for(size_t groups) {
-    return std::bit_ceil(groups * (groups < kPrefetchSlotsMin ? 4 : 2));
+  // The hash's top bits, so that growing moves the keys in order.
+  static uint32_t home_of(uint64_t key, uint64_t mask) {
+    return static_cast<uint32_t>(scramble(key) >> __builtin_clzll(mask));
   }
 
-  bool is_outgrown(size_t more_rows) const {
-    return mode_ != Mode::kArray && slots_for(size_ + more_rows) > slots_.size();
+  // Keeps the slots at most half full. One more at the end stays empty, to be read as the last one's next.
+  void reserve_slots(size_t groups) {
+    if (2 * groups <= slot_mask_) return;
+    slot_mask_ = std::bit_ceil(2 * groups + 1) - 1;
+    for (const Slot slot : std::exchange(slots_, std::vector<Slot>(slot_mask_ + 2))) {
+      if (slot.group == kNoGroup) continue;
+      size_t at = home_of(slot.key, slot_mask_);
+      while (slots_[at].group != kNoGroup) at = (at + 1) & slot_mask_;
+      slots_[at] = slot;
+    }
+  }
+
+  bool suits_array(size_t groups) const {
+    return bits_ < 32 && size_t{1} << bits_ <= std::max(kArraySlotsFree, groups * kArraySlotsPerGroup);
   }
 
   // Chooses the ranges and the mode afresh, for the stored keys and `words`, and indexes the stored keys.
   void reorganize(const Words& words, size_t more_rows) {
     const Words stored = keys_.stored_words();
-    const int bits = mode_ == Mode::kWide ? INT32_MAX : choose_packings(stored, words);
+    bits_ = choose_packings(stored, words);
     const size_t groups = std::exchange(size_, 0);
-    array_ = {};
-    slots_ = {};
-    wide_keys_.clear();
-    if (bits < 32 &&
-        size_t{1} << bits <= std::max(kArraySlotsFree, (groups + more_rows) * kArraySlotsPerGroup)) {
+    array_ = Rows();
+    slots_ = std::vector<Slot>();
+    slot_mask_ = 0;
+    if (suits_array(groups + more_rows)) {
       mode_ = Mode::kArray;
-      array_.assign(size_t{1} << bits, kNoGroup);
+      array_.assign(size_t{1} << bits_, kNoGroup);
     } else {
-      mode_ = bits <= 64 ? Mode::kPacked : Mode::kWide;
+      // kWide has no ranges, so a table never leaves it.
+      mode_ = bits_ <= 64 ? Mode::kPacked : Mode::kWide;
       width_ = words.size() + (words.size() + 63) / 64;
-      slots_.resize(slots_for(groups + more_rows));
+      reserve_slots(groups + more_rows);
     }
 
     std::array<uint32_t, kChunkRows> ignored;
@@ -298,8 +324,10 @@ class GroupTable::Impl {
 
   Mode mode_ = Mode::kNone;
   std::vector<Packing> packings_;
+  int bits_ = 0;
   Rows array_;
   std::vector<Slot> slots_;
+  uint64_t slot_mask_ = 0;
   size_t width_ = 0;
   std::vector<uint64_t> wide_keys_;
 };

@@ -1,5 +1,6 @@
 #include "expr/json.h"
 
+#include <cctype>
 #include <charconv>
 
 #include "expr/decimal.h"
@@ -89,6 +90,16 @@ size_t count_items(std::string_view value) {
 }
 
 std::optional<std::string_view> member(std::string_view value, std::string_view key) {
+  // A quote after a space or brace and before a letter can only open a string. So in a flat object, as most
+  // are, such a key is found by searching for it.
+  if (value.starts_with('{') && std::isalpha(static_cast<unsigned char>(key[1])) != 0) {
+    const size_t at = value.find(key.substr(1), 2);
+    if (at == std::string_view::npos) return std::nullopt;
+    const std::string_view after = value.substr(at + key.size() - 1);
+    const bool is_key = value[at - 1] == '"' && (at == 2 || value[at - 2] == ' ') && after.starts_with(": ");
+    if (is_key && !value.substr(1, at - 1).contains('{'))
+      return after.substr(2, value_length(after.substr(2)));
+  }
   for (Items items(value); items.next();) {
     if (items.key() == key) return items.value();
   }

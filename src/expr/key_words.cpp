@@ -93,9 +93,16 @@ Word string_word(const Column& column, NumberOf number_of) {
   const auto codes = column.as<uint32_t>();
   std::vector<int32_t> numbers(column.strings.size() <= 4 * codes.size() ? column.strings.size() : 0,
                                kNotYet);
+  if (column.strings.size() * 16 <= codes.size()) {
+    // With so few entries, numbering the unused ones too is cheaper than a test on each row.
+    for (uint32_t code = 0; code < numbers.size(); ++code) numbers[code] = number(code);
+    const auto number_at = [numbers = numbers.data(), codes](size_t row) { return numbers[codes[row]]; };
+    return {with_nulls({kInteger, generate<int32_t>(codes.size(), number_at)}, column.nulls).values,
+            sizeof(int32_t), column.nulls};
+  }
   Buffer out;
   int32_t* const words = out.extend<int32_t>(codes.size());
-  const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
+  const char* const nulls = null_flags(column);
   for (size_t row = 0; row < codes.size(); ++row) {
     if (nulls != nullptr && nulls[row] != 0) {
       words[row] = 0;
@@ -140,17 +147,18 @@ void add_slot_words(const Column& column, Words& words) {
 }  // namespace
 
 void Word::extend_range(int64_t& least, int64_t& greatest) const {
-  std::tie(least, greatest) = visit(0, [&](const auto* words, const char* null) {
-    return vectorized([=, rows = values.size() / width] {
-      int64_t low = least;
-      int64_t high = greatest;
-      for (size_t row = 0; row < rows; ++row) {
-        const int64_t word = words[row];
-        const bool skip = null != nullptr && null[row] != 0;
-        low = std::min(low, skip ? INT64_MAX : word);
-        high = std::max(high, skip ? INT64_MIN : word);
-      }
-      return std::pair(low, high);
+  visit(0, [&](const auto* words, const char* null) {
+    std::tie(least, greatest) = with_null_test(null, [&](auto is_null) {
+      return vectorized([=, rows = values.size() / width] {
+        int64_t low = least;
+        int64_t high = greatest;
+        for (size_t row = 0; row < rows; ++row) {
+          const int64_t word = words[row];
+          low = lesser(low, is_null(row) ? INT64_MAX : word);
+          high = greater(high, is_null(row) ? INT64_MIN : word);
+        }
+        return std::pair{int64_t{low}, int64_t{high}};
+      });
     });
   });
 }

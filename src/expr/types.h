@@ -67,7 +67,9 @@ constexpr Int128 interval_span(Interval value) {
 // An integer that orders as the double does in SQL, except that -0 comes before 0. Its own inverse, on bits.
 inline int64_t ordered_bits(int64_t bits) { return bits ^ ((bits >> 63) & INT64_MAX); }
 inline int64_t ordered_bits(double value) {
-  return ordered_bits(std::bit_cast<int64_t>(value != value ? double{NAN} : value));
+  constexpr auto kNanBits = __builtin_bit_cast(int64_t, double{NAN});
+  const auto bits = __builtin_bit_cast(int64_t, value);
+  return ordered_bits(value != value ? kNanBits : bits);
 }
 
 template <class T>

@@ -18,11 +18,50 @@ T negative(T value) {
   return checked(__builtin_sub_overflow(T{0}, value, &value), value);
 }
 
+// Gives a checked operator on T a path in vector instructions, for batches in which `is_risky(a, b)` is false
+// for every row.
+template <class T, class Operation, class IsRisky>
+void speculate(Overload& overload, Operation operation, IsRisky is_risky) {
+  overload.prepare = [=, prepare_checked = overload.prepare](const Expr& call) -> Kernel {
+    return [=, checked = prepare_checked(call), type = call.type](Operands operands, size_t rows) {
+      const Column risky = vector_binary<T, uint8_t>(kBoolean, operands, rows, is_risky);
+      return risky.values.view().contains('\1') ? checked(operands, rows)
+                                                : vector_binary<T, T>(type, operands, rows, operation);
+    };
+  };
+}
+
+template <class T, class Operation>
+void speculate_integer(Overload& overload, Operation operation) {
+  using Slot = Sql<T>::Slot;
+  using Unsigned = std::make_unsigned_t<Slot>;
+  speculate<Slot>(
+      overload, [](Unsigned a, Unsigned b) { return Operation()(a, b); },
+      [operation](double a, double b) {
+        return __builtin_fabs(operation(a, b)) > 0.99 * static_cast<double>(std::numeric_limits<T>::max());
+      });
+}
+
+template <class Operation>
+void speculate_double(Overload& overload, Operation operation) {
+  constexpr bool kCanUnderflow = Operation()(1.0, 1.0) == 1;
+  speculate<double>(overload, operation, [operation](double a, double b) {
+    const double size = __builtin_fabs(operation(a, b));
+    return !(size < INFINITY) || (kCanUnderflow && size == 0 && a != 0 && b != 0);
+  });
+}
+
 template <class T>
 void add_integer_operators(Registry& registry) {
-  define(registry, "+", [](T a, T b) { return checked(__builtin_add_overflow(a, b, &a), a); });
-  define(registry, "-", [](T a, T b) { return checked(__builtin_sub_overflow(a, b, &a), a); });
-  define(registry, "*", [](T a, T b) { return checked(__builtin_mul_overflow(a, b, &a), a); });
+  speculate_integer<T>(
+      define(registry, "+", [](T a, T b) { return checked(__builtin_add_overflow(a, b, &a), a); }),
+      std::plus());
+  speculate_integer<T>(
+      define(registry, "-", [](T a, T b) { return checked(__builtin_sub_overflow(a, b, &a), a); }),
+      std::minus());
+  speculate_integer<T>(
+      define(registry, "*", [](T a, T b) { return checked(__builtin_mul_overflow(a, b, &a), a); }),
+      std::multiplies());
   const auto by_variable = [](const Expr& call) {
     const Expr& divisor = call.args[1];
     return !divisor.is_constant() || divisor.is_null() || divisor.as<typename Sql<T>::Slot>() <= 0;
@@ -58,17 +97,23 @@ T finite_from(T result, double a, double b) {
 
 template <class A, class B>
 void add_float_operators(Registry& registry) {
-  define(registry, "+", [](A a, B b) { return finite_from(a + b, a, b); });
-  define(registry, "-", [](A a, B b) { return finite_from(a - b, a, b); });
-  define(registry, "*", [](A a, B b) {
+  Overload& plus = define(registry, "+", [](A a, B b) { return finite_from(a + b, a, b); });
+  Overload& minus = define(registry, "-", [](A a, B b) { return finite_from(a - b, a, b); });
+  Overload& times = define(registry, "*", [](A a, B b) {
     if (a * b == 0 && a != 0 && b != 0) errors::float_underflow();
     return finite_from(a * b, a, b);
   });
-  define(registry, "/", [](A a, B b) {
+  Overload& over = define(registry, "/", [](A a, B b) {
     if (b == 0 && a == a) errors::division_by_zero();
     if (a / b == 0 && a != 0 && !std::isinf(b)) errors::float_underflow();
     return finite_from(a / b, a, b);
   });
+  if (plus.result == TypeId::kDouble) {
+    speculate_double(plus, std::plus());
+    speculate_double(minus, std::minus());
+    speculate_double(times, std::multiplies());
+    speculate_double(over, std::divides());
+  }
   if constexpr (std::is_same_v<A, B>) {
     define(registry, "-", [](A a) { return -a; }).never_fails();
     define(registry, "+", [](A a) { return a; }).never_fails();

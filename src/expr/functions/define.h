@@ -248,10 +248,10 @@ Column vector_binary(Type type, Operands operands, size_t rows, Operation operat
   const T* const a = left.column.as<T>().data();
   const T* const b = right.column.as<T>().data();
   Bytes values;
-  if (left.constant) {
-    values = generate<Result>(rows, [=, x = *a, mask = right.index(~size_t{0})](size_t row) {
-      return operation(x, b[row & mask]);
-    });
+  if (left.constant && right.constant) {
+    values = generate<Result>(rows, [=, x = *a, y = *b](size_t) { return operation(x, y); });
+  } else if (left.constant) {
+    values = generate<Result>(rows, [=, x = *a](size_t row) { return operation(x, b[row]); });
   } else if (right.constant) {
     values = generate<Result>(rows, [=, y = *b](size_t row) { return operation(a[row], y); });
   } else {

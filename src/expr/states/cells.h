@@ -70,7 +70,7 @@ std::optional<double> sketch_quantile(std::string_view sketch, double fraction);
 template <class Visit>
 void for_each_value(const Column& column, Visit visit) {
   const size_t rows = column.size();
-  const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
+  const char* const nulls = null_flags(column);
   for (size_t row = 0; row < rows; ++row) {
     if (nulls == nullptr || nulls[row] == 0) visit(row);
   }

@@ -10,9 +10,9 @@ namespace {
 
 template <class Integer>
 void append_integer(std::string& out, Integer value) {
-  for (int shift = 8 * sizeof(Integer) - 8, flip = 0x80; shift >= 0; shift -= 8, flip = 0) {
-    out.push_back(static_cast<char>((value >> shift) ^ flip));
-  }
+  auto bytes = std::bit_cast<std::array<char, sizeof(Integer)>>(std::byteswap(value));
+  bytes[0] ^= '\x80';
+  out.append(bytes.data(), bytes.size());
 }
 
 void append_numeric(std::string& out, std::string_view text) {
@@ -115,7 +115,12 @@ class Champions final : public ObjectCells<Champion> {
 
   void offer(size_t group, const Column& values, std::span<const Column> order, size_t row) {
     challenger_.order.clear();
-    for (const Column& column : order) append_ordered(challenger_.order, column, row);
+    const std::string_view reigning = cells()[group].order;
+    for (const Column& column : order) {
+      append_ordered(challenger_.order, column, row);
+      const int side = challenger_.order.compare(reigning.substr(0, challenger_.order.size()));
+      if (!reigning.empty() && side != 0 && (side > 0) != wants_greatest_) return;
+    }
     challenger_.value = bytes_of(values, row);
     change(group, [&](Champion& champion) { merge_cell(champion, challenger_, Direction::kAdd); });
   }

@@ -33,22 +33,23 @@ class Extremes final : public Cells {
   void update(const Batch& inputs, RowSpan groups) override {
     const Column& column = inputs.columns[0];
     const Slot* const values = column.as<Slot>().data();
-    const char* const nulls = column.nulls.empty() ? nullptr : column.nulls.data();
-    const Bytes offered = generate<Key>(groups.size(), [=, inversion = inversion_](size_t row) {
-      const Key key = to_key(values[row]) ^ inversion;
-      return nulls != nullptr && nulls[row] != 0 ? kNone : key;
+    const Bytes offered = with_null_test(null_flags(column), [&](auto is_null) {
+      return generate<Key>(groups.size(), [=, inversion = inversion_](size_t row) {
+        const Key key = to_key(values[row]) ^ inversion;
+        return is_null(row) ? Key{kNone} : key;
+      });
     });
     const auto offers = offered.as<Key>();
     Key* const keys = keys_.data();
     if (size() == 1) {
       keys[0] = vectorized([offers, before = keys[0]] {
         Key least = before;
-        for (const Key offer : offers) least = std::min(least, offer);
+        for (const Key offer : offers) least = lesser(least, offer);
         return least;
       });
     } else {
       for (size_t row = 0; row < offers.size(); ++row)
-        keys[groups[row]] = std::min(keys[groups[row]], offers[row]);
+        keys[groups[row]] = lesser(keys[groups[row]], offers[row]);
     }
     if constexpr (std::is_same_v<Slot, Key>) note_values_like_none(column, groups);
   }
@@ -56,7 +57,7 @@ class Extremes final : public Cells {
   void merge(const Cells& from, const Mapping& mapping, Direction) override {
     const auto& other = static_cast<const Extremes&>(from);
     vectorized([mapping, keys = keys_.data(), others = other.keys_.data()] {
-      mapping.for_each([=](size_t to, size_t source) { keys[to] = std::min(keys[to], others[source]); });
+      mapping.for_each([=](size_t to, size_t source) { keys[to] = lesser(keys[to], others[source]); });
     });
     if (other.saw_none_.empty()) return;
     saw_none_.resize(size());
@@ -65,12 +66,14 @@ class Extremes final : public Cells {
 
   Column finish() const override {
     const Key* const keys = keys_.data();
-    const uint8_t* const saw = saw_none_.empty() ? nullptr : saw_none_.data();
+    const char* const saw = saw_none_.empty() ? nullptr : saw_none_.data();
     const Column values{type_, generate<Slot>(size(), [keys, inversion = inversion_](size_t group) {
                           return from_key(keys[group] ^ inversion);
                         })};
-    const Bytes nulls = generate<uint8_t>(
-        size(), [=](size_t group) { return keys[group] == kNone && (saw == nullptr || saw[group] == 0); });
+    const Bytes nulls = with_null_test(saw, [&](auto saw_none) {
+      return generate<uint8_t>(size(),
+                               [=](size_t group) { return !saw_none(group) && keys[group] == kNone; });
+    });
     return nulls.view().contains('\1') ? with_nulls(values, nulls) : values;
   }
 
@@ -102,7 +105,7 @@ class Extremes final : public Cells {
   Key inversion_;
   std::vector<Key> keys_;
   // Marks the groups that had a value whose key is kNone. Empty until there is one.
-  std::vector<uint8_t> saw_none_;
+  std::vector<char> saw_none_;
 };
 
 }  // namespace

@@ -109,7 +109,11 @@ struct QuantileSketch {
   size_t heap_bytes() const { return buckets.capacity() * sizeof(Bucket); }
 
   void add(int64_t key, int64_t count) {
-    const auto at = std::ranges::lower_bound(buckets, key, {}, &Bucket::key);
+    // Where values are dense no bucket is missing, so the distance from the last one finds the place.
+    const auto from_last = static_cast<size_t>(buckets.empty() ? 0 : buckets.back().key - key);
+    const bool is_dense = from_last < buckets.size() && buckets.end()[-1 - from_last].key == key;
+    const auto at =
+        is_dense ? buckets.end() - 1 - from_last : std::ranges::lower_bound(buckets, key, {}, &Bucket::key);
     if (at == buckets.end() || at->key != key) {
       buckets.insert(at, {key, count});
     } else if (at->count += count; at->count == 0) {

@@ -143,6 +143,10 @@ class FixedSums final : public Cells {
 
   template <class Slot>
   Column finish_as() const {
+    // The result has room for any 64-bit sum.
+    if (std::is_same_v<Sum, int64_t> && wraps_.empty()) {
+      return {result_, generate<Slot>(size(), [sums = sums_.data()](size_t group) { return sums[group]; })};
+    }
     Buffer out;
     Slot* const slots = out.extend<Slot>(size());
     const Int128 limit = kPowersOfTen[result_ == kBigint ? kFixedDigitsMax : result_.precision];

@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
 
 #include "column/builder.h"
 #include "expr/aggregation.h"
+#include "expr/rewrite.h"
 
 namespace millrace::expr {
 namespace {
@@ -22,7 +24,7 @@ const Expr kMeter = column(5, kBigint);
 const Expr kTime = column(6, kTimestamp);
 const Expr kExtra = column(7, kJsonb);
 
-const std::vector<Batch>& readings() {
+const std::vector<Batch>& all_readings() {
   static const std::vector<Batch> batches = [] {
     std::mt19937_64 random(1);
     std::vector<Batch> made;
@@ -47,10 +49,16 @@ const std::vector<Batch>& readings() {
   return batches;
 }
 
+// Unless `all` is set, a few batches repeat, so that they are in cache as freshly decoded ones are.
+auto readings(bool all = false) {
+  return std::views::iota(size_t{0}, kBatches) |
+         std::views::transform([all](size_t i) -> const Batch& { return all_readings()[all ? i : i % 8]; });
+}
+
 template <class Work>
 void report(std::string_view what, size_t items, Work work) {
   std::chrono::duration<double, std::nano> best = 1h;
-  for (int run = 0; run < 7; ++run) {
+  for (int run = 0; run < 9; ++run) {
     const auto start = std::chrono::steady_clock::now();
     work();
     best = std::min<decltype(best)>(best, std::chrono::steady_clock::now() - start);
@@ -70,7 +78,9 @@ Aggregation aggregate(const std::vector<Expr>& keys, const std::vector<Aggregate
   std::vector<State> states;
   for (const AggregateCall& one : aggregates) plan_aggregate(one, states, 0);
   Aggregation aggregation(keys, states);
-  for (const Batch& batch : readings()) aggregation.add(batch);
+  const bool needs_all =
+      !keys.empty() && (keys[0].type == kBigint || (!states.empty() && states[0].distinct));
+  for (const Batch& batch : readings(needs_all)) aggregation.add(batch);
   return aggregation;
 }
 
@@ -96,7 +106,16 @@ TEST(DISABLED_Speed, Expressions) {
 }
 
 TEST(DISABLED_Speed, Groupings) {
+  std::vector<int64_t> sums(21'000);
+  report("a bare loop of sums[feeder] += load, for scale", kBatches * kBatchRows, [&] {
+    for (const Batch& batch : readings()) {
+      const auto feeders = batch.columns[0].as<int32_t>();
+      const auto loads = batch.columns[2].as<int64_t>();
+      for (size_t row = 0; row < feeders.size(); ++row) sums[feeders[row]] += loads[row];
+    }
+  });
   time_grouping("sum(load)", {}, {{"sum", {kKilowatts}}});
+  time_grouping("sum(load) by district", {kDistrict}, {{"sum", {kKilowatts}}});
   time_grouping("feeder", {kFeeder}, {});
   time_grouping("sum(load) by feeder", {kFeeder}, {{"sum", {kKilowatts}}});
   time_grouping("count(*) by status", {kStatus}, {{"count"}});
@@ -138,11 +157,14 @@ TEST(DISABLED_Speed, MergingAndFinishing) {
   const Aggregation meters = aggregate({call("%", {kMeter, number("500000")})}, {{"avg", {kKilowatts}}});
   const Batch finished = meters.finish();
   report("finish, per group", finished.rows, [&] { meters.finish(); });
-  report("avg(load) > 5.2, per group", finished.rows,
-         [&] { Evaluator(call(">", {mean, number("5.2")})).filter(finished); });
-  report("avg(load), per group", finished.rows, [&] { Evaluator(mean).evaluate(finished); });
-  report("round(avg(load), 2), per group", finished.rows,
-         [&] { Evaluator(call("round", {mean, number("2")})).evaluate(finished); });
+  for (const Expr& output : {call(">", {mean, number("5.2")}), mean, call("round", {mean, number("2")})}) {
+    const Evaluator evaluator(output);
+    report(to_sql(output, std::vector<std::string>{"meter", "count", "sum"}) + ", per group", finished.rows,
+           [&] {
+             for (size_t end = kBatchRows; end <= finished.rows; end += kBatchRows)
+               evaluator.evaluate(finished.slice(end - kBatchRows, end));
+           });
+  }
 }
 
 }  // namespace
