@@ -107,7 +107,8 @@ class Layout {
     for (const size_t node : members) {
       nodes_[node].holds += by;
       for (const size_t peer : members) {
-        if ((nodes_[node].shared[peer] += by) == 0) nodes_[node].shared.erase(peer);
+        nodes_[node].shared[peer] += by;
+        if (nodes_[node].shared[peer] == 0) nodes_[node].shared.erase(peer);
       }
     }
   }

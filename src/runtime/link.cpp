@@ -77,7 +77,7 @@ void Link::connect(const std::vector<tcp::endpoint>& endpoints) {
                         // Dialling a free local port can pick that same port, and so keep its owner out.
                         ErrorCode error;
                         if (socket_.local_endpoint(error) == socket_.remote_endpoint(error)) {
-                          socket_.set_option(Socket::linger(true, 0), error);
+                          std::ignore = socket_.set_option(Socket::linger(true, 0), error);
                           return fail("nothing listens there");
                         }
                         tune(socket_);

@@ -26,7 +26,7 @@ void sync_names(const fs::path& directory) {
 }
 
 // The parent is synced even if the directory exists, since whoever made it may not have got that far.
-const fs::path& make_durably(const fs::path& directory) {
+fs::path make_durably(const fs::path& directory) {
   if (std::error_code error; !fs::exists(directory.parent_path(), error))
     make_durably(directory.parent_path());
   if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) throw_io_error("create", directory.native());

@@ -81,7 +81,8 @@ void Machine::destroy_objects() {
 void Machine::before_disk_operation(bool changes) {
   ++disk_operations_;
   disk_->capacity_bytes = disk_faults.full ? 0 : uint64_t{1} << 40;
-  if (changes && writes_until_power_loss_ > 0 && --writes_until_power_loss_ == 0) return end_process(true);
+  if (changes && writes_until_power_loss_ == 1) return end_process(true);
+  if (changes && writes_until_power_loss_ > 1) --writes_until_power_loss_;
   const double failure_chance = changes ? disk_faults.write_failure_chance : disk_faults.read_failure_chance;
   if (failure_chance > 0 && world_.random().chance(failure_chance)) {
     throw Error(sqlstate::kIo, "input/output error");

@@ -35,11 +35,12 @@ void Inode::sync() {
 void Inode::lose_power(Random& random) {
   if (unsynced_.empty()) return;
   const double loss = 0.5 * static_cast<double>(random.below(3));
-  for (auto undo = unsynced_.rbegin(); undo != unsynced_.rend(); ++undo) {
-    const uint64_t end = undo->offset + undo->bytes.size();
-    for (uint64_t at = undo->offset; at < end;) {
+  for (; !unsynced_.empty(); unsynced_.pop_back()) {
+    const Undo& undo = unsynced_.back();
+    const uint64_t end = undo.offset + undo.bytes.size();
+    for (uint64_t at = undo.offset; at < end;) {
       const uint64_t size = std::min(end - at, kSectorBytes - at % kSectorBytes);
-      if (random.chance(loss)) bytes_.replace(at, size, undo->bytes, at - undo->offset, size);
+      if (random.chance(loss)) bytes_.replace(at, size, undo.bytes, at - undo.offset, size);
       at += size;
     }
   }
