@@ -1,0 +1,197 @@
+#include "window/tests/cluster.h"
+
+#include "partition/clock/client.h"
+
+namespace millrace::window {
+namespace {
+
+std::string key_of(const std::string& line, size_t key_count) {
+  size_t end = 0;
+  for (size_t key = 0; key < key_count; ++key) end = line.find('|', end) + 1;
+  return line.substr(0, end);
+}
+
+}  // namespace
+
+Lines Told::Window::lines() const {
+  Lines lines;
+  for (const auto& [key, line] : rows) lines.push_back(line);
+  std::ranges::sort(lines);
+  return lines;
+}
+
+void Told::take(const Event& event, size_t key_count) {
+  if (event.type == Event::Type::kProgress) {
+    EXPECT_TRUE(parts.empty());
+    final_through = std::max(final_through, event.final_through.value_or(kBeginningOfTime));
+    return;
+  }
+  parts.push_back(event);
+  EXPECT_EQ(event.more, event.cursor.empty());
+  if (event.more) return;
+  if (event.status != Status::kRestated) EXPECT_GT(event.window.end, final_through) << name_of(event.status);
+  if (is_closed(event.status)) final_through = std::max(final_through, event.window.end);
+  cursor = event.cursor;
+
+  Window& window = windows[event.window.end];
+  window.status = event.status;
+  if (is_closed(event.status)) window.rows.clear();
+  for (const Event& part : std::exchange(parts, {})) {
+    for (const std::string& line : lines_of(part.removed)) EXPECT_EQ(window.rows.erase(key_of(line, key_count)), 1);
+    for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
+  }
+}
+
+std::map<Timestamp, Lines> Told::closed() const {
+  std::map<Timestamp, Lines> results;
+  for (const auto& [end, window] : windows) {
+    if (is_closed(window.status) && !window.rows.empty()) results[end] = window.lines();
+  }
+  return results;
+}
+
+std::map<Timestamp, Lines> Told::open() const {
+  std::map<Timestamp, Lines> results;
+  for (const auto& [end, window] : windows) {
+    if (!is_closed(window.status) && !window.rows.empty()) results[end] = window.lines();
+  }
+  return results;
+}
+
+void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions options, size_t memory_bytes) {
+  world.emplace(seed);
+  sim::Machine& laptop = world->add_client();
+  std::vector<Address> addresses;
+  for (size_t node = 0; node < count; ++node) addresses.push_back(fmt::format("n{}:1", node));
+  catalog = catalog::make_local_service(laptop.runtime(), addresses);
+  partition::TableDef def = readings_table();
+  def.options = options;
+  or_throw(world->run(catalog->change(catalog::CreateTable{def, static_cast<uint32_t>(2 * count)})));
+  table = catalog::find(catalog->state()->tables, "readings");
+  router = &route(laptop);
+  client = &laptop.emplace<feed::Client>(*router);
+  for (const Address& address : addresses) {
+    nodes.push_back({&world->add_node(address, {.memory_bytes = memory_bytes})});
+    start(nodes.size() - 1);
+  }
+}
+
+void ClusterTest::TearDown() {
+  for (const Node& node : nodes) node.machine->kill();
+}
+
+partition::Router& ClusterTest::route(sim::Machine& machine) {
+  Rpc& rpc = machine.emplace<Rpc>(machine.runtime());
+  return machine.emplace<partition::Router>(rpc, [this](partition::TableId /*id*/) { return table; });
+}
+
+void ClusterTest::start(size_t node) {
+  sim::Machine& machine = *nodes[node].machine;
+  const bool is_founding = nodes[node].windows == nullptr;
+  if (!is_founding) machine.start();
+  auto& routes = route(machine);
+  auto& groups = machine.emplace<consensus::Host>(routes.rpc());
+  if (is_founding) groups.found();
+  auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
+  auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
+  partitions.update(table);
+  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), *catalog, partitions, routes);
+}
+
+int64_t ClusterTest::metric(std::string_view name) {
+  int64_t total = 0;
+  for (const Node& node : nodes) total += node.machine->runtime().metrics()[name];
+  return total;
+}
+
+ViewPtr ClusterTest::create(const catalog::ViewDef& def, Duration size) {
+  world->run(partition::register_view(*router, table->id, size));
+  or_throw(world->run(catalog->change(catalog::CreateView{def})));
+  return catalog::find(catalog->state()->views, def.name);
+}
+
+const ClusterTest::TestView& ClusterTest::create(ModelView model) {
+  const ViewPtr def = create(model.def(fmt::format("v{}", views.size()), table->id), model.window.size);
+  return views.emplace_back(std::move(model), def);
+}
+
+size_t ClusterTest::merger_of(const ViewPtr& view) {
+  const auto asked = std::ranges::find_if(nodes, [](const Node& node) { return node.machine->running(); });
+  const std::vector<ViewStatus> statuses = world->run(asked->windows->status());
+  const Address merger = std::ranges::find(statuses, view, &ViewStatus::view)->merger;
+  return std::ranges::find(nodes, merger, [](const Node& node) { return node.machine->address(); }) - nodes.begin();
+}
+
+void ClusterTest::write(std::span<const Record> some, std::optional<Timestamp> progress) {
+  feed::Request request = client->begin(table, "north");
+  const std::vector<feed::Outcome> outcomes = world->run(request.write(batch_of(some), 50s));
+  for (size_t i = 0; i < some.size(); ++i) {
+    ASSERT_NE(outcomes[i], feed::Outcome::kUnacknowledged);
+    if (outcomes[i] == feed::Outcome::kSaved || outcomes[i] == feed::Outcome::kDuplicate) records.push_back(some[i]);
+  }
+  using enum feed::Progress::Kind;
+  world->run(request.finish(progress ? feed::Progress{kStated, *progress} : feed::Progress{kUnchanged}));
+}
+
+void ClusterTest::feed_for(Duration duration, size_t records_per_second) {
+  for (const Duration until = world->elapsed() + duration; world->elapsed() < until; world->run_for(500ms)) {
+    std::vector<Record> some;
+    for (size_t i = 0; i < records_per_second / 2; ++i) {
+      some.push_back(random_record(world->random(), world->wall_time() - Duration(world->random().below(8'000'000))));
+    }
+    write(some, world->wall_time() - 8s);
+  }
+}
+
+Timestamp ClusterTest::watermark() { return world->run(partition::read_clock(*router, table->id)).marks.seal(); }
+
+SubscribeRequest ClusterTest::all_views() const {
+  SubscribeRequest request;
+  for (const TestView& view : views) request.views.push_back(view.def);
+  return request;
+}
+
+void ClusterTest::subscribe(size_t node, SubscribeRequest request) {
+  // A new subscription starts its provisional windows from nothing.
+  for (const ViewPtr& view : request.views) {
+    told[view->id].parts.clear();
+    std::erase_if(told[view->id].windows, [](const auto& window) { return !is_closed(window.second.status); });
+  }
+  sim::Machine& machine = *nodes[node].machine;
+  machine.emplace<TaskScope>().spawn(listen(machine.runtime(), nodes[node].windows->subscribe(std::move(request))));
+}
+
+Task<> ClusterTest::listen(Runtime& runtime, std::unique_ptr<Subscription> subscription) {
+  try {
+    while (true) {
+      while (!is_reading) co_await sleep(runtime, 1s);
+      for (const EventPtr& event : co_await subscription->next()) {
+        told[event->view->id].take(*event, from_bytes<ViewPlan>(event->view->plan).keys.size());
+        told[event->view->id].events.push_back(event);
+      }
+    }
+  } catch (const Error& error) {
+    subscription_error = error;
+  }
+}
+
+std::vector<WindowResult> ClusterTest::read(size_t node, ReadRequest request, size_t windows_max) {
+  const std::unique_ptr<Reading> reading = nodes[node].windows->read(std::move(request));
+  std::vector<WindowResult> results;
+  while (results.size() < windows_max) {
+    std::optional<WindowResult> result = world->run(reading->next());
+    if (!result) break;
+    results.push_back(std::move(*result));
+  }
+  return results;
+}
+
+void ClusterTest::expect_finals(const TestView& view, Timestamp after) {
+  const Timestamp closed = Windows(view.model.window).last_ending_by(watermark()).end;
+  const Told& subscriber = told[view.def->id];
+  EXPECT_TRUE(world->run_until([&] { return subscriber.final_through >= closed; }, 5s))
+      << view.def->name << " " << (subscription_error ? subscription_error->message() : "");
+  EXPECT_EQ(subscriber.closed(), view.model.results(records, {after + 1us, closed + 1us})) << view.def->name;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,87 @@
+// Simulated nodes with real partitions and windows, a feed, and subscribers that check what they get.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "catalog/service.h"
+#include "feed/client.h"
+#include "partition/host.h"
+#include "sim/world.h"
+#include "window/service.h"
+#include "window/tests/model.h"
+
+namespace millrace::window {
+
+// What one subscriber has been told of one view.
+struct Told {
+  struct Window {
+    Status status = Status::kProvisional;
+    std::map<std::string, std::string> rows;  // By key.
+    Lines lines() const;
+  };
+
+  // Checks the rules on order as it goes.
+  void take(const Event& event, size_t key_count);
+  // The windows that have rows, by end.
+  std::map<Timestamp, Lines> closed() const;
+  std::map<Timestamp, Lines> open() const;
+
+  std::map<Timestamp, Window> windows;
+  std::vector<Event> parts;  // Of a window whose last message is yet to come.
+  Timestamp final_through = kBeginningOfTime;
+  std::string cursor;
+  std::vector<EventPtr> events;
+};
+
+class ClusterTest : public testing::Test {
+ protected:
+  struct Node {
+    sim::Machine* machine;
+    Service* windows = nullptr;
+  };
+
+  struct TestView {
+    ModelView model;
+    ViewPtr def;
+  };
+
+  void form(size_t nodes = 3, uint64_t seed = 1, partition::TableOptions options = {}, size_t memory_bytes = size_t{256} << 20);
+  void start(size_t node);
+  int64_t metric(std::string_view name);
+
+  const TestView& create(ModelView model);
+  ViewPtr create(const catalog::ViewDef& def, Duration size);
+  size_t merger_of(const ViewPtr& view);
+
+  // Adds those that are saved to `records`.
+  void write(std::span<const Record> some, std::optional<Timestamp> progress);
+  // A feed that is up to 8 s out of order, in real time.
+  void feed_for(Duration duration, size_t records_per_second = 20);
+  Timestamp watermark();
+
+  // It lasts until the node's process ends, and fills in `told`.
+  void subscribe(size_t node, SubscribeRequest request);
+  SubscribeRequest all_views() const;
+  std::vector<WindowResult> read(size_t node, ReadRequest request, size_t windows_max = SIZE_MAX);
+  void expect_finals(const TestView& view, Timestamp after = kBeginningOfTime);
+
+  std::optional<sim::World> world;
+  std::unique_ptr<catalog::Service> catalog;
+  partition::TablePtr table;
+  std::vector<Node> nodes;
+  partition::Router* router = nullptr;
+  feed::Client* client = nullptr;
+  std::deque<TestView> views;
+  std::vector<Record> records;
+  std::map<uint32_t, Told> told;  // By view.
+  std::optional<Error> subscription_error;
+  bool is_reading = true;  // Whether subscribers take their events.
+
+  void TearDown() override;
+
+ private:
+  partition::Router& route(sim::Machine& machine);
+  Task<> listen(Runtime& runtime, std::unique_ptr<Subscription> subscription);
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,120 @@
+// Results while nodes fail.
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr Timestamp kStart = sim::World::kStart;
+
+using Faults = ClusterTest;
+
+TEST_F(Faults, AStandbyFinishesALongWindowWithoutScanningItAgain) {
+  form(4);
+  const TestView& view = create({.window = {5min, 5min}, .keys = {"district"}});
+  world->run_for(1s);
+  const size_t merger = merger_of(view.def);
+  subscribe((merger + 1) % 4, all_views());
+  feed_for(200s);
+  const auto scanned = [&] { return metric("window_records_scanned_total") - nodes[merger].machine->runtime().metrics()["window_records_scanned_total"]; };
+  int64_t before = scanned();
+  nodes[merger].machine->kill();
+  feed_for(20s);
+  EXPECT_LT(scanned() - before, records.size() / 4);
+
+  before = scanned();
+  start(merger);
+  feed_for(20s);
+  EXPECT_LT(metric("window_records_scanned_total") - before, records.size() / 4);
+  feed_for(80s);
+  expect_finals(view);
+  EXPECT_EQ(merger_of(view.def), merger);
+}
+
+TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
+  form(6);
+  const TestView& view = create({.window = {10s, 10s}});
+  // Two replicas of a partition, of which the clock can spare both or one.
+  const auto is_safe = [&](const partition::Replicas& replicas) {
+    return std::ranges::count(table->clock, replicas[0]) + std::ranges::count(table->clock, replicas[1]) < 2;
+  };
+  const partition::Replicas& replicas = *std::ranges::find_if(table->partitions, is_safe);
+  const size_t first = replicas[0][1] - '0';
+  const size_t second = replicas[1][1] - '0';
+  const size_t survivor = replicas[2][1] - '0';
+  subscribe(survivor, all_views());
+  feed_for(35s);
+  nodes[first].machine->kill();
+  nodes[second].machine->kill();
+  world->run_for(10s);
+
+  Told& subscriber = told[view.def->id];
+  EXPECT_EQ(subscriber.windows.rbegin()->second.status, Status::kIncomplete);
+  EXPECT_THAT(subscriber.events.back()->waiting_for, Contains(HasSubstr("partition")));
+  const Duration began = world->elapsed();
+  EXPECT_THROW(read(survivor, {.view = view.def}), Error);
+  EXPECT_LT(world->elapsed() - began, 10s);
+  EXPECT_EQ(read(survivor, {.view = view.def, .descending = true, .allow_incomplete = true}, 1).at(0).status, Status::kIncomplete);
+
+  start(first);
+  world->run_for(10s);
+  EXPECT_EQ(subscriber.windows.rbegin()->second.status, Status::kProvisional);
+  feed_for(20s);
+  expect_finals(view);
+}
+
+TEST_F(Faults, AMergerThatCannotReachALeaderIsPassedOver) {
+  form(6);
+  const TestView& view = create({.window = {10s, 10s}});
+  world->run_for(1s);
+  const size_t merger = merger_of(view.def);
+  subscribe((merger + 1) % 6, all_views());
+  feed_for(20s);
+  world->cut(nodes[merger].machine->address(), nodes[(merger + 3) % 6].machine->address());
+  feed_for(40s);
+  expect_finals(view);
+}
+
+class RandomFaults : public ClusterTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(RandomFaults, EveryFinalComesOnceInOrderAndRight) {
+  form(4, GetParam());
+  sim::Random& random = world->random();
+  for (int i = 0; i < 12; ++i) create(random_view(random));
+  SubscribeRequest request = all_views();
+  request.from = kStart - 1h;
+  size_t home = 0;
+  subscribe(home, request);
+
+  for (int round = 0; round < 10; ++round) {
+    const size_t victim = random.below(nodes.size());
+    sim::Machine& machine = *nodes[victim].machine;
+    const uint64_t fault = random.below(3);
+    if (fault == 0) machine.kill();
+    if (fault == 1) machine.pause();
+    if (fault == 2) world->isolate(machine.address());
+    if (fault == 0 && victim == home) {
+      request.after.clear();
+      for (auto& [id, subscriber] : told) {
+        if (!subscriber.cursor.empty()) request.after.push_back(subscriber.cursor);
+      }
+      subscribe(home = (home + 1) % nodes.size(), request);
+    }
+    feed_for(Duration(random.below(15'000'000)));
+    if (victim != home) {
+      for (const TestView& view : views) expect_finals(view);
+    }
+    if (fault == 0) start(victim);
+    if (fault == 1) machine.resume();
+    world->heal();
+    feed_for(3s + Duration(random.below(8'000'000)));
+  }
+  for (const TestView& view : views) expect_finals(view);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range<uint64_t>(1, 11));
+
+}  // namespace
+}  // namespace millrace::window
