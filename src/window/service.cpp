@@ -4,6 +4,7 @@
 #include "window/delivery/verify.h"
 #include "window/merging/merger.h"
 #include "window/panes/explain.h"
+#include "window/panes/server.h"
 
 namespace millrace::window {
 namespace {
@@ -85,7 +86,8 @@ Task<std::vector<ViewStatus>> Service::status() {
   std::map<ViewId, ViewStatus> statuses;
   for (const auto& [name, view] : state->views) statuses[view->id].view = view;
   std::vector<Task<>> calls;
-  for (const catalog::NodeDef& node : state->nodes) calls.push_back(impl_->add_status_from(node.address, statuses));
+  for (const catalog::NodeDef& node : state->nodes)
+    calls.push_back(impl_->add_status_from(node.address, statuses));
   co_await when_all(impl_->context.runtime, std::move(calls));
 
   std::vector<ViewStatus> by_name;
@@ -100,7 +102,8 @@ std::vector<std::string> Service::explain(const catalog::ViewDef& def) {
     if (other->family == view->family) family.push_back(other);
   }
   if (std::ranges::count(family, view) == 0) family.push_back(view);
-  std::vector<std::string> lines = explain_sharing(view, family, impl_->context.router.table(def.table)->schema);
+  std::vector<std::string> lines =
+      explain_sharing(view, family, impl_->context.router.table(def.table)->schema);
   if (!view->depends_on_window) lines.push_back("  Merger: " + impl_->roster.merger_to_ask(*view));
   return lines;
 }

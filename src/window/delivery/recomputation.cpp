@@ -14,13 +14,18 @@ constexpr uint64_t kSmallChunkRecords = 1 << 24;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 
 Error too_large(const View& view) {
-  return Error(sqlstate::kOutOfMemory, "a window of view \"{}\" has too many groups for the node's memory", view.def->name);
+  return Error(sqlstate::kOutOfMemory, "a window of view \"{}\" has too many groups for the node's memory",
+               view.def->name);
 }
 
 }  // namespace
 
 Recomputation::Recomputation(const Context& context, SharedView view, Options options)
-    : context_(context), view_(std::move(view)), options_(options), chunk_span_(4 * view_->plan.window.slide), charge_(context) {
+    : context_(context),
+      view_(std::move(view)),
+      options_(options),
+      chunk_span_(4 * view_->plan.window.slide),
+      charge_(context) {
   options_.each_alone |= view_->depends_on_window;
 }
 
@@ -34,7 +39,8 @@ void Recomputation::start_over(const SharedView& view) {
 
 void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
   if (missing.empty()) return;
-  if (!options_.allow_incomplete) throw partition::unreachable(*context_.router.table(view_->table()), missing);
+  if (!options_.allow_incomplete)
+    throw partition::unreachable(*context_.router.table(view_->table()), missing);
   std::vector<partition::PartitionId> all;
   std::ranges::set_union(missing_, missing, std::back_inserter(all));
   missing_ = std::move(all);
@@ -42,7 +48,8 @@ void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
 
 Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range) {
   const partition::TablePtr table = context_.router.table(view_->table());
-  Survey found = co_await survey(context_, table->id, partitions_except(*table, missing_), range, {.confirmed = true}, kPatience);
+  Survey found = co_await survey(context_, table->id, partitions_except(*table, missing_), range,
+                                 {.confirmed = true}, kPatience);
   leave_out(std::move(found.missing));
   co_return found.extent;
 }
@@ -52,7 +59,8 @@ Task<TimeRange> Recomputation::skip_empty(TimeRange ends) {
   const Windows& windows = view_->windows;
   const std::optional<TimeRange> records = co_await find_records(windows.covered_by(ends));
   if (!records) co_return {ends.end, ends.end};
-  co_return intersection(ends, {records->begin + 1us, windows.last_starting_by(records->end - 1us).end + 1us});
+  co_return intersection(ends,
+                         {records->begin + 1us, windows.last_starting_by(records->end - 1us).end + 1us});
 }
 
 Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
@@ -62,7 +70,8 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   if (is_empty(ends)) co_return {.rest = ends};
 
   const Duration span = options_.each_alone ? 1us : std::min(chunk_span_, ends.end - ends.begin);
-  const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end} : TimeRange{ends.begin, ends.begin + span});
+  const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end}
+                                                             : TimeRange{ends.begin, ends.begin + span});
   const TimeRange needed = windows.covered_by(some);
   const bool is_one_window = some.end - some.begin == 1us;
   if (view_->depends_on_window) {
@@ -76,21 +85,27 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
     co_await load(needed, marks);
-    const SweepRequest request{some, options_.descending, kChunkWindowsMax, missing_.empty() ? sealed : kBeginningOfTime,
+    const SweepRequest request{some, options_.descending, kChunkWindowsMax,
+                               missing_.empty() ? sealed : kBeginningOfTime,
                                missing_.empty() ? Status::kProvisional : Status::kIncomplete};
-    chunk = co_await offload(context_.runtime, Priority::kScan, [workspace = workspace_, panes = panes_, request] {
-      return workspace->sweeper.sweep(*panes, request);
-    });
-    const bool is_small = panes_->memory_bytes < kSmallChunkBytes && panes_->records_within({}) < kSmallChunkRecords;
+    chunk = co_await offload(context_.runtime, Priority::kScan,
+                             [workspace = workspace_, panes = panes_, request] {
+                               return workspace->sweeper.sweep(*panes, request);
+                             });
+    const bool is_small =
+        panes_->memory_bytes < kSmallChunkBytes && panes_->records_within({}) < kSmallChunkRecords;
     const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
-    if (is_empty(chunk.rest) && (is_small || is_short)) chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+    if (is_empty(chunk.rest) && (is_small || is_short))
+      chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
     should_skip_ = chunk.results.empty();
   } catch (const Error& error) {
     workspace_ = nullptr;
     if (!error.is(sqlstate::kOutOfMemory)) throw;
     chunk_span_ = span / 8 + 1us;
     if (!is_one_window) co_return {.rest = ends};
-    chunk.results.push_back({.window = needed, .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional, .error = error});
+    chunk.results.push_back({.window = needed,
+                             .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
+                             .error = error});
   }
   for (WindowResult& result : chunk.results) annotate(result, marks);
   chunk.rest = left_of(ends, some, chunk.rest, options_.descending);
@@ -102,24 +117,26 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
   held_ = intersection(held_, needed);
   if (is_empty(held_)) held_ = {needed.begin, needed.begin};
   while (held_ != needed) {
-    const TimeRange part = held_.end < needed.end
-                               ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
-                               : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
+    const TimeRange part =
+        held_.end < needed.end
+            ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
+            : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
     std::optional<Pulled> pulled = co_await pull_part(part, marks);
     if (!pulled) {
       if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
       continue;
     }
-    panes_ = co_await offload(context_.runtime, Priority::kScan, [workspace = workspace_, kept = held_, added = std::move(pulled->panes)] {
-      PaneStore& store = workspace->store;
-      store.erase({.end = kept.begin});
-      store.erase({.begin = kept.end});
-      store.collect_garbage();
-      store.add(added);
-      store.compact({}, PaneStore::Joining::kAll);
-      return store.snapshot();
-    });
+    panes_ = co_await offload(context_.runtime, Priority::kScan,
+                              [workspace = workspace_, kept = held_, added = std::move(pulled->panes)] {
+                                PaneStore& store = workspace->store;
+                                store.erase({.end = kept.begin});
+                                store.erase({.begin = kept.end});
+                                store.collect_garbage();
+                                store.add(added);
+                                store.compact({}, {});
+                                return store.snapshot();
+                              });
     held_ = hull(held_, part);
     charge_.set(panes_->memory_bytes);
     if (charge_.is_excessive()) throw too_large(*view_);
@@ -133,15 +150,21 @@ Task<std::optional<Pulled>> Recomputation::pull_part(TimeRange part, const parti
                                    .restated = restated_};
   Pulled pulled;
   try {
-    pulled = co_await pull(context_, {.set = set_, .range = part, .level = level, .left_out = missing_,
-                                      .priority = Priority::kScan, .patience = kPatience});
+    pulled = co_await pull(context_, {.set = set_,
+                                      .range = part,
+                                      .level = level,
+                                      .left_out = missing_,
+                                      .priority = Priority::kScan,
+                                      .patience = kPatience});
   } catch (const Error& error) {
     if (!error.is(kTooMuch)) throw;
     co_return std::nullopt;
   }
   leave_out(pulled.missing);
-  if (!pulled.is_consistent) throw Error(kClockMoved, "a restatement of view \"{}\" is under way", view_->def->name);
-  if (pulled.cutoff > part.begin) throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
+  if (!pulled.is_consistent)
+    throw Error(kClockMoved, "a restatement of view \"{}\" is under way", view_->def->name);
+  if (pulled.cutoff > part.begin)
+    throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
   co_return pulled;
 }
 

@@ -14,9 +14,11 @@ constexpr size_t kCopyBytesMax = size_t{16} << 20;
 
 Error outgrown() { return Error(sqlstate::kOutOfMemory, "it has outgrown its memory"); }
 
-// Where the sealed panes should start: with all that windows need, and as much history as `spare_bytes` holds.
+// Where the sealed panes should start: with all that windows need, and as much history as `spare_bytes`
+// holds.
 Timestamp keep_from(const Panes& panes, TimeRange sealed, size_t spare_bytes) {
-  const std::span<const SharedPane> history = panes.within({.end = panes.set->needed_from(sealed.end - kGrace)});
+  const std::span<const SharedPane> history =
+      panes.within({.end = panes.set->needed_from(sealed.end - kGrace)});
   size_t bytes = 0;
   for (size_t i = history.size(); i-- > 0;) {
     bytes += history[i]->memory_bytes;
@@ -30,8 +32,10 @@ Timestamp keep_from(const Panes& panes, TimeRange sealed, size_t spare_bytes) {
 PaneCopy copy_panes(const Holding& holding, Timestamp through, uint32_t restated) {
   const Panes& panes = *holding.panes;
   const TimeRange sealed = holding.sealed;
-  PaneCopy copy{.restated = holding.restated, .continues = restated == holding.restated && through >= sealed.begin};
-  const Timestamp from = copy.continues ? through : std::max(sealed.begin, panes.set->needed_from(sealed.end - kGrace));
+  PaneCopy copy{.restated = holding.restated,
+                .continues = restated == holding.restated && through >= sealed.begin};
+  const Timestamp from =
+      copy.continues ? through : std::max(sealed.begin, panes.set->needed_from(sealed.end - kGrace));
   copy.range = {panes.across(from).value_or(from), sealed.end};
   size_t bytes = 0;
   Timestamp reached = copy.range.begin;
@@ -56,12 +60,13 @@ Keeper::Keeper(const Context& context, SharedPaneSet set)
 
 template <class Change>
 Task<> Keeper::update(TimeRange sealed, uint32_t restated, Change change) {
-  SharedPanes panes = co_await offload(context_.runtime, Priority::kPane, [store = store_, sealed, change = std::move(change)] {
-    change(*store);
-    store->erase({.end = sealed.begin});
-    store->collect_garbage();
-    return store->snapshot();
-  });
+  SharedPanes panes = co_await offload(context_.runtime, Priority::kPane,
+                                       [store = store_, sealed, change = std::move(change)] {
+                                         change(*store);
+                                         store->erase({.end = sealed.begin});
+                                         store->collect_garbage();
+                                         return store->snapshot();
+                                       });
   holding_ = {std::move(panes), sealed, restated};
   charge_also(other_bytes_);
 }
@@ -130,7 +135,15 @@ Task<std::optional<Pulled>> Keeper::pull_new(Pull request) {
 // Asking first spares the other partitions a scan that would be thrown away.
 Task<> Keeper::check_missing() {
   if (missing_.empty()) co_return;
-  missing_ = (co_await survey(context_, set_->def.table, missing_, {}, {.confirmed = true}, 500ms)).missing;
+  const std::vector<partition::PartitionId> others =
+      partitions_except(*context_.router.table(set_->def.table), missing_);
+  const Pulled nothing = co_await pull(context_, {.set = set_,
+                                                  .range = {kEndOfTime - 1us, kEndOfTime},
+                                                  .level = {.confirmed = true},
+                                                  .left_out = others,
+                                                  .patience = 500ms});
+  missing_.clear();
+  std::ranges::set_difference(nothing.missing, others, std::back_inserter(missing_));
 }
 
 Task<bool> Keeper::seal(Timestamp target, Priority priority) {
@@ -140,8 +153,10 @@ Task<bool> Keeper::seal(Timestamp target, Priority priority) {
   const TimeRange range{from, std::min(target, from + seal_span_)};
   if (holding_.panes->across(range.end)) co_await drop_open_panes();
 
-  std::optional<Pulled> pulled = co_await pull_new(
-      {.range = range, .level = {.sealed_through = range.end, .restated = holding_.restated}, .priority = priority});
+  std::optional<Pulled> pulled =
+      co_await pull_new({.range = range,
+                         .level = {.sealed_through = range.end, .restated = holding_.restated},
+                         .priority = priority});
   if (!pulled) {
     seal_span_ = (range.end - range.begin) / 4;
     if (seal_span_ >= kSealSpanMin) co_return true;
@@ -151,7 +166,8 @@ Task<bool> Keeper::seal(Timestamp target, Priority priority) {
   if (!pulled->missing.empty() || !pulled->is_consistent) co_return false;
   seal_span_ = std::min(seal_span_ * 5 / 4, WindowSpec::kSizeMax);
 
-  const Timestamp whole_from = pulled->cutoff > from ? std::min(pulled->cutoff, range.end) : holding_.sealed.begin;
+  const Timestamp whole_from =
+      pulled->cutoff > from ? std::min(pulled->cutoff, range.end) : holding_.sealed.begin;
   co_await add_sealed(std::move(pulled->panes), {whole_from, range.end});
   co_return true;
 }
@@ -165,8 +181,8 @@ Task<> Keeper::add_sealed(std::vector<PackedPane> panes, TimeRange sealed) {
   co_await update(sealed, holding_.restated, [panes = std::move(panes), added, before](PaneStore& store) {
     store.add(panes);
     // The new panes stay apart from older ones until the next seal, so that a standby copies just them.
-    store.compact(before, PaneStore::Joining::kLikeSizes);
-    store.compact(added, PaneStore::Joining::kAll);
+    store.compact(before, {.only_like_sizes = true});
+    store.compact(added, {});
   });
   if (charge_.is_excessive()) throw outgrown();
 }
@@ -180,10 +196,11 @@ Task<bool> Keeper::refresh() {
                                                     .level = {.confirmed = true},
                                                     .left_out = missing_});
   if (pulled && !pulled->panes.empty()) {
-    co_await update(holding_.sealed, holding_.restated, [panes = std::move(pulled->panes), from](PaneStore& store) {
-      store.add(panes);
-      store.compact({.begin = from}, PaneStore::Joining::kLikeSizesAndRanges);
-    });
+    co_await update(holding_.sealed, holding_.restated,
+                    [panes = std::move(pulled->panes), from](PaneStore& store) {
+                      store.add(panes);
+                      store.compact({.begin = from}, {.only_like_sizes = true, .only_overlapping = true});
+                    });
   }
   if (!pulled || charge_.is_excessive()) {
     co_await drop_open_panes();
@@ -197,7 +214,8 @@ Task<> Keeper::absorb(PaneCopy copy) {
   if (!copy.continues) co_await start_at(copy.range.begin, copy.restated);
   if (copy.range.end <= holding_.sealed.end) co_return;
   if (copy.range.begin < holding_.sealed.begin) co_await start_at(copy.range.begin, copy.restated);
-  if (copy.range.begin < holding_.sealed.end || has_open_panes()) co_await drop_from(copy.range.begin, copy.restated);
+  if (copy.range.begin < holding_.sealed.end || has_open_panes())
+    co_await drop_from(copy.range.begin, copy.restated);
   // One of this keeper's panes reached further back. The next copy will start there.
   if (holding_.sealed.end != copy.range.begin) co_return;
   co_await add_sealed(std::move(copy.panes), {holding_.sealed.begin, copy.range.end});

@@ -91,15 +91,19 @@ void Classifier::add_digits(const Search& search, const Column& values, std::spa
   if (values.type.layout() == Layout::kString) {
     std::vector<std::string_view> constants;
     for (size_t i = 0; i < search.constants.size(); ++i) constants.push_back(search.constants.string(i));
-    const auto digit_of = [&](std::string_view text) { return digits[place_of<std::string_view>(constants, text)]; };
+    const auto digit_of = [&](std::string_view text) {
+      return digits[place_of<std::string_view>(constants, text)];
+    };
     if (values.strings.size() > sums.size()) {
       return add_each(values, null_digit, sums, [&](size_t row) { return digit_of(values.string(row)); });
     }
     std::vector<uint32_t> by_entry(values.strings.size());
-    for (size_t entry = 0; entry < by_entry.size(); ++entry) by_entry[entry] = digit_of(values.strings[entry]);
-    return add_each(values, null_digit, sums, [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) {
-      return lookup[entries[row]];
-    });
+    for (size_t entry = 0; entry < by_entry.size(); ++entry)
+      by_entry[entry] = digit_of(values.strings[entry]);
+    return add_each(values, null_digit, sums,
+                    [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) {
+                      return lookup[entries[row]];
+                    });
   }
   with_slot_type(values.type.layout(), [&]<class T>(T) {
     const std::span<const T> constants = search.constants.as<T>();
@@ -109,7 +113,7 @@ void Classifier::add_digits(const Search& search, const Column& values, std::spa
         const T low = constants.front() - 1;
         const T high = constants.back() + 1;
         return add_each(values, null_digit, sums, [=, lookup = search.digits_by_value.data()](size_t row) {
-          return lookup[std::min(std::max(slots[row], low), high) - low];
+          return lookup[__builtin_elementwise_min(__builtin_elementwise_max(slots[row], low), high) - low];
         });
       }
     }

@@ -31,7 +31,10 @@ PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<
   Buffer cells;
   keys.encode(cells);
   for (const Accumulator& state : states) state.save(cells);
-  return {.range = range, .records = records, .cell_count = static_cast<uint32_t>(keys.rows), .cells = cells.share()};
+  return {.range = range,
+          .records = records,
+          .cell_count = static_cast<uint32_t>(keys.rows),
+          .cells = cells.share()};
 }
 
 std::span<const SharedPane> Panes::within(TimeRange range) const { return starting_in(list, range); }
@@ -129,8 +132,8 @@ void PaneStore::compact(TimeRange range, Joining joining) {
     for (; !runs.empty(); runs.pop_back()) {
       const Run& before = runs.back();
       const TimeRange both = hull(before.range, run.range);
-      if (joining != Joining::kAll && 2 * run.cells < before.cells) break;
-      if (joining == Joining::kLikeSizesAndRanges && run.range.begin >= before.range.end) break;
+      if (joining.only_like_sizes && 2 * run.cells < before.cells) break;
+      if (joining.only_overlapping && run.range.begin >= before.range.end) break;
       if (both != before.range && both.end > set_->between_edges(both.begin).end) break;
       run = {before.first, before.count + run.count, both, std::max(before.cells, run.cells)};
     }

@@ -16,7 +16,8 @@ struct PackedPane {
   Bytes cells;
 };
 
-PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const expr::Accumulator> states);
+PackedPane pack(TimeRange range, uint64_t records, const Batch& keys,
+                std::span<const expr::Accumulator> states);
 
 // The same in a store, which numbers the groups. Several may cover the same stretch, each with other records.
 struct Pane {
@@ -60,8 +61,10 @@ class PaneStore {
   void erase(TimeRange range);
   void start_new_generation() { ++generation_; }
 
-  // Joining only panes of like size means that a cell is copied few times.
-  enum class Joining : uint8_t { kAll, kLikeSizes, kLikeSizesAndRanges };
+  struct Joining {
+    bool only_like_sizes = false;  // So that a cell is copied few times.
+    bool only_overlapping = false;
+  };
   // Joins neighbouring panes that start in `range`, and have no edge between them.
   void compact(TimeRange range, Joining joining);
   // Forgets groups that no pane has any more, once they are the majority.

@@ -1,6 +1,6 @@
 #include "window/panes/pull.h"
 
-#include "window/panes/scan.h"
+#include <cmath>
 
 namespace millrace::window {
 namespace {
@@ -9,183 +9,143 @@ using partition::PartitionId;
 
 // Silence ends a call long before this. It bounds only a scan that makes progress.
 constexpr Duration kScanTimeMax = 1h;
-constexpr size_t kPanesMax = 8192;
-constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
+// With more leaders than this, some of them combine the others' panes on the way.
+constexpr size_t kFanInMax = 16;
+// After this many refusals, a partition's other replicas are asked to fetch its panes, in case only the way
+// from here to its leader is cut.
+constexpr int kDirectTriesMax = 3;
+constexpr Duration kDetourPatience = 300ms;
 
-struct PullPanes {
-  static constexpr std::string_view kName = "window.pull";
+// Collects one answer for each partition of a request.
+class Collector {
+ public:
+  Collector(const Context& context, PullPanes request)
+      : context_(context),
+        request_(std::move(request)),
+        wanted_(std::move(request_.after)),
+        charge_(context) {}
 
-  struct Source {
-    PartitionId partition;
-    uint64_t position;
-    Timestamp cutoff;
-    bool is_consistent;
-  };
+  // Asks the leaders, for as long as `patience` lasts.
+  Task<> ask_leaders(Duration patience, bool may_detour) {
+    std::vector<PartitionId> partitions;
+    for (const auto& [id, position] : wanted_) partitions.push_back(id);
+    std::map<PartitionId, int> tries;
+    const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+      int most_tries = 0;
+      for (const PartitionId id : some) most_tries = std::max(most_tries, ++tries[id]);
+      const bool detours = may_detour && most_tries > kDirectTriesMax && node != context_.rpc.self();
+      return ask(std::move(node), std::move(some), detours ? std::optional(kDetourPatience) : std::nullopt);
+    };
+    co_await partition::scatter(context_.router, request_.table, std::move(partitions), patience, attempt);
+  }
 
-  struct Reply {
-    partition::Redirects redirects;
-    std::vector<Source> sources;
-    std::vector<PackedPane> panes;
-  };
+  // In a large cluster, has about the square root of the leaders gather the rest. `seed` spreads that work.
+  Task<> ask_gatherers(uint64_t seed, Duration patience) {
+    const partition::TablePtr table = context_.router.table(request_.table);
+    std::map<Address, std::vector<PartitionId>> by_leader;
+    for (const auto& [id, position] : wanted_) by_leader[context_.router.leader(*table, id)].push_back(id);
+    if (by_leader.size() <= kFanInMax) co_return;
 
-  partition::TableId table;
-  Bytes set;
-  TimeRange range;
-  TimeRange live;
-  partition::ReadLevel level;
-  std::map<PartitionId, uint64_t> after;
-  Priority priority;
+    const auto count = static_cast<size_t>(std::sqrt(by_leader.size()));
+    std::vector<std::vector<Address>> leaders(count);
+    std::vector<std::vector<PartitionId>> partitions(count);
+    size_t place = 0;
+    for (const auto& [leader, led] : by_leader) {
+      const size_t branch = place++ * count / by_leader.size();
+      leaders[branch].push_back(leader);
+      partitions[branch].insert(partitions[branch].end(), led.begin(), led.end());
+    }
+    std::vector<Task<>> calls;
+    for (size_t branch = 0; branch < count; ++branch) {
+      const std::vector<Address>& nodes = leaders[branch];
+      size_t choice = seed % nodes.size();
+      if (context_.rpc.suspects(nodes[choice])) choice = (choice + 1) % nodes.size();
+      calls.push_back(ask_gatherer(nodes[choice], std::move(partitions[branch]), patience));
+    }
+    co_await when_all(context_.runtime, std::move(calls));
+  }
+
+  PullPanes::Reply finish() {
+    for (const auto& [id, position] : wanted_) reply_.redirects.push_back({id, {}});
+    return std::move(reply_);
+  }
+
+ private:
+  Task<> ask_gatherer(Address node, std::vector<PartitionId> partitions, Duration patience) {
+    const Result<partition::Redirects> left = co_await ask(std::move(node), std::move(partitions), patience);
+    if (!left && !left.error().is(sqlstate::kUnavailable)) throw Error(left.error());
+  }
+
+  // With `patience`, the node is to gather.
+  Task<Result<partition::Redirects>> ask(Address node, std::vector<PartitionId> partitions,
+                                         std::optional<Duration> patience) {
+    PullPanes message = request_;
+    message.after.clear();
+    for (const PartitionId id : partitions) message.after[id] = wanted_.at(id);
+    Result<PullPanes::Reply> reply =
+        co_await (patience ? context_.rpc.call(node, GatherPanes{message, *patience}, kScanTimeMax)
+                           : context_.rpc.call(node, message, kScanTimeMax));
+    if (!reply) co_return std::unexpected(reply.error());
+    for (const PullPanes::Source& source : reply->sources) wanted_.erase(source.partition);
+    std::ranges::move(reply->sources, std::back_inserter(reply_.sources));
+    std::ranges::move(reply->panes, std::back_inserter(reply_.panes));
+    charge_.set(reply_.bytes());
+    if (charge_.is_excessive()) co_return std::unexpected(too_much());
+    co_return std::move(reply->redirects);
+  }
+
+  const Context& context_;
+  PullPanes request_;
+  std::map<PartitionId, uint64_t> wanted_;
+  PullPanes::Reply reply_;
+  Charge charge_;
 };
 
-struct SurveyRecords {
-  static constexpr std::string_view kName = "window.survey";
-
-  struct Reply {
-    partition::Redirects redirects;
-    std::optional<TimeRange> extent;
-  };
-
-  partition::TableId table;
-  std::vector<PartitionId> partitions;
-  TimeRange range;
-  partition::ReadLevel level;
-};
-
-void widen(std::optional<TimeRange>& extent, std::optional<TimeRange> part) {
-  if (part && !is_empty(*part)) extent = hull(extent.value_or(*part), *part);
-}
-
-size_t packed_bytes(std::span<const PackedPane> panes) {
-  size_t bytes = 0;
-  for (const PackedPane& pane : panes) bytes += pane.cells.size();
-  return bytes;
-}
-
-Error too_much() { return Error(kTooMuch, "the panes do not fit in memory"); }
-
-// The catalog may not have told this node of a new table yet.
-uint32_t event_time_of(const Context& context, partition::TableId table) {
-  try {
-    return context.router.table(table)->event_time;
-  } catch (const Error& error) {
-    throw Error(sqlstate::kUnavailable, "{}", error.message());
-  }
-}
-
-Task<> run_scan(const Context& context, std::shared_ptr<Scan> scan, Priority priority, std::vector<PackedPane>& panes) {
-  struct Progress {
-    size_t memory_bytes;
-    std::optional<std::vector<PackedPane>> panes;
-  };
-  Charge charge(context);
-  Progress progress;
-  while (!progress.panes) {
-    try {
-      progress = co_await offload(context.runtime, priority, [scan]() -> Progress {
-        const bool more = scan->step();
-        if (scan->pane_count() > kPanesMax) throw too_much();
-        if (more) return {scan->memory_bytes()};
-        return {0, scan->packed()};
-      });
-    } catch (const Error& error) {
-      // The replica steps aside to be repaired, and another leader will answer.
-      if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
-      throw Error(sqlstate::kUnavailable, "{}", error.message());
-    }
-    charge.set(progress.memory_bytes);
-    if (charge.is_excessive()) throw too_much();
-  }
-  context.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
-  std::ranges::move(*progress.panes, std::back_inserter(panes));
-}
-
-Task<PullPanes::Reply> answer(const Context& context, PullPanes request) {
-  std::vector<PartitionId> ids;
-  for (const auto& [id, position] : request.after) ids.push_back(id);
-  partition::Views views = co_await context.partitions.read(request.table, std::move(ids), request.level);
-  PullPanes::Reply reply{std::move(views.redirected)};
-  if (views.served.empty()) co_return reply;
-
-  const auto plan = std::make_shared<ScanPlan>(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(request.set)),
-                                               event_time_of(context, request.table), request.range, request.live);
-  // Each scan returns cells of its own, so only history, which is long, is spread over the workers.
-  const size_t scan_count = request.priority == Priority::kScan ? context.runtime.worker_count() : 1;
-  std::vector<std::vector<std::unique_ptr<lsm::Cursor>>> cursors(std::clamp<size_t>(scan_count, 1, views.served.size()));
-  for (const partition::View& view : views.served) {
-    const partition::Header& header = view.header;
-    lsm::ScanSpec spec = plan->spec();
-    if (const uint64_t after = request.after[view.partition]; after > 0) {
-      if (!view.records.can_scan_after(after, request.range)) throw Error(kPositionLost, "the records have been flushed");
-      spec.after = after;
-    }
-    std::ranges::move(view.records.scan(spec), std::back_inserter(cursors[reply.sources.size() % cursors.size()]));
-    const bool is_restating = header.restating && header.restating->overlaps(request.range);
-    reply.sources.push_back({view.partition, view.position, header.cutoff,
-                             header.restated == request.level.restated && !is_restating});
-  }
-  views.served.clear();
-
-  std::vector<Task<>> scans;
-  for (auto& share : cursors) {
-    if (share.empty()) continue;
-    scans.push_back(run_scan(context, std::make_shared<Scan>(plan, std::move(share)), request.priority, reply.panes));
-  }
-  co_await when_all(context.runtime, std::move(scans));
-  if (packed_bytes(reply.panes) > kReplyBytesMax) throw too_much();
-  co_return reply;
-}
-
-Task<SurveyRecords::Reply> answer(const Context& context, SurveyRecords request) {
-  partition::Views views = co_await context.partitions.read(request.table, request.partitions, request.level);
-  SurveyRecords::Reply reply{std::move(views.redirected)};
-  for (const partition::View& view : views.served) {
-    const std::optional<TimeRange> extent = view.records.extent(request.range);
-    if (extent) widen(reply.extent, intersection(*extent, request.range));
-  }
-  co_return reply;
-}
-
-void count_arrival(Metrics& metrics, std::span<const PackedPane> panes) {
+void count_arrival(Metrics& metrics, const PullPanes::Reply& reply) {
   int64_t cells = 0;
-  for (const PackedPane& pane : panes) cells += pane.cell_count;
+  for (const PackedPane& pane : reply.panes) cells += pane.cell_count;
   metrics["window_cells_merged_total"] += cells;
-  metrics["window_bytes_merged_total"] += packed_bytes(panes);
+  metrics["window_bytes_merged_total"] += reply.bytes();
 }
 
 }  // namespace
 
-std::vector<PartitionId> partitions_except(const partition::TableDef& table, std::span<const PartitionId> left_out) {
+std::vector<PartitionId> partitions_except(const partition::TableDef& table,
+                                           std::span<const PartitionId> left_out) {
   std::vector<PartitionId> partitions = table.partition_ids();
   std::erase_if(partitions, [&](PartitionId id) { return std::ranges::binary_search(left_out, id); });
   return partitions;
 }
 
+Task<PullPanes::Reply> pull_from_leaders(const Context& context, PullPanes request, Duration patience) {
+  Collector collector(context, std::move(request));
+  co_await collector.ask_leaders(patience, false);
+  co_return collector.finish();
+}
+
 Task<Pulled> pull(const Context& context, Pull request) {
   const partition::TablePtr table = context.router.table(request.set->def.table);
-  Pulled pulled{.positions = std::move(request.after)};
+  Pulled pulled{.positions = std::move(request.after), .missing = request.left_out};
   pulled.positions.resize(table->partitions.size());
-  Charge charge(context);
+  PullPanes message{table->id, request.set->encoded, request.range, request.live, request.level,
+                    {},        request.priority};
+  for (const PartitionId id : partitions_except(*table, request.left_out))
+    message.after[id] = pulled.positions[id];
 
-  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<partition::Redirects>> {
-    PullPanes message{table->id, request.set->encoded, request.range, request.live, request.level, {}, request.priority};
-    for (const PartitionId id : partitions) message.after[id] = pulled.positions[id];
-    Result<PullPanes::Reply> reply = co_await context.rpc.call(std::move(node), message, kScanTimeMax);
-    if (!reply) co_return std::unexpected(reply.error());
-    for (const PullPanes::Source& source : reply->sources) {
-      // A deposed leader may be behind, and then had nothing to add.
-      pulled.positions[source.partition] = std::max(pulled.positions[source.partition], source.position);
-      pulled.cutoff = std::max(pulled.cutoff, source.cutoff);
-      pulled.is_consistent &= source.is_consistent;
-    }
-    count_arrival(context.runtime.metrics(), reply->panes);
-    std::ranges::move(reply->panes, std::back_inserter(pulled.panes));
-    charge.set(packed_bytes(pulled.panes));
-    if (charge.is_excessive()) co_return std::unexpected(too_much());
-    co_return std::move(reply->redirects);
-  };
-  pulled.missing = co_await partition::scatter(context.router, table->id, partitions_except(*table, request.left_out),
-                                               request.patience, attempt);
-  pulled.missing.insert(pulled.missing.end(), request.left_out.begin(), request.left_out.end());
+  Collector collector(context, std::move(message));
+  co_await collector.ask_gatherers(request.set->id, request.patience / 4);
+  co_await collector.ask_leaders(request.patience, true);
+  PullPanes::Reply reply = collector.finish();
+  count_arrival(context.runtime.metrics(), reply);
+
+  pulled.panes = std::move(reply.panes);
+  for (const PullPanes::Source& source : reply.sources) {
+    // A deposed leader may be behind, and then had nothing to add.
+    pulled.positions[source.partition] = std::max(pulled.positions[source.partition], source.position);
+    pulled.cutoff = std::max(pulled.cutoff, source.cutoff);
+    pulled.is_consistent &= source.is_consistent;
+  }
+  for (const partition::Redirect& redirect : reply.redirects) pulled.missing.push_back(redirect.partition);
   std::ranges::sort(pulled.missing);
   co_return pulled;
 }
@@ -193,20 +153,17 @@ Task<Pulled> pull(const Context& context, Pull request) {
 Task<Survey> survey(const Context& context, partition::TableId table, std::vector<PartitionId> partitions,
                     TimeRange range, partition::ReadLevel level, Duration patience) {
   Survey found;
-  const auto attempt = [&](Address node, std::vector<PartitionId> some) -> Task<Result<partition::Redirects>> {
+  const auto attempt = [&](Address node,
+                           std::vector<PartitionId> some) -> Task<Result<partition::Redirects>> {
     const SurveyRecords message{table, std::move(some), range, level};
     Result<SurveyRecords::Reply> reply = co_await context.rpc.call(std::move(node), message, patience + 2s);
     if (!reply) co_return std::unexpected(reply.error());
     widen(found.extent, reply->extent);
     co_return std::move(reply->redirects);
   };
-  found.missing = co_await partition::scatter(context.router, table, std::move(partitions), patience, attempt);
+  found.missing =
+      co_await partition::scatter(context.router, table, std::move(partitions), patience, attempt);
   co_return found;
-}
-
-std::vector<std::shared_ptr<void>> serve_panes(const Context& context) {
-  const auto handler = [&context](Caller, auto request) { return answer(context, std::move(request)); };
-  return {context.rpc.serve<PullPanes>(handler), context.rpc.serve<SurveyRecords>(handler)};
 }
 
 }  // namespace millrace::window

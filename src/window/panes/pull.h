@@ -5,15 +5,9 @@
 // record is counted once however leadership moves.
 #pragma once
 
-#include "window/context.h"
-#include "window/panes/pane_store.h"
+#include "window/panes/protocol.h"
 
 namespace millrace::window {
-
-// pull() fails with these when the range holds too much for one answer, and when a partition can no longer
-// tell which of its records came after a position.
-inline constexpr std::string_view kTooMuch = "54P01";
-inline constexpr std::string_view kPositionLost = "55P10";
 
 // By partition. Zero is before every record.
 using Positions = std::vector<uint64_t>;
@@ -38,7 +32,10 @@ struct Pulled {
   bool is_consistent = true;
 };
 
+// Throws kTooMuch or kPositionLost.
 Task<Pulled> pull(const Context& context, Pull request);
+// Straight from the leaders, for a node that gathers for another.
+Task<PullPanes::Reply> pull_from_leaders(const Context& context, PullPanes request, Duration patience);
 
 struct Survey {
   std::optional<TimeRange> extent;  // Covers every record in the range. Nothing if there is none.
@@ -46,14 +43,12 @@ struct Survey {
 };
 
 // Finds out where records are, from metadata alone.
-Task<Survey> survey(const Context& context, partition::TableId table, std::vector<partition::PartitionId> partitions,
-                    TimeRange range, partition::ReadLevel level, Duration patience);
+Task<Survey> survey(const Context& context, partition::TableId table,
+                    std::vector<partition::PartitionId> partitions, TimeRange range,
+                    partition::ReadLevel level, Duration patience);
 
 // The table's partitions without `left_out`, which is in order.
 std::vector<partition::PartitionId> partitions_except(const partition::TableDef& table,
                                                       std::span<const partition::PartitionId> left_out);
-
-// Answers the two for the partitions that this node leads, for as long as the handles are kept.
-[[nodiscard]] std::vector<std::shared_ptr<void>> serve_panes(const Context& context);
 
 }  // namespace millrace::window

@@ -18,7 +18,10 @@ TEST_F(Faults, AStandbyFinishesALongWindowWithoutScanningItAgain) {
   const size_t merger = merger_of(view.def);
   subscribe((merger + 1) % 4, all_views());
   feed_for(200s);
-  const auto scanned = [&] { return metric("window_records_scanned_total") - nodes[merger].machine->runtime().metrics()["window_records_scanned_total"]; };
+  const auto scanned = [&] {
+    return metric("window_records_scanned_total") -
+           nodes[merger].machine->runtime().metrics()["window_records_scanned_total"];
+  };
   int64_t before = scanned();
   nodes[merger].machine->kill();
   feed_for(20s);
@@ -56,7 +59,8 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   const Duration began = world->elapsed();
   EXPECT_THROW(read(survivor, {.view = view.def}), Error);
   EXPECT_LT(world->elapsed() - began, 10s);
-  EXPECT_EQ(read(survivor, {.view = view.def, .descending = true, .allow_incomplete = true}, 1).at(0).status, Status::kIncomplete);
+  EXPECT_EQ(read(survivor, {.view = view.def, .descending = true, .allow_incomplete = true}, 1).at(0).status,
+            Status::kIncomplete);
 
   start(first);
   world->run_for(10s);
@@ -65,15 +69,38 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   expect_finals(view);
 }
 
-TEST_F(Faults, AMergerThatCannotReachALeaderIsPassedOver) {
+TEST_F(Faults, FinalsGetAroundACutBetweenTheMergerAndAnyOtherNode) {
   form(6);
-  const TestView& view = create({.window = {10s, 10s}});
+  const auto leads_clock = [&](size_t node) { return nodes[node].machine->address() == table->clock[0]; };
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
   world->run_for(1s);
   const size_t merger = merger_of(view.def);
+  ASSERT_FALSE(leads_clock(merger));
   subscribe((merger + 1) % 6, all_views());
   feed_for(20s);
-  world->cut(nodes[merger].machine->address(), nodes[(merger + 3) % 6].machine->address());
-  feed_for(40s);
+  for (size_t other = 0; other < 6; ++other) {
+    if (other == merger || leads_clock(other)) continue;
+    SCOPED_TRACE(other);
+    world->cut(nodes[merger].machine->address(), nodes[other].machine->address());
+    feed_for(20s);
+    expect_finals(view);
+    world->heal();
+    feed_for(15s);
+  }
+}
+
+TEST_F(Faults, ALargeClusterCombinesPanesOnTheWay) {
+  form(40);
+  const TestView& view = create({.window = {20s, 10s}, .keys = {"district"}});
+  SubscribeRequest request = all_views();
+  request.finals_only = true;
+  subscribe(0, request);
+  feed_for(30s, 400);
+  expect_finals(view);
+  // A pull brings each district's cell from six gatherers, where twenty meters' leaders have one.
+  EXPECT_LT(metric("window_cells_merged_total"), 12 * 5 * 6 * 2);
+  nodes[7].machine->kill();
+  feed_for(20s, 400);
   expect_finals(view);
 }
 
