@@ -22,3 +22,8 @@ so such a gap counts as a twentieth of the timeout.
 **Nodes tell the clock what they lead** in the request with which they wait for the next watermark. That one request
 gives it the median wall clock, the partitions without a majority and the progress of restatements, with no other
 traffic.
+
+**A wrong guess: that the earlier of two disagreeing clocks is safe.** It is safe for closing windows, but the same time
+judges records. With one node down and another's clock hours behind, the simulation had good records set aside as
+`future` in 1% of seeds. Nodes now report the last agreed time, carried forward on their steady clocks, as a third
+opinion; and while there is none, doubtful records are left unacknowledged rather than judged.

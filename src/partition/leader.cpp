@@ -11,8 +11,6 @@ using lsm::Verdict;
 constexpr Duration kWaitMax = 2s;
 constexpr size_t kEntryBytesMax = 16 << 20;
 
-bool is_set_aside(Outcome outcome) { return outcome > Outcome::kDuplicate; }
-
 // Moves the rows that `test` selects into a part of their own.
 template <class Test>
 Part split_off(Part& part, Test test) {
@@ -75,10 +73,10 @@ void Leader::propose() {
   const TableOptions& options = context_.table->options;
   const Timestamp now = context_.clock->now();
   const Limits limits{
-      now, std::max(header_.cutoff, options.retention ? now - *options.retention : kBeginningOfTime),
+      context_.clock->sure_time().has_value(),
+      std::max(header_.cutoff, options.retention ? now - *options.retention : kBeginningOfTime),
       now + options.max_ahead + 1us};
-  // Without the cluster's clock, only this node's could call a record future or expired, and it may be wrong.
-  const bool can_take = context_.scheduler.has_room() && group_.has_room() && context_.clock->knows_time();
+  const bool can_take = context_.scheduler.has_room() && group_.has_room() && !context_.clock->is_starting();
 
   Proposal proposal{group_.next_index()};
   for (size_t bytes = 0; can_take && !waiting_.empty() && bytes < kEntryBytesMax; waiting_.pop_front()) {
@@ -132,8 +130,9 @@ void Leader::decide(Part part, const Limits& limits, Proposal& proposal) {
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
     if (verdict == Verdict::kDifferent) return Outcome::kConflict;
-    if (time < limits.expired_before) return Outcome::kExpired;
-    return time >= limits.future_from ? Outcome::kFuture : Outcome::kLate;
+    if (time >= limits.expired_before && time < limits.future_from) return Outcome::kLate;
+    if (!limits.sure) return Outcome::kUnacknowledged;
+    return time < limits.expired_before ? Outcome::kExpired : Outcome::kFuture;
   };
   for (const uint32_t row : part.rows)
     write.decided[row] = outcome(write.verdicts[row], timestamp(times[row]));

@@ -47,7 +47,8 @@ class Leader {
 
   // What the rows of one entry are judged against.
   struct Limits {
-    Timestamp now;
+    // If not, the time may be one wrong clock's, and rows outside the limits are left for a retry.
+    bool sure;
     Timestamp expired_before;
     Timestamp future_from;
   };

@@ -21,6 +21,8 @@ struct WriteRows {
   // The table's columns, perhaps without the newest. If `unparsed`, one text column instead.
   Batch rows;
   bool unparsed = false;
+
+  Permission permission() const { return {Right::kWrite, table}; }
 };
 
 // Throws unless `rows` could be records of `table`.
@@ -37,6 +39,8 @@ struct AwaitLevel {
   TableId table;
   std::vector<PartitionId> partitions;
   ReadLevel level;
+
+  Permission permission() const { return {Right::kAdmin, table}; }
 };
 
 }  // namespace millrace::partition

@@ -71,7 +71,7 @@ struct TableDef {
 
 using TablePtr = std::shared_ptr<const TableDef>;
 
-// What became of a record. Those from kLate to kInvalid are set aside. These numbers are sent to clients.
+// What became of a record. These numbers are sent to clients.
 enum class Outcome : uint8_t {
   kSaved,
   kDuplicate,
@@ -83,6 +83,9 @@ enum class Outcome : uint8_t {
   kUnacknowledged
 };
 
+constexpr bool is_set_aside(Outcome outcome) {
+  return outcome >= Outcome::kLate && outcome <= Outcome::kInvalid;
+}
 std::string_view name_of(Outcome outcome);
 
 // The columns of <table>_aside: the table's, all nullable, then aside_reason, aside_feed, aside_at,

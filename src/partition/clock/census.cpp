@@ -8,14 +8,14 @@ namespace {
 // Nodes report about twice a second.
 constexpr Duration kReportLifetime = 1500ms;
 constexpr Duration kAgreement = 1s;
-constexpr Duration kWaitForThirdClock = 1s;
 constexpr size_t kClocksMax = 9;
 
 }  // namespace
 
 void Census::hear(const Address& node, const NodeReport& report, Instant now) {
   std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
-  if (nodes_.size() < kClocksMax || nodes_.contains(node)) nodes_[node] = {now, report.wall_time};
+  if (nodes_.size() < kClocksMax || nodes_.contains(node))
+    nodes_[node] = {now, report.wall_time, report.remembered_time};
 
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;
@@ -26,16 +26,22 @@ void Census::hear(const Address& node, const NodeReport& report, Instant now) {
   coalesce(changed);
 }
 
-std::optional<Timestamp> Census::cluster_time(Instant now) const {
+std::optional<ClusterTime> Census::cluster_time(Instant now) const {
   std::vector<Timestamp> times;
-  times.reserve(nodes_.size());
-  for (const auto& [address, node] : nodes_) times.push_back(node.wall_time + (now - node.heard_at));
+  Timestamp remembered = kEndOfTime;
+  for (const auto& [address, node] : nodes_) {
+    times.push_back(node.wall_time + (now - node.heard_at));
+    if (node.remembered_time)
+      remembered = std::min(remembered, *node.remembered_time + (now - node.heard_at));
+  }
   std::ranges::sort(times);
 
   if (times.size() < 2) return std::nullopt;
-  const bool undecided = times.size() == 2 && times[1] - times[0] > kAgreement;
-  if (undecided && now - start_ < kWaitForThirdClock) return std::nullopt;
-  return times[(times.size() - 1) / 2];
+  if (times.size() > 2 || times[1] - times[0] <= kAgreement)
+    return ClusterTime{times[(times.size() - 1) / 2]};
+  if (remembered == kEndOfTime) return ClusterTime{times[0], false};
+  // What the nodes remember stands in for a third clock.
+  return ClusterTime{std::clamp(remembered, times[0], times[1])};
 }
 
 std::vector<PartitionId> Census::unavailable(Instant now) const {

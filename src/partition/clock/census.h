@@ -7,16 +7,21 @@
 
 namespace millrace::partition {
 
+struct ClusterTime {
+  Timestamp time;
+  bool sure = true;
+};
+
 class Census {
  public:
   // Every partition is presumed to have a leader at `start`.
-  Census(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
+  Census(size_t partitions, Instant start) : partitions_(partitions, {start, 0}) {}
 
   void hear(const Address& node, const NodeReport& report, Instant now);
 
-  // The lower median of the nodes' clocks. Empty until enough have reported that one wrong clock cannot put
-  // it ahead.
-  std::optional<Timestamp> cluster_time(Instant now) const;
+  // The lower median of the nodes' clocks, so that one wrong clock cannot put it ahead. Empty until two have
+  // reported.
+  std::optional<ClusterTime> cluster_time(Instant now) const;
   std::vector<PartitionId> unavailable(Instant now) const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
@@ -25,13 +30,13 @@ class Census {
   struct Node {
     Instant heard_at;
     Timestamp wall_time;
+    std::optional<Timestamp> remembered_time;
   };
   struct Partition {
     Instant led_at;
     uint32_t restated;
   };
 
-  Instant start_;
   std::map<Address, Node> nodes_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<TimeRange>> changed_;

@@ -13,12 +13,17 @@ ClockFollower::ClockFollower(Router& router, TableId table, Describe describe)
 
 bool ClockFollower::in_touch() const { return heard_at_ && router_.runtime().now() - *heard_at_ < 2s; }
 
-Timestamp ClockFollower::now() const {
-  const Runtime& runtime = router_.runtime();
-  return heard_at_ ? reading_.now + (runtime.now() - *heard_at_) : runtime.wall_time();
+std::optional<Timestamp> ClockFollower::sure_time() const {
+  if (!sure_time_at_start_) return std::nullopt;
+  return *sure_time_at_start_ + (router_.runtime().now() - started_at_);
 }
 
-bool ClockFollower::knows_time() const { return heard_at_ || router_.runtime().now() - started_at_ > 3s; }
+Timestamp ClockFollower::now() const {
+  const Runtime& runtime = router_.runtime();
+  return sure_time().value_or(heard_at_ ? reading_.now + (runtime.now() - *heard_at_) : runtime.wall_time());
+}
+
+bool ClockFollower::is_starting() const { return !heard_at_ && router_.runtime().now() - started_at_ < 1s; }
 
 void ClockFollower::stop() {
   tasks_.cancel();
@@ -30,6 +35,7 @@ Task<> ClockFollower::follow() {
   const auto make_request = [&] {
     FollowClock request{table_, describe_(), reading_.version};
     request.report.wall_time = runtime.wall_time();
+    request.report.remembered_time = sure_time();
     return request;
   };
   for (Duration pause = 0ms;; pause = 100ms) {
@@ -39,6 +45,7 @@ Task<> ClockFollower::follow() {
         if (reading->version < reading_.version) break;  // From a deposed leader.
         reading_ = std::move(*reading);
         heard_at_ = runtime.now();
+        if (reading_.now_is_sure) sure_time_at_start_ = reading_.now - (*heard_at_ - started_at_);
         changed_.notify();
       }
     } catch (const Error&) {

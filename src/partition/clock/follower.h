@@ -19,11 +19,12 @@ class ClockFollower {
   Signal& changed() { return changed_; }
   // False while the clock has not answered lately, as when it has no majority.
   bool in_touch() const;
-  // The cluster's clock, carried forward from the last answer.
+  // The cluster's clock when it was last sure, carried forward. Empty if it never was.
+  std::optional<Timestamp> sure_time() const;
+  // That, or else the best guess.
   Timestamp now() const;
-  // False for the first moments, while now() is only this node's clock. If the table clock has no majority
-  // then, this node's has to do.
-  bool knows_time() const;
+  // True for the first moments, in which sure_time() is worth waiting for.
+  bool is_starting() const;
 
   // For when the table is dropped while others still hold this.
   void stop();
@@ -37,6 +38,7 @@ class ClockFollower {
   ClockReading reading_;
   Instant started_at_;
   std::optional<Instant> heard_at_;
+  std::optional<Timestamp> sure_time_at_start_;
   Signal changed_;
   TaskScope tasks_;
 };

@@ -30,6 +30,8 @@ struct FeedReport {
 // What a node has to say of itself.
 struct NodeReport {
   Timestamp wall_time;
+  // The cluster's time when it was last sure, carried forward on this node's steady clock.
+  std::optional<Timestamp> remembered_time;
   std::vector<PartitionId> leads;
   uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
   std::vector<TimeRange> changed;  // By that restatement.
@@ -48,6 +50,8 @@ struct ReportFeed {
   TableId table;
   FeedReport report;
   bool durable = false;  // Commit it before answering.
+
+  Permission permission() const { return {Right::kWrite, table}; }
 };
 
 // Answered when the reading's version differs from `known_version`, or after a while.
@@ -90,6 +94,13 @@ struct ClockCommand {
 
   TableId table;
   Action action;
+
+  Permission permission() const {
+    if (std::holds_alternative<Read>(action)) return {Right::kRead, table};
+    const bool of_a_feed =
+        std::holds_alternative<OpenFeed>(action) || std::holds_alternative<CloseFeed>(action);
+    return {of_a_feed ? Right::kWrite : Right::kAdmin, table};
+  }
 };
 
 // Sends what `make_request` returns to the clock's leader, afresh for each try. Throws if it is refused, and

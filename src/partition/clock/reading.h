@@ -58,6 +58,8 @@ struct ClockReading {
   std::optional<Timestamp> event_time;
   // The cluster's clock: the median of the nodes' wall clocks.
   Timestamp now;
+  // False while the only two clocks disagree and nothing tells which is right. `now` is then the earlier.
+  bool now_is_sure = false;
   // The first few named feeds whose progress is the watermark.
   std::vector<std::string> holding_feeds;
   // Partitions for which no node has lately claimed to lead a majority.

@@ -96,9 +96,9 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
 
 std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
-  const std::optional<Timestamp> time = term_->census.cluster_time(now);
+  const std::optional<ClusterTime> time = term_->census.cluster_time(now);
   if (!time) return std::nullopt;
-  return Moment{now, *time, table_->options, term_->census.unavailable(now).empty()};
+  return Moment{now, time->time, table_->options, term_->census.unavailable(now).empty(), time->sure};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -110,7 +110,8 @@ Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> ter
 }
 
 ClockReading ClockReplica::reading(const Moment& moment) const {
-  ClockReading reading{committed_.version, committed_.marks, committed_.event_time, moment.cluster_time};
+  ClockReading reading{committed_.version, committed_.marks, committed_.event_time, moment.cluster_time,
+                       moment.time_is_sure};
   for (const auto& [name, feed] : committed_.feeds) {
     if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;

@@ -23,6 +23,7 @@ void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time =
 
 Timestamp not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
   if (time > moment.cluster_time + kSkewTolerated) {
+    if (!moment.time_is_sure) throw Error(sqlstate::kUnavailable, "the nodes' clocks disagree");
     throw Error(sqlstate::kInvalidParameter, "{} is {} s ahead of the cluster's clock", what,
                 (time - moment.cluster_time) / 1s);
   }

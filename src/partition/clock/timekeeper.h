@@ -41,6 +41,7 @@ struct Moment {
   Timestamp cluster_time;
   TableOptions options;
   bool partitions_available = true;
+  bool time_is_sure = true;
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
