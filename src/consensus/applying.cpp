@@ -104,8 +104,7 @@ Task<> Replica::restore_machine() {
 }
 
 std::optional<Snapshots::Taken> Replica::take_snapshot(LogIndex at_least) {
-  if (restoring_ || needs_snapshot())
-    throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
+  if (!has_state()) throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
   if (machine_.durable_index() >= at_least) return Snapshots::Taken{machine_.snapshot(), origin_};
   if (applied_ >= at_least) machine_.persist_through(at_least);
   return std::nullopt;
@@ -121,7 +120,7 @@ Replica::Release Replica::release_through(LogIndex index, bool urged, bool force
   // A machine that awaits a snapshot has no use for the log yet, and can fetch a later one instead.
   const bool covered = restoring_ ? forced : !needs_snapshot() && machine_.durable_index() >= command;
   if (!covered) {
-    if (urged && !restoring_ && !needs_snapshot() && applied_ >= command) {
+    if (urged && has_state() && applied_ >= command) {
       count("raft_persists_urged_total");
       machine_.persist_through(command);
     }

@@ -81,8 +81,7 @@ void Replica::accept_loss(std::vector<Address> gone) {
 }
 
 Fitness Replica::fitness() const {
-  if (restoring_ || needs_snapshot() || services_.log.write_delay() > kWriteDelayWhenFit)
-    return Fitness::kUnfit;
+  if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit) return Fitness::kUnfit;
   return log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit ? Fitness::kBehind : Fitness::kFit;
 }
 
@@ -134,8 +133,8 @@ void Replica::flush() {
 
 void Replica::update_leading() {
   const Leadership* leadership = raft_.leadership();
-  const bool leads = leadership != nullptr && !restoring_ && !needs_snapshot() &&
-                     log_.commit() >= leadership->first_index() && applied_ >= leadership->first_index();
+  const bool leads = leadership != nullptr && has_state() && log_.commit() >= leadership->first_index() &&
+                     applied_ >= leadership->first_index();
   if (leading() && (!leads || leading_term_ != term())) {
     leading_term_ = 0;
     for (const Read& read : std::exchange(reads_, {})) read.confirmed.set(false);
@@ -230,7 +229,7 @@ std::string Replica::why_waiting() const {
   }
   if (raft_.recovering())
     return "its disk may be old or empty, and it is catching up before it stands for election";
-  if (restoring_ || needs_snapshot()) {
+  if (!has_state()) {
     return fmt::format("it is fetching a snapshot, because {}{}{}",
                        damage_.empty() ? "it is far behind" : damage_,
                        snapshot_failure_.empty() ? "" : "; the last try failed: ", snapshot_failure_);
@@ -252,7 +251,7 @@ GroupStatus Replica::status() const {
                      .waiting = why_waiting()};
   if (leading()) {
     status.role = GroupStatus::Role::kLeader;
-  } else if (raft_.recovering() || restoring_ || needs_snapshot()) {
+  } else if (raft_.recovering() || !has_state()) {
     status.role = GroupStatus::Role::kRecovering;
   }
   for (const Address& voter : status.members.voters) {

@@ -75,6 +75,7 @@ class Replica final : public Group, private Surroundings {
   uint64_t random() override { return runtime_.random(); }
   bool hears(const Address& peer) const override { return services_.peers.hears(peer); }
   Fitness fitness() const override;
+  bool has_state() const override { return !restoring_ && !needs_snapshot(); }
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;
   void on_diverged() override;

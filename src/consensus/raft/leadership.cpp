@@ -69,7 +69,6 @@ void Leadership::forget(const Address& follower) {
   if (found == followers_.end()) return;
   probe(found->second, log_.last_index() + 1);
   found->second.synced = 0;
-  found->second.counts = false;
 }
 
 void Leadership::poke(const Address& follower) {
@@ -151,7 +150,7 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
 
 void Leadership::send_rebase(const Address& address, Follower& follower) {
   // A leader that itself lacks a snapshot must not make the follower give up a state that may be the last.
-  if (world_.fitness() == Fitness::kUnfit) return;
+  if (!world_.has_state()) return;
   world_.send(address, Rebase{stamp(follower), log_.base()});
 }
 
@@ -190,6 +189,13 @@ bool Leadership::reaches_majority_of(const std::vector<Address>& voters) const {
   const size_t reached = std::ranges::count_if(
       voters, [&](const Address& voter) { return voter == world_.self() || reaches(voter); });
   return reached >= majority_of(voters.size());
+}
+
+bool Leadership::can_commit() const {
+  const size_t counted = std::ranges::count_if(voters_, [&](const Address& voter) {
+    return voter == world_.self() || (reaches(voter) && followers_.at(voter).counts);
+  });
+  return counted >= majority_of(voters_.size());
 }
 
 std::optional<Instant> Leadership::ready_since(const Address& follower) const {

@@ -37,6 +37,8 @@ class Leadership {
   // Whether the follower answers.
   bool reaches(const Address& follower) const;
   bool reaches_majority_of(const std::vector<Address>& voters) const;
+  // Whether it reaches a majority whose acknowledgements count.
+  bool can_commit() const;
   // Since when the follower has been fit and keeping up.
   std::optional<Instant> ready_since(const Address& follower) const;
   // Whether it is ready and has been sent the whole log.
@@ -52,7 +54,7 @@ class Leadership {
     bool probing = false;  // Looking for where the logs agree, and sending no entries until then.
     bool loading = false;
     bool due = true;
-    bool counts = false;
+    bool counts = true;  // Until it says otherwise. It has acknowledged nothing yet.
     uint64_t attempt = 0;
     uint64_t round_sent = 0;
     uint64_t round_confirmed = 0;

@@ -45,7 +45,7 @@ struct AppendReply {
   bool accepted = false;
   LogIndex index = 0;   // If accepted, the logs agree through here. Otherwise they may.
   LogIndex synced = 0;  // The part of that which is on disk.
-  bool counts = false;  // False from a replica that may have forgotten a promise. It is fed but not counted.
+  bool counts = false;  // False from a replica that may have forgotten a promise, or awaits a snapshot.
   bool ready = false;   // It could lead at once.
 };
 

@@ -32,7 +32,7 @@ const Membership& Raft::members() const {
 
 bool Raft::has_majority() const {
   const std::vector<Address>& voters = members().voters;
-  if (leadership_) return leadership_->reaches_majority_of(voters);
+  if (leadership_) return leadership_->can_commit();
   const size_t heard = std::ranges::count_if(voters, [&](const Address& voter) {
     return voter == world_.self() ? informed() : world_.hears(voter);
   });
@@ -173,7 +173,8 @@ void Raft::reply(bool accepted, LogIndex index) {
   reply_due_ = false;
   acknowledged_ = std::min(matched_, log_.synced());
   const bool ready = !recovery_ && world_.fitness() == Fitness::kFit;
-  world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, informed(), ready});
+  world_.send(*leader_,
+              AppendReply{stamp_, accepted, index, acknowledged_, informed() && world_.has_state(), ready});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {

@@ -14,7 +14,7 @@ constexpr Duration kHandBackDelay = 2s;
 }  // namespace
 
 void Raft::steer() {
-  if (has_majority()) majority_at_ = world_.now();
+  if (leadership_->reaches_majority_of(members().voters)) majority_at_ = world_.now();
   if (world_.now() - majority_at_ > kMinorityPatience) {
     world_.count("raft_majorities_lost_total");
     resign({});

@@ -26,6 +26,9 @@ class Surroundings {
   virtual bool hears(const Address& peer) const = 0;
   virtual Fitness fitness() const = 0;
   virtual LogIndex applied() const = 0;
+  // False while the machine awaits a snapshot. The log is then no copy of anything: it is not kept for the
+  // machine.
+  virtual bool has_state() const = 0;
 
   // Queues a message, with the current term, until GroupLog::state_synced().
   virtual void send(const Address& to, Message::Body body) = 0;

@@ -176,6 +176,19 @@ TEST(Replication, ASlowSnapshotConvergesWhileTheLogMovesOn) {
   EXPECT_GE(cluster.metric(2, "raft_snapshot_rounds_repeated_total"), 1);
 }
 
+TEST(Replication, AFollowerThatAwaitsASnapshotIsNoSecondCopy) {
+  Cluster cluster(
+      {.host = {.log_bytes_max = 64 << 10, .segment_bytes = 16 << 10, .snapshot_bytes_per_second = 10'000}});
+  cluster.machine(2).kill();
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(std::string(2000, 'x')));
+  cluster.world.run_for(1s);
+  cluster.machine(1).kill();
+  cluster.start(2);
+  EXPECT_FALSE(cluster.write("on the leader alone", 0, 5s));
+  EXPECT_FALSE(cluster.group(0).has_majority());
+  EXPECT_TRUE(cluster.write("after the snapshot", 0, 60s));
+}
+
 TEST(Replication, ADeadReplicaIsReplacedOnASpareNode) {
   Cluster cluster({.nodes = 4});
   ASSERT_TRUE(cluster.write("a"));

@@ -1,0 +1,109 @@
+#include "simulation/deployment.h"
+
+#include <fmt/format.h>
+
+namespace millrace::simulation {
+
+Deployment::Deployment(sim::World& world, const Scenario& scenario)
+    : world_(world), scenario_(scenario), nodes_(scenario.nodes) {
+  for (size_t index = 0; index < size(); ++index) {
+    addresses_.push_back(fmt::format("n{}:1", index));
+    world.add_node(addresses_.back(), {.memory_bytes = scenario.memory_bytes});
+  }
+  for (size_t index = 0; index < size(); ++index) start(index);
+}
+
+void Deployment::start(size_t index) {
+  sim::Machine& machine = this->machine(index);
+  machine.start();
+  metrics_.push_back(&machine.runtime().metrics());
+  Slot& slot = nodes_[index];
+  slot = {.run = slot.run + 1};
+
+  node::Options options;
+  options.catalog.join = addresses_;
+  options.catalog.replace_after = scenario_.replace_after;
+  options.log = {.log_bytes_max = scenario_.log_bytes_max, .segment_bytes = scenario_.log_bytes_max / 4};
+  options.trees = lsm::Tuning::tiny();
+  try {
+    slot.node = &machine.emplace<node::Node>(machine.runtime(), options);
+    slot.clients = &machine.emplace<TaskScope>();
+  } catch (const Error& error) {
+    machine.runtime().halt(error.message());
+  }
+}
+
+void Deployment::spawn(size_t index, std::move_only_function<Task<>()> make) {
+  machine(index).runtime().post(
+      [clients = nodes_[index].clients, make = std::move(make)]() mutable { clients->spawn(make()); });
+}
+
+void Deployment::pause(size_t index) {
+  machine(index).pause();
+  nodes_[index].paused = true;
+}
+
+void Deployment::resume(size_t index) {
+  if (std::exchange(nodes_[index].paused, false)) machine(index).resume();
+}
+
+std::optional<size_t> Deployment::leader_of(consensus::GroupId group) const {
+  for (size_t index = 0; index < size(); ++index) {
+    const consensus::Group* replica =
+        node(index) && !paused(index) ? node(index)->groups.find(group) : nullptr;
+    if (replica != nullptr && replica->leading()) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> Deployment::index_of(const Address& address) const {
+  const auto found = std::ranges::find(addresses_, address);
+  return found == addresses_.end() ? std::nullopt : std::optional<size_t>(found - addresses_.begin());
+}
+
+void Deployment::note_ended_processes() {
+  for (size_t index = 0; index < size(); ++index) {
+    if (!machine(index).running() && !nodes_[index].down_since) nodes_[index].down_since = world_.elapsed();
+  }
+}
+
+bool Deployment::was_down_to_one(Duration since) const {
+  const size_t down = std::ranges::count_if(
+      nodes_, [&](const Slot& slot) { return slot.down_since && *slot.down_since < since; });
+  return down + 1 >= size();
+}
+
+std::string Deployment::trouble() const {
+  std::string text;
+  for (size_t index = 0; index < size(); ++index) {
+    node::Node* running = node(index);
+    if (running == nullptr) {
+      text += fmt::format("\n  n{} is down: {}", index, machine(index).halt_reason());
+      continue;
+    }
+    if (!running->ready()) text += fmt::format("\n  n{} is not ready", index);
+    for (const consensus::GroupId id : running->groups.groups()) {
+      const consensus::Group* group = running->groups.find(id);
+      if (group == nullptr) continue;
+      const consensus::GroupStatus status = group->status();
+      if (status.waiting.empty()) continue;
+      text += fmt::format("\n  n{} in group {}.{} (term {}, last {}, commit {}, voters {}, learners {}): {}",
+                          index, id.table, id.index, status.term, status.last_index, status.commit_index,
+                          fmt::join(status.members.voters, " "), fmt::join(status.members.learners, " "),
+                          status.waiting);
+    }
+  }
+  return text;
+}
+
+Counters Deployment::counters() const {
+  Counters totals;
+  for (const Metrics* metrics : metrics_) {
+    for (const auto& [name, value] : metrics->read()) {
+      if (name.contains("_total")) totals[name] += value;
+    }
+  }
+  return totals;
+}
+
+}  // namespace millrace::simulation

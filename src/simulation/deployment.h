@@ -1,0 +1,57 @@
+// The nodes of a simulated cluster, each running the real Node.
+#pragma once
+
+#include "node/node.h"
+#include "simulation/scenario.h"
+
+namespace millrace::simulation {
+
+using Counters = std::map<std::string, int64_t>;
+
+class Deployment {
+ public:
+  // Starts the nodes, empty.
+  Deployment(sim::World& world, const Scenario& scenario);
+
+  size_t size() const { return nodes_.size(); }
+  const std::vector<Address>& addresses() const { return addresses_; }
+  sim::Machine& machine(size_t index) const { return world_.machine(addresses_[index]); }
+  // Null while its process is not running.
+  node::Node* node(size_t index) const { return machine(index).running() ? nodes_[index].node : nullptr; }
+  // Runs a client's task inside the node's process, so that it stops and ends with that.
+  void spawn(size_t index, std::move_only_function<Task<>()> make);
+
+  void start(size_t index);
+  void pause(size_t index);
+  void resume(size_t index);
+  bool paused(size_t index) const { return nodes_[index].paused; }
+  // Rises with each start.
+  uint64_t run(size_t index) const { return nodes_[index].run; }
+
+  std::optional<size_t> leader_of(consensus::GroupId group) const;
+  std::optional<size_t> index_of(const Address& address) const;
+  // Whether all nodes but one have been down ever since `since`.
+  bool was_down_to_one(Duration since) const;
+  void note_ended_processes();
+  // Empty once every node is ready and every replica is at work. Otherwise, what is not.
+  std::string trouble() const;
+  // Summed over all processes, past and present.
+  Counters counters() const;
+
+ private:
+  struct Slot {
+    node::Node* node = nullptr;
+    TaskScope* clients = nullptr;
+    uint64_t run = 0;
+    bool paused = false;
+    std::optional<Duration> down_since;
+  };
+
+  sim::World& world_;
+  const Scenario& scenario_;
+  std::vector<Address> addresses_;
+  std::vector<Slot> nodes_;
+  std::vector<Metrics*> metrics_;
+};
+
+}  // namespace millrace::simulation

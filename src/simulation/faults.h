@@ -1,0 +1,81 @@
+// Strikes the cluster: at random, at the nodes that matter most, and at the moments that matter most.
+#pragma once
+
+#include "simulation/stage.h"
+
+namespace millrace::simulation {
+
+class Faults {
+ public:
+  explicit Faults(Stage& stage);
+
+  void tick();
+  // Cheap. Call it after every event, for ambushes that wait for a flush, a merge or a snapshot.
+  void watch();
+  // Ends every fault, and starts no more. Nodes that are down are still restarted.
+  void heal();
+
+ private:
+  struct Fault {
+    std::string_view name;
+    void (Faults::*begin)(size_t node);
+  };
+
+  struct Ambush {
+    size_t node = 0;
+    const Metrics::Value* metric = nullptr;
+    int64_t before = 0;
+  };
+
+  static const std::vector<Fault> kMild;
+  static const std::vector<Fault> kWild;
+
+  size_t aim();
+  void strike(size_t node);
+  void on_cue(Stage::Cue cue);
+  void lay_ambush();
+  // Marks the node as faulty, and schedules the end of the fault.
+  void afflict(size_t node, Callback undo = [] {});
+  size_t other_than(size_t node);
+  sim::Machine& machine(size_t node) { return stage_.nodes.machine(node); }
+  void end_faults_due(Duration now);
+
+  void kill(size_t node);
+  void pause(size_t node);
+  void isolate(size_t node);
+  void deafen(size_t node);
+  void mute(size_t node);
+  void cut_one_link(size_t node);
+  void lose_messages(size_t node);
+  void delay_messages(size_t node);
+  void lose_power(size_t node);
+  void lose_power_in_write(size_t node);
+  void black_out(size_t node);
+  void black_out_and_wipe(size_t node);
+  void slow_disk(size_t node);
+  void fill_disk(size_t node);
+  void fail_writes(size_t node);
+  void fail_reads(size_t node);
+  void flip_bit(size_t node);
+  void wipe_disk(size_t node);
+  void copy_disk(size_t node);
+  void restore_disk(size_t node);
+  void swap_majority(size_t node);
+  void skew_clock(size_t node);
+  void cut(std::vector<std::pair<size_t, size_t>> links, size_t node);
+  void apply_cuts();
+
+  Stage& stage_;
+  Duration next_at_;
+  std::optional<Ambush> ambush_;
+  std::multimap<Duration, std::pair<size_t, Callback>> endings_;
+  std::vector<size_t> afflictions_;
+  std::multiset<std::pair<size_t, size_t>> cuts_;
+  sim::Volume copy_;
+  // The promises cover one bad disk and one wrong clock, and a flipped bit may lie unnoticed for the whole
+  // run.
+  const size_t bad_disk_;
+  const size_t bad_clock_;
+};
+
+}  // namespace millrace::simulation

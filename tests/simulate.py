@@ -1,0 +1,98 @@
+#!/usr/bin/python3
+"""Runs seeds of the whole-cluster simulation side by side, and sums up what failed and what was reached."""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+BATCH_SEEDS = 25
+BATCH_SECONDS_MAX = 600
+
+
+@dataclass
+class Results:
+    failures: dict[int, str] = field(default_factory=dict)
+    reached: Counter[str] = field(default_factory=Counter)
+
+
+def run_process(program: Path, seeds: range) -> tuple[str, bool]:
+    """Returns the output, and whether the process ran all its seeds."""
+    command = [str(program), str(seeds.start), str(len(seeds))]
+    try:
+        done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                              timeout=BATCH_SECONDS_MAX)
+    except subprocess.TimeoutExpired as expired:
+        return (expired.output or b"").decode(errors="replace") + "it hung\n", False
+    output = done.stdout.decode(errors="replace")
+    if done.returncode in (0, 1) and "\nreached " in output:
+        return output, True
+    return f"{output}it ended with status {done.returncode}\n", False
+
+
+def run_batch(program: Path, seeds: range) -> Results:
+    results = Results()
+    while seeds:
+        output, complete = run_process(program, seeds)
+        seed = seeds.start
+        for line in output.splitlines():
+            word, _, rest = line.partition(" ")
+            if word == "seed":
+                seed = int(rest)
+            elif word == "reached":
+                count, _, name = rest.partition(" ")
+                results.reached[name] += int(count)
+            else:
+                results.failures[seed] = results.failures.get(seed, "") + line + "\n"
+        seeds = range(seeds.stop if complete else seed + 1, seeds.stop)
+    return results
+
+
+def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tuple[Results, int]:
+    """Returns the results, and how many seeds they cover: fewer than asked once `failures_max` have failed."""
+    batches = [seeds[at:at + BATCH_SEEDS] for at in range(0, len(seeds), BATCH_SEEDS)]
+    total = Results()
+    done = 0
+    with ThreadPoolExecutor(jobs) as pool:
+        for batch, results in zip(batches, pool.map(lambda batch: run_batch(program, batch), batches)):
+            total.failures.update(results.failures)
+            total.reached.update(results.reached)
+            done += len(batch)
+            if sys.stderr.isatty():
+                print(f"\r{done} of {len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
+            if len(total.failures) >= failures_max:
+                pool.shutdown(cancel_futures=True)
+                break
+    return total, done
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--seeds", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--failures-max", type=int, default=50, help="stop after so many")
+    parser.add_argument("--counters", action="store_true", help="list how many seeds reached each counter")
+    parser.add_argument("--program", type=Path, default=ROOT / "build/release/bin/millrace_simulate")
+    args = parser.parse_args()
+
+    started = time.monotonic()
+    results, done = run_seeds(args.program, range(args.first, args.first + args.seeds), args.jobs,
+                              args.failures_max)
+    for seed, text in sorted(results.failures.items()):
+        print(f"seed {seed}: {text}")
+    if args.counters:
+        for name, count in sorted(results.reached.items()):
+            print(f"{count:8} {name}")
+    print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed")
+    return 1 if results.failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
