@@ -141,7 +141,8 @@ def replicated(workload: Workload, work: Path, base_port: int) -> dict[str, floa
     with running(work, base_port, 3) as cluster:
         for server in range(3):
             cluster.sql(f"CREATE TABLE readings ({SCHEMA}) "
-                        f"ENGINE = ReplicatedMergeTree('/readings', 'r{server}') ORDER BY (meter_id, ts)", server)
+                        f"ENGINE = ReplicatedMergeTree('/readings', 'r{server}') "
+                        "ORDER BY (meter_id, ts)", server)
         wait_until(lambda: cluster.sql("SELECT active_replicas FROM system.replicas") == "3")
         result = cluster.load(workload.records, "insert_quorum=2")
         for server in range(3):
