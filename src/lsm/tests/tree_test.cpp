@@ -1,0 +1,260 @@
+#include <random>
+
+#include "lsm/tests/harness.h"
+
+namespace millrace::lsm {
+namespace {
+
+using testing::IsEmpty;
+
+// One reading from each of `sensors`, spread over the ten seconds from `second`.
+Records readings(int64_t second, int sensors) {
+  Records records;
+  for (int i = 0; i < sensors; ++i)
+    records.push_back({fmt::format("s{:05}", i), second * kSecond + i * 10 * kSecond / sensors, i % 7});
+  return records;
+}
+
+class TreeTest : public testing::Test {
+ protected:
+  static Tuning tuning() {
+    Tuning tuning = Tuning::tiny();
+    tuning.merge_inputs_max = 64;
+    tuning.settled_rows_min = 2000;
+    return tuning;
+  }
+
+  // Writes at the pace of event time, and lets each slice be flushed 30 s after its end.
+  void stream(int64_t seconds, Replica* follower = nullptr) {
+    for (const int64_t end = now + seconds; now < end; now += 10) {
+      const Records records = readings(now, 50);
+      leader.write(records);
+      if (follower != nullptr)
+        follower->tree->defer(leader.tree->position(), to_bytes(batch_of(records)).view());
+      written.insert(written.end(), records.begin(), records.end());
+      leader.tree->flush_before(timestamp((now - 30) * kSecond));
+      world.run_for(10s);
+    }
+  }
+
+  Replica& add_follower() {
+    follower_.emplace(world, "b:1", tuning()).source = "a:1";
+    return *follower_;
+  }
+
+  sim::World world;
+  Replica leader{world, "a:1", tuning()};
+  int64_t now = 0;
+  Records written;
+
+ private:
+  std::optional<Replica> follower_;
+};
+
+TEST_F(TreeTest, AnIdleTreeTouchesNeitherDiskNorMemory) {
+  leader.tree->commit(1);
+  world.run_for(10min);
+  EXPECT_THAT(leader.machine.volume().files(), IsEmpty());
+  EXPECT_EQ(leader.tree->stats().memory_bytes, 0);
+}
+
+TEST_F(TreeTest, ABusyTablesRowsAreMergedOnce) {
+  stream(3 * 3600);
+  EXPECT_LE(leader.metric("lsm_merged_bytes_total"), leader.metric("lsm_flushed_bytes_total"));
+  EXPECT_LE(leader.tree->stats().components, 18 + 60);
+  EXPECT_EQ(leader.metric("lsm_merges_total"), 17);
+  EXPECT_EQ(scan(leader.tree->snapshot()), sorted(written));
+}
+
+TEST_F(TreeTest, RetentionHoldsDiskUseLevel) {
+  std::vector<uint64_t> bytes;
+  for (int hour = 0; hour < 4; ++hour) {
+    stream(3600);
+    leader.tree->drop_before(timestamp((now - 1800) * kSecond));
+    world.run_for(2s);
+    bytes.push_back(leader.machine.volume().used_bytes());
+  }
+  EXPECT_NEAR(bytes.back(), bytes.front(), bytes.front() / 10.0);
+  EXPECT_EQ(scan(leader.tree->snapshot()).size(), 180 * 50);
+}
+
+TEST_F(TreeTest, ScatteredTimesMakeFewFiles) {
+  Replica replica(world, "c:1", {});
+  std::mt19937_64 random(1);
+  for (int entry = 0; entry < 100; ++entry) {
+    Records records = readings(0, 100);
+    for (Record& record : records) record.time = random() % (1'000'000'000 * kSecond);
+    replica.write(records);
+    replica.persist();
+  }
+  EXPECT_EQ(replica.component_files(), 0);
+  replica.machine.lose_power();
+  replica.restart();
+  EXPECT_EQ(scan(replica.tree->snapshot()).size(), 10'000);
+}
+
+TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
+  leader.write({{"fast", 300 * kSecond, 1}});
+  stream(100);
+  leader.persist();
+  const Records fresh = {
+      {"fast", 300 * kSecond, 1}, {"right", 150 * kSecond, 1}, {"other", 300 * kSecond, 1}};
+  std::vector<Verdict> verdicts(3);
+  leader.tree->admit(leader.tree->position() + 1, batch_of(fresh), all_rows(3), {}, verdicts);
+  EXPECT_EQ(verdicts, (std::vector{Verdict::kSame, Verdict::kInserted, Verdict::kInserted}));
+}
+
+TEST_F(TreeTest, ALookupReadsFewBlocks) {
+  stream(700);
+  const Column sensor = batch_of({{"s00021", 0}}).columns[1];
+  const ScanSpec spec{{.end = timestamp(600 * kSecond)}, {0, 1, 2}, {{1, sensor, sensor}}};
+  const Records found = scan(leader.tree->snapshot(), spec);
+  EXPECT_EQ(std::ranges::count(found, "s00021", &Record::sensor), 60);
+  EXPECT_LT(found.size(), 120);
+}
+
+TEST_F(TreeTest, KeepsRepeatsWhenRecordsHaveNoIdentity) {
+  Replica aside(world, "c:1", Tuning::tiny(), {}, false);
+  for (int entry = 0; entry < 20; ++entry) {
+    aside.write(Records(100, {"same", kSecond, 1}));
+    aside.persist();
+  }
+  world.run_for(5min);
+  EXPECT_GT(aside.metric("lsm_merges_total"), 0);
+  EXPECT_EQ(scan(aside.tree->snapshot()), Records(2000, {"same", kSecond, 1}));
+}
+
+TEST_F(TreeTest, CutsBlocksOfLargeRecordsShort) {
+  Replica replica(world, "c:1", {});
+  Records records;
+  for (int i = 0; i < 40; ++i) records.push_back({std::string(200'000, 'a') + std::to_string(i), i, i});
+  replica.write(records);
+  replica.persist();
+  for (const auto& cursor : replica.tree->snapshot().scan({.columns = {1}})) {
+    while (const auto batch = cursor->next()) EXPECT_LT(batch->memory_bytes(), 2 << 20);
+  }
+  EXPECT_EQ(replica.component_files(), 1);
+  EXPECT_EQ(scan(replica.tree->snapshot()), sorted(records));
+}
+
+TEST_F(TreeTest, ASnapshotOutlivesMergesAndItsTree) {
+  stream(300);
+  std::optional<Snapshot> snapshot = leader.tree->snapshot();
+  const Records expected = sorted(written);
+  stream(600);
+  leader.tree->destroy();
+  world.run_for(10s);
+  EXPECT_EQ(scan(*snapshot), expected);
+  snapshot.reset();
+  leader.restart();
+  world.run_for(10s);
+  EXPECT_THAT(leader.machine.volume().files(), IsEmpty());
+}
+
+TEST_F(TreeTest, HasNoRoomWhileMemoryCannotBeFlushed) {
+  Replica replica(world, "c:1", tuning(), {.memory_bytes = 100 << 10});
+  replica.machine.disk_faults.full = true;
+  for (int64_t second = 0; replica.scheduler->has_room(); second += 10) replica.write(readings(second, 200));
+  world.run_for(5s);
+  EXPECT_FALSE(replica.scheduler->has_room());
+  replica.machine.disk_faults.full = false;
+  world.run_for(5s);
+  EXPECT_TRUE(replica.scheduler->has_room());
+}
+
+TEST_F(TreeTest, HeldMergesShowAsBacklogAndDoNotDelayFlushes) {
+  leader.scheduler->hold_merges(true);
+  stream(1300);
+  EXPECT_GT(leader.tree->stats().merge_backlog_bytes, 0);
+  EXPECT_GE(leader.tree->durable_position() + 6, leader.tree->position());
+  leader.scheduler->hold_merges(false);
+  world.run_for(5s);
+  EXPECT_EQ(leader.tree->stats().merge_backlog_bytes, 0);
+}
+
+TEST(Damage, AFlippedBitIsReportedOrHarmless) {
+  int reported = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    sim::World world(seed);
+    Replica replica(world, "a:1", Tuning::tiny());
+    const Records records = sorted(readings(0, 200));
+    replica.write(records);
+    replica.persist();
+    const Export good = replica.tree->export_durable();
+    const std::vector<std::string> paths = replica.receive(good);
+    replica.machine.flip_bit("tables/");
+    replica.restart();
+    try {
+      if (!replica.tree->damaged()) EXPECT_EQ(scan(replica.tree->snapshot()), records);
+    } catch (const Error& error) {
+      EXPECT_TRUE(error.is(sqlstate::kDamaged));
+    }
+    world.run_for(1s);
+    EXPECT_EQ(replica.damage_reports, replica.tree->damaged());
+    reported += replica.damage_reports;
+
+    world.run(replica.tree->install(good.meta, paths));
+    EXPECT_FALSE(replica.tree->damaged());
+    EXPECT_EQ(scan(replica.tree->snapshot()), records);
+  }
+  EXPECT_GT(reported, 90);
+}
+
+TEST_F(TreeTest, RefusesToInstallADamagedCopy) {
+  stream(100);
+  Replica& follower = add_follower();
+  const Export sent = leader.tree->export_durable();
+  const std::vector<std::string> paths = follower.receive(sent);
+  follower.machine.flip_bit("incoming/");
+  EXPECT_THROW(world.run(follower.tree->install(sent.meta, paths)), Error);
+  EXPECT_EQ(follower.tree->durable_position(), 0);
+}
+
+TEST_F(TreeTest, RefusesANewerFormat) {
+  leader.machine.runtime().disk().make_directory("tables/1");
+  write_document(leader.machine.runtime().disk(), "tables/1/manifest", 99, "");
+  EXPECT_THROW(leader.restart(), Error);
+}
+
+TEST_F(TreeTest, AFollowerNeitherFlushesNorMerges) {
+  Replica& follower = add_follower();
+  stream(1300, &follower);
+  EXPECT_EQ(follower.metric("lsm_flushes_total") + follower.metric("lsm_merges_total"), 0);
+  EXPECT_EQ(follower.tree->durable_position(), leader.tree->durable_position());
+  EXPECT_EQ(follower.tree->stats().records, written.size());
+  leader.machine.kill();
+  world.run(follower.tree->catch_up());
+  EXPECT_EQ(scan(follower.tree->snapshot()), sorted(written));
+}
+
+TEST_F(TreeTest, AFollowerFlushesForItselfWhenItMustAndThenRejoins) {
+  Replica& follower = add_follower();
+  stream(100, &follower);
+  world.isolate("b:1");
+  stream(100, &follower);
+  follower.persist();
+  EXPECT_GT(follower.metric("lsm_flushes_total"), 0);
+
+  world.heal();
+  stream(100, &follower);
+  EXPECT_EQ(follower.tree->export_durable().position, leader.tree->durable_position());
+  EXPECT_EQ(follower.tree->stats().disk_bytes, leader.tree->stats().disk_bytes);
+  EXPECT_EQ(scan(follower.tree->snapshot()), sorted(written));
+}
+
+TEST_F(TreeTest, ALeadersDamageIsFoundRatherThanCopied) {
+  Replica& follower = add_follower();
+  world.isolate("b:1");
+  stream(100, &follower);
+  std::string flipped;
+  for (const auto& [path, inode] : leader.machine.volume().files()) {
+    if (path.ends_with(".component") && std::exchange(flipped, path).empty()) inode->flip_bit(200);
+  }
+  world.heal();
+  stream(20, &follower);
+  EXPECT_EQ(leader.damage_reports, 1);
+  EXPECT_EQ(scan(follower.tree->snapshot()), sorted(written));
+}
+
+}  // namespace
+}  // namespace millrace::lsm
