@@ -175,6 +175,18 @@ TEST_F(FeedTest, WithoutAMajorityWritesAreRefusedAndProgressStays) {
   EXPECT_EQ(stored(), 200);
 }
 
+TEST_F(FeedTest, TheSealReachesALeaderThatIsCutOffFromTheClocks) {
+  write(all_meters(5));
+  world_.cut("a:1", "b:1");
+  world_.cut("b:1", "a:1");
+  world_.run_for(5s);
+  write({}, {Progress::Kind::kStated, at(50)});
+  world_.run(partition::register_view(*router_, 1, 10s));
+  world_.run_for(1s);
+  EXPECT_THAT(clock().unavailable, testing::IsEmpty());
+  EXPECT_THAT(write(all_meters(20)), Each(kLate));
+}
+
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
   Request earlier = client_->begin(table_, "north");
   write({{1, 200}}, {Progress::Kind::kStated, at(200)});

@@ -12,10 +12,10 @@ constexpr size_t kClocksMax = 9;
 
 }  // namespace
 
-void Census::hear(const Address& node, const NodeReport& report, Instant now) {
+void Census::hear(const NodeReport& report, Instant now) {
   std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
-  if (nodes_.size() < kClocksMax || nodes_.contains(node))
-    nodes_[node] = {now, report.wall_time, report.remembered_time};
+  if (nodes_.size() < kClocksMax || nodes_.contains(report.node))
+    nodes_[report.node] = {now, report.wall_time, report.remembered_time};
 
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;

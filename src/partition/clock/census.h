@@ -17,7 +17,7 @@ class Census {
   // Every partition is presumed to have a leader at `start`.
   Census(size_t partitions, Instant start) : partitions_(partitions, {start, 0}) {}
 
-  void hear(const Address& node, const NodeReport& report, Instant now);
+  void hear(const NodeReport& report, Instant now);
 
   // The lower median of the nodes' clocks, so that one wrong clock cannot put it ahead. Empty until two have
   // reported.

@@ -34,6 +34,7 @@ Task<> ClockFollower::follow() {
   Runtime& runtime = router_.runtime();
   const auto make_request = [&] {
     FollowClock request{table_, describe_(), reading_.version};
+    request.report.node = router_.rpc().self();
     request.report.wall_time = runtime.wall_time();
     request.report.remembered_time = sure_time();
     return request;

@@ -120,7 +120,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   return reading;
 }
 
-Task<ReportFeed::Reply> ClockReplica::serve(Address /*from*/, ReportFeed request) {
+Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::shared_ptr<Term> term = term_;
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
@@ -134,11 +134,11 @@ Task<ReportFeed::Reply> ClockReplica::serve(Address /*from*/, ReportFeed request
   co_return ReportFeed::Reply{durable};
 }
 
-Task<FollowClock::Reply> ClockReplica::serve(Address from, FollowClock request) {
+Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   const std::shared_ptr<Term> term = term_;
   if (!term) co_return redirect<FollowClock::Reply>();
   const bool knew_time = term->census.cluster_time(runtime_.now()).has_value();
-  term->census.hear(from, request.report, runtime_.now());
+  term->census.hear(request.report, runtime_.now());
   if (!knew_time) progress_.notify();
 
   const bool restating = committed_.marks.running_restatement() != 0;
@@ -150,7 +150,7 @@ Task<FollowClock::Reply> ClockReplica::serve(Address from, FollowClock request) 
   co_return now ? FollowClock::Reply{reading(*now)} : redirect<FollowClock::Reply>();
 }
 
-Task<ClockCommand::Reply> ClockReplica::serve(Address /*from*/, ClockCommand request) {
+Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   const std::shared_ptr<Term> term = term_;
   if (!term || !co_await group_->group().read_index()) co_return redirect<ClockCommand::Reply>();
   const std::optional<Moment> now = co_await await_moment(term);

@@ -15,9 +15,9 @@ class ClockReplica : private consensus::SmallMachine {
   // Stops the replica, and deletes its log and file.
   void destroy();
 
-  Task<ReportFeed::Reply> serve(Address from, ReportFeed request);
-  Task<FollowClock::Reply> serve(Address from, FollowClock request);
-  Task<ClockCommand::Reply> serve(Address from, ClockCommand request);
+  Task<ReportFeed::Reply> serve(ReportFeed request);
+  Task<FollowClock::Reply> serve(FollowClock request);
+  Task<ClockCommand::Reply> serve(ClockCommand request);
 
  private:
   // What exists while this replica leads.

@@ -138,12 +138,12 @@ TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
 TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
   const Instant now;
   Census census(1, now);
-  census.hear("a", {at(9'999)}, now);
+  census.hear({"a", at(9'999)}, now);
   EXPECT_EQ(census.cluster_time(now), std::nullopt);
-  census.hear("b", {at(100)}, now);
+  census.hear({"b", at(100)}, now);
   EXPECT_EQ(census.cluster_time(now)->time, at(100));
   EXPECT_FALSE(census.cluster_time(now)->sure);
-  census.hear("c", {at(102)}, now);
+  census.hear({"c", at(102)}, now);
   EXPECT_EQ(census.cluster_time(now)->time, at(102));
   EXPECT_TRUE(census.cluster_time(now)->sure);
 }
@@ -151,8 +151,8 @@ TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
 TEST(CensusTest, WhatNodesRememberDecidesBetweenTwoClocks) {
   const Instant now;
   Census census(1, now);
-  census.hear("a", {at(100), at(9'000)}, now);
-  census.hear("b", {at(9'000), at(9'000)}, now);
+  census.hear({"a", at(100), at(9'000)}, now);
+  census.hear({"b", at(9'000), at(9'000)}, now);
   EXPECT_EQ(census.cluster_time(now)->time, at(9'000));
   EXPECT_TRUE(census.cluster_time(now)->sure);
 }
