@@ -179,6 +179,7 @@ TEST(Replication, ASlowSnapshotConvergesWhileTheLogMovesOn) {
 TEST(Replication, AFollowerThatAwaitsASnapshotIsNoSecondCopy) {
   Cluster cluster(
       {.host = {.log_bytes_max = 64 << 10, .segment_bytes = 16 << 10, .snapshot_bytes_per_second = 10'000}});
+  ASSERT_TRUE(cluster.converge());
   cluster.machine(2).kill();
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(std::string(2000, 'x')));
   cluster.world.run_for(1s);
@@ -186,7 +187,7 @@ TEST(Replication, AFollowerThatAwaitsASnapshotIsNoSecondCopy) {
   cluster.start(2);
   EXPECT_FALSE(cluster.write("on the leader alone", 0, 5s));
   EXPECT_FALSE(cluster.group(0).has_majority());
-  EXPECT_TRUE(cluster.write("after the snapshot", 0, 60s));
+  EXPECT_TRUE(cluster.write("after the snapshot", 0, 60s)) << cluster.describe();
 }
 
 TEST(Replication, ADeadReplicaIsReplacedOnASpareNode) {
