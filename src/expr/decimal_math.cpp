@@ -11,6 +11,8 @@ namespace {
 constexpr int kSignificantDigits = 16;
 constexpr int kResultScaleMax = 1000;
 constexpr int kSpareDigits = 24;
+// The time that a logarithm takes grows with the cube of its digits.
+constexpr int kLogarithmScaleMax = 4000;
 // The greatest argument of exp() that PostgreSQL computes.
 constexpr double kExponentMax = 6000;
 
@@ -55,6 +57,10 @@ BigInt ln_ratio(const BigInt& a, const BigInt& b, const BigInt& one) {
 }
 
 Decimal ln_to(const Decimal& value, int scale) {
+  if (scale > kLogarithmScaleMax) {
+    throw Error(sqlstate::kLimitExceeded, "this would need a logarithm of over {} digits",
+                kLogarithmScaleMax);
+  }
   const BigInt one = power_of_ten(scale);
   const BigInt unit = power_of_ten(value.scale);
   const int doublings = static_cast<int>(msb(value.digits)) - static_cast<int>(msb(unit));

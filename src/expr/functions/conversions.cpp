@@ -24,25 +24,18 @@ Column printed(const Column& column, Type type, const format::Options& options =
   return out.finish(type, column.nulls);
 }
 
-// `text_of(string)` gives what to parse, or nothing for NULL.
-template <class TextOf>
-Kernel parsing(const Expr& call, TextOf text_of) {
+// `text_of(string)` gives what to parse.
+template <class TextOf = std::identity>
+Kernel parsing(const Expr& call, TextOf text_of = {}) {
   return [type = call.type, text_of, parser = format::ValueParser(call.type, options_of(call))](
              Operands operands, size_t rows) {
     const Column& column = operands[0].column;
     ColumnBuilder out(type);
     out.reserve(rows);
-    for (size_t row = 0; row < rows; ++row) {
-      const std::optional<std::string_view> text =
-          column.is_null(row) ? std::nullopt : text_of(column.string(row));
-      text ? parser.append(*text, out) : out.add_null();
-    }
+    for (size_t row = 0; row < rows; ++row)
+      column.is_null(row) ? out.add_null() : parser.append(text_of(column.string(row)), out);
     return out.view();
   };
-}
-
-Kernel parsing(const Expr& call) {
-  return parsing(call, [](std::string_view text) { return std::optional(text); });
 }
 
 template <class From, class To, class Convert>
@@ -187,8 +180,7 @@ Kernel from_jsonb(const Expr& call) {
     }
     return value;
   };
-  if (!is_integer(call.type))
-    return parsing(call, [scalar](std::string_view value) { return std::optional(scalar(value)); });
+  if (!is_integer(call.type)) return parsing(call, scalar);
   return with_fixed_slot(call.type, [&]<class To>(To) {
     return row_kernel(call, [scalar, type = call.type](std::string_view value) {
       return static_cast<To>(Decimal::parse(scalar(value)).to_slot(type));

@@ -68,17 +68,19 @@ class Registry {
   std::map<std::string, Overload, std::less<>> generic_;
 };
 
-// Each file in this folder has one of these.
+// Each is in the file of that name.
 void add_arithmetic(Registry& registry);
 void add_comparisons(Registry& registry);
 void add_conversions(Registry& registry);
 void add_finishers(Registry& registry);
-void add_formatting(Registry& registry);
+
 void add_jsonb(Registry& registry);
 void add_maths(Registry& registry);
+void add_number_templates(Registry& registry);
 void add_patterns(Registry& registry);
 void add_text(Registry& registry);
 void add_time_arithmetic(Registry& registry);
 void add_time_fields(Registry& registry);
+void add_time_templates(Registry& registry);
 
 }  // namespace millrace::expr

@@ -41,13 +41,14 @@ class Extremes final : public Cells {
     });
     const auto offers = offered.as<Key>();
     Key* const keys = keys_.data();
-    if (size() == 1) {
-      keys[0] = vectorized([offers, before = keys[0]] {
+    const auto offer_run = [&](uint32_t group, size_t begin, size_t rows) {
+      keys[group] = vectorized([run = offers.subspan(begin, rows), before = keys[group]] {
         Key least = before;
-        for (const Key offer : offers) least = lesser(least, offer);
+        for (const Key offer : run) least = lesser(least, offer);
         return least;
       });
-    } else {
+    };
+    if (!visit_long_runs(groups, offer_run)) {
       for (size_t row = 0; row < offers.size(); ++row)
         keys[groups[row]] = lesser(keys[groups[row]], offers[row]);
     }

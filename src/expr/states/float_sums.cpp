@@ -14,15 +14,35 @@ using Int256 = _BitInt(256);
 
 constexpr int kFractionBits = 72;
 
-// value * 2^72, if that is an integer and small enough.
-std::optional<Int128> to_fixed(double value) {
-  if (!(std::abs(value) < 0x1p50)) return std::nullopt;
-  const double upper = value * 0x1p10;
-  const auto high = static_cast<int64_t>(upper);
-  const double lower = (upper - static_cast<double>(high)) * 0x1p62;
-  const auto low = static_cast<int64_t>(lower);
-  if (static_cast<double>(low) != lower) return std::nullopt;
-  return (Int128{high} << 62) + low;
+// Calls `on_fixed(row, value * 2^72)` for each value for which that is an integer and small enough, and
+// `on_other(row)` for the rest. A NULL's slot is zero, so it needs no test.
+template <class OnFixed, class OnOther>
+void for_each_term(std::span<const double> values, OnFixed on_fixed, OnOther on_other) {
+  constexpr size_t kChunkRows = 512;
+  constexpr int64_t kNotFixed = INT64_MIN;
+  std::array<int64_t, kChunkRows> highs;
+  std::array<int64_t, kChunkRows> lows;
+  for (size_t begin = 0; begin < values.size(); begin += kChunkRows) {
+    const size_t rows = std::min(kChunkRows, values.size() - begin);
+    vectorized([rows, from = &values[begin], highs = highs.data(), lows = lows.data()] {
+      for (size_t i = 0, end = rows; i < end; ++i) {
+        const bool is_small = __builtin_fabs(from[i]) < 0x1p50;
+        const double upper = (is_small ? from[i] : 0) * 0x1p10;
+        const auto high = static_cast<int64_t>(upper);
+        const double lower = (upper - static_cast<double>(high)) * 0x1p62;
+        const auto low = static_cast<int64_t>(lower);
+        highs[i] = is_small && static_cast<double>(low) == lower ? high : int64_t{kNotFixed};
+        lows[i] = low;
+      }
+    });
+    for (size_t i = 0; i < rows; ++i) {
+      if (highs[i] != kNotFixed) [[likely]] {
+        on_fixed(begin + i, (Int128{highs[i]} << 62) + lows[i]);
+      } else {
+        on_other(begin + i);
+      }
+    }
+  }
 }
 
 BigInt to_big(Int128 value) { return value; }
@@ -178,16 +198,11 @@ class FloatSums final : public Cells {
   void save(Buffer& out) const override { sums_.save(out); }
   void load(Reader& in) override { sums_.load(in); }
 
-  // A NULL's slot is zero, so it needs no test.
   void update(const Batch& inputs, RowSpan groups) override {
     const auto values = inputs.columns[0].as<double>();
-    for (size_t row = 0; row < values.size(); ++row) {
-      if (const auto fixed = to_fixed(values[row])) [[likely]] {
-        sums_.add(groups[row], *fixed);
-      } else {
-        sums_.spill(groups[row], Dyadic::of(values[row]));
-      }
-    }
+    for_each_term(
+        values, [&](size_t row, Int128 fixed) { sums_.add(groups[row], fixed); },
+        [&](size_t row) { sums_.spill(groups[row], Dyadic::of(values[row])); });
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
@@ -240,17 +255,16 @@ class SquaredDeviations final : public Cells {
   void update(const Batch& inputs, RowSpan groups) override {
     counts_->update(inputs, groups);
     const auto values = inputs.columns[0].as<double>();
-    for (size_t row = 0; row < values.size(); ++row) {
-      if (const auto fixed = to_fixed(values[row])) [[likely]] {
-        const Int256 size = static_cast<UInt128>(*fixed < 0 ? -*fixed : *fixed);
-        sums_.add(groups[row], *fixed);
-        squares_.add(groups[row], size * size);
-      } else {
-        const Dyadic value = Dyadic::of(values[row]);
-        sums_.spill(groups[row], value);
-        squares_.spill(groups[row], value.squared());
-      }
-    }
+    const auto add_fixed = [&](size_t row, Int128 fixed) {
+      const Int256 size = static_cast<UInt128>(fixed < 0 ? -fixed : fixed);
+      sums_.add(groups[row], fixed);
+      squares_.add(groups[row], size * size);
+    };
+    for_each_term(values, add_fixed, [&](size_t row) {
+      const Dyadic value = Dyadic::of(values[row]);
+      sums_.spill(groups[row], value);
+      squares_.spill(groups[row], value.squared());
+    });
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {

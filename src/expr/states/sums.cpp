@@ -27,9 +27,12 @@ class Counts final : public Cells {
     int64_t* const counts = counts_.data();
     const auto nulls =
         inputs.columns.empty() ? std::span<const uint8_t>() : inputs.columns[0].nulls.as<uint8_t>();
-    if (size() == 1) {
-      counts[0] += static_cast<int64_t>(groups.size() - count_flags(nulls));
-    } else if (nulls.empty()) {
+    const auto count_run = [&](uint32_t group, size_t begin, size_t rows) {
+      counts[group] +=
+          static_cast<int64_t>(rows - (nulls.empty() ? 0 : count_flags(nulls.subspan(begin, rows))));
+    };
+    if (visit_long_runs(groups, count_run)) return;
+    if (nulls.empty()) {
       for (const uint32_t group : groups) ++counts[group];
     } else {
       for (size_t row = 0; row < groups.size(); ++row) counts[groups[row]] += nulls[row] ^ 1;
@@ -82,7 +85,10 @@ class FixedSums final : public Cells {
   void update(const Batch& inputs, RowSpan groups) override {
     const auto values = inputs.columns[0].as<Input>();
     if constexpr (std::is_same_v<Sum, int64_t>) {
-      if (size() == 1) return add_all(values);
+      const auto add_run = [&](uint32_t group, size_t begin, size_t rows) {
+        add_all(group, values.subspan(begin, rows));
+      };
+      if (visit_long_runs(groups, add_run)) return;
     }
     Sum* const sums = sums_.data();
     for (size_t row = 0; row < values.size(); ++row) add(sums, groups[row], values[row]);
@@ -117,7 +123,7 @@ class FixedSums final : public Cells {
   }
 
   // Summed in halves, a batch cannot overflow.
-  void add_all(std::span<const Input> values) {
+  void add_all(size_t group, std::span<const Input> values) {
     const Int128 total = vectorized([values] {
       int64_t low = 0;
       int64_t high = 0;
@@ -128,8 +134,8 @@ class FixedSums final : public Cells {
       return (Int128{high} << 32) + low;
     });
     const auto rest = static_cast<int64_t>(total);
-    add(sums_.data(), 0, rest);
-    if (total != rest) wrap(0, static_cast<int64_t>((total - rest) >> 64));
+    add(sums_.data(), group, rest);
+    if (total != rest) wrap(group, static_cast<int64_t>((total - rest) >> 64));
   }
 
   [[gnu::cold, gnu::noinline]] void wrap(size_t group, int64_t times) {

@@ -155,6 +155,12 @@ TEST_F(EveryState, IgnoresOrderAndPartitioning) {
   }
 }
 
+TEST_F(EveryState, GivesTheSameOnRunsOfOneGroup) {
+  Rows sorted = all_rows(kRows);
+  std::ranges::sort(sorted, {}, [&](uint32_t row) { return groups_[row]; });
+  for (const State& state : states_) expect_same(over(state, sorted), over(state, all_rows(kRows)));
+}
+
 TEST_F(EveryState, RollsUpIntoOneGroup) {
   for (const State& state : states_) {
     Accumulator rolled(state);

@@ -40,6 +40,12 @@ TEST(Evaluator, IgnoresDictionaryEntriesThatNoRowHas) {
   EXPECT_EQ(passing(values, "$1::text is null").size(), 1U);
 }
 
+TEST(Evaluator, RefusesWorkWithoutBound) {
+  EXPECT_THROW(evaluate_constant(parse("repeat('abc', 2000000000)")), Error);
+  EXPECT_THROW(evaluate_constant(parse("lpad('abc', 2000000000)")), Error);
+  EXPECT_THROW(evaluate_constant(parse("1.0 ^ 1e100000")), Error);
+}
+
 TEST(Builders, InferTheTypesOfParameters) {
   std::vector<std::optional<Type>> types;
   parameter_types(parse("({1}::int8 > $1) and (($2 * 1.5) > 2) and (length($4) = 1)"), types);

@@ -159,7 +159,7 @@ TEST(DISABLED_Speed, MergingAndFinishing) {
   report("finish, per group", finished.rows, [&] { meters.finish(); });
   for (const Expr& output : {call(">", {mean, number("5.2")}), mean, call("round", {mean, number("2")})}) {
     const Evaluator evaluator(output);
-    report(to_sql(output, std::vector<std::string>{"meter", "count", "sum"}) + ", per group", finished.rows,
+    report(to_sql(output, std::vector<std::string>{"meter", "sum", "count"}) + ", per group", finished.rows,
            [&] {
              for (size_t end = kBatchRows; end <= finished.rows; end += kBatchRows)
                evaluator.evaluate(finished.slice(end - kBatchRows, end));

@@ -1,0 +1,104 @@
+#include "expr/nodes/node.h"
+
+#include "expr/errors.h"
+#include "expr/types.h"
+
+namespace millrace::expr {
+namespace {
+
+class ColumnNode final : public Node {
+ public:
+  explicit ColumnNode(const Expr& expr) : Node(expr), index_(expr.index) {}
+  Column evaluate(const Batch& batch) const override { return batch.columns[index_]; }
+
+ private:
+  uint32_t index_;
+};
+
+class ConstantNode final : public Node {
+ public:
+  explicit ConstantNode(const Expr& expr) : Node(expr), value_(expr), one_row_(repeat(expr)) {}
+  Column evaluate(const Batch& batch) const override { return repeat(value_, batch.rows); }
+  Operand operand(const Batch& batch) const override {
+    return value_.is_null() ? Operand{evaluate(batch)} : Operand{one_row_, true};
+  }
+
+ private:
+  Expr value_;
+  Column one_row_;
+};
+
+class CallNode final : public Node {
+ public:
+  explicit CallNode(const Expr& expr) : Node(expr), args_(compile_all(expr.args)) {
+    const Overload& overload = Registry::instance().implementation(expr);
+    kernel_ = overload.prepare(expr);
+    const auto varying = std::ranges::find_if_not(expr.args, &Expr::is_constant);
+    if (overload.strict && varying != expr.args.end() && varying->type.layout() == Layout::kString &&
+        std::all_of(varying + 1, expr.args.end(), std::mem_fn(&Expr::is_constant))) {
+      only_string_ = varying - expr.args.begin();
+    }
+    any_entry_is_safe_ = only_string_ && varying->type == kText && !overload.can_fail(expr);
+  }
+
+  Column evaluate(const Batch& batch) const override {
+    std::vector<Operand> operands;
+    operands.reserve(args_.size());
+    for (const NodePtr& arg : args_) operands.push_back(arg->operand(batch));
+    if (!only_string_ || operands[*only_string_].column.strings.size() > batch.rows / 2) {
+      return kernel_(operands, batch.rows);
+    }
+    // Repeated strings are computed once each.
+    const Column repeated = std::move(operands[*only_string_].column);
+    const size_t entries = repeated.strings.size();
+    Bytes codes = generate<uint32_t>(entries, [](size_t code) { return code; });
+    operands[*only_string_].column = with_nulls({repeated.type, codes, {}, repeated.strings},
+                                                any_entry_is_safe_ ? Bytes() : unused(repeated));
+    Column result = kernel_(operands, entries).take(repeated.as<uint32_t>());
+    if (repeated.nulls.empty()) return result;
+    Bytes nulls = either_null(result.nulls, repeated.nulls);
+    return with_nulls(std::move(result), std::move(nulls));
+  }
+
+ private:
+  // Marks the entries that no row has, which must not cause errors.
+  static Bytes unused(const Column& column) {
+    Buffer flags;
+    char* const flag = flags.extend(column.strings.size());
+    std::memset(flag, 1, flags.size());
+    const auto codes = column.as<uint32_t>();
+    for (size_t row = 0; row < codes.size(); ++row) {
+      if (!column.is_null(row)) flag[codes[row]] = 0;
+    }
+    return flags.share();
+  }
+
+  std::vector<NodePtr> args_;
+  Kernel kernel_;
+  // The one argument that is not constant, if it is a string.
+  std::optional<size_t> only_string_;
+  bool any_entry_is_safe_ = false;
+};
+
+}  // namespace
+
+NodePtr compile(const Expr& expr) {
+  if (expr.is_column()) return std::make_unique<ColumnNode>(expr);
+  if (expr.is_constant()) return std::make_unique<ConstantNode>(expr);
+  if (expr.kind == Expr::Kind::kParameter) {
+    throw Error(errors::kUndefinedParameter, "there is no parameter ${}", expr.index + 1);
+  }
+  if (NodePtr node = compile_control(expr)) return node;
+  if (NodePtr node = compile_quotient_comparison(expr)) return node;
+  return compile_function(expr);
+}
+
+NodePtr compile_function(const Expr& call) { return std::make_unique<CallNode>(call); }
+
+std::vector<NodePtr> compile_all(std::span<const Expr> exprs) {
+  std::vector<NodePtr> nodes;
+  for (const Expr& expr : exprs) nodes.push_back(compile(expr));
+  return nodes;
+}
+
+}  // namespace millrace::expr
