@@ -24,3 +24,22 @@ The code under test cannot be stopped in the middle of a function, yet power mus
 the moment of the crash the machine takes a copy of its disk and drops or tears what was not synced in that. The dying
 process keeps the original, runs to the end of its turn on a disk that still makes sense, and is then destroyed. No
 product code knows about crashes.
+
+## Posted callbacks run back to back
+
+Asio polls for I/O between generations of posted handlers, and every wake-up of a coroutine is one. Draining them in a
+queue of our own, for up to 200 µs, took `epoll_wait` calls from 3.0 to 2.5 per `sendmsg` (one run each of `bench grid
+--meters 5000000 --seconds 20`). The machine was too busy to show a difference in CPU time.
+
+## The allocator
+
+The same run, counting page faults over all six nodes:
+
+| jemalloc | faults | largest node |
+|---|---|---|
+| Default settings | 401,636 | 302 MB |
+| Huge pages, two arenas, freed pages kept 5 s | 38,013 | 301 MB |
+| The same, kept 20 s | 19,818 | 327 MB |
+
+At the full rate 20 s was still too short: a flushed slice was given back before the next one was allocated. Freed pages
+are now kept for 120 s, and given back at once when the process reaches 85% of `--memory`.

@@ -2,23 +2,18 @@
 #include <spdlog/cfg/helpers.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
 #include "cli/command.h"
 
-// Read by jemalloc. Batches, slices and panes are large and short-lived, and faulting their pages in again
-// costs more than filling them. So use huge pages, keep freed ones for a while, and let threads share them.
-extern "C" {
-const char* malloc_conf =
-    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true";
-}
-
 namespace {
 
 void set_up_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  prctl(PR_SET_NAME, "millrace");  // The nodes of a local cluster are started as /proc/self/exe.
 
   // A node keeps every component open.
   if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {

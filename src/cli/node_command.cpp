@@ -3,6 +3,7 @@
 
 #include <boost/asio/ip/host_name.hpp>
 
+#include "cli/allocator.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "node/node.h"
@@ -101,6 +102,8 @@ TlsContext tls_for_users(const Options& options, const std::optional<Authority>&
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
   if (!node.ready())
     spdlog::info("it is empty, and waits for `millrace init` or for a cluster at its --join addresses");
+  TaskScope tasks;
+  tasks.spawn(keep_within_memory(runtime));
   runtime.on_interrupt([&] { runtime.stop(); });
   runtime.run();
 

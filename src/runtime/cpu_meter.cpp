@@ -18,14 +18,14 @@ int64_t read_micros(clockid_t clock) {
   return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
 }
 
-int64_t resident_bytes() {
-  int64_t mapped_pages = 0;
-  int64_t resident_pages = 0;
+}  // namespace
+
+size_t resident_bytes() {
+  size_t mapped_pages = 0;
+  size_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
-
-}  // namespace
 
 CpuMeter::CpuMeter(Metrics& metrics) {
   for (size_t work = 0; work < work_micros_.size(); ++work) {
@@ -39,7 +39,7 @@ CpuMeter::CpuMeter(Metrics& metrics) {
     metrics["cpu_micros_total{work=\"loop\"}"] = read_micros(loop_clock);
     metrics["process_cpu_micros_total"] = read_micros(CLOCK_PROCESS_CPUTIME_ID);
     metrics["process_page_faults_total"] = usage.ru_minflt + usage.ru_majflt;
-    metrics["process_resident_bytes"] = resident_bytes();
+    metrics["process_resident_bytes"] = static_cast<int64_t>(resident_bytes());
     metrics["process_resident_peak_bytes"] = usage.ru_maxrss * 1024;
   });
 }

@@ -7,6 +7,8 @@
 
 namespace millrace {
 
+size_t resident_bytes();
+
 // Make it on the thread that will run the loop.
 class CpuMeter {
  public:

@@ -6,13 +6,13 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <fstream>
 #include <random>
 
 #include "runtime/cpu_meter.h"
 #include "runtime/posix_disk.h"
+#include "runtime/post_queue.h"
 #include "runtime/timer_queue.h"
 #include "runtime/worker_pool.h"
 
@@ -73,6 +73,7 @@ struct SystemRuntime::Parts {
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
   TimerQueue timers{io};
+  PostQueue posts{io};
   std::optional<asio::signal_set> signals;
   std::unique_ptr<Network> network;
   WorkerPool log{"log", 1};
@@ -108,7 +109,7 @@ Timestamp SystemRuntime::wall_time() const {
 
 uint64_t SystemRuntime::random() { return parts_->engine(); }
 
-void SystemRuntime::post(Callback callback) { asio::post(parts_->io, std::move(callback)); }
+void SystemRuntime::post(Callback callback) { parts_->posts.add(std::move(callback)); }
 
 Timer SystemRuntime::after(Duration delay, Callback callback) {
   return parts_->timers.add(now() + std::clamp<Duration>(delay, 0s, 1'000'000h), std::move(callback));
@@ -121,7 +122,7 @@ void SystemRuntime::submit(Priority priority, Callback work, Callback done) {
   pool.submit(priority,
               [&parts = *parts_, priority, work = std::move(work), done = std::move(done)]() mutable {
                 std::exchange(work, {})();
-                if (done) asio::post(parts.io, std::move(done));
+                if (done) parts.posts.add(std::move(done));
                 parts.cpu.charge(priority);
               });
 }

@@ -1,0 +1,12 @@
+// How the program uses jemalloc.
+#pragma once
+
+#include "base/runtime.h"
+#include "base/task.h"
+
+namespace millrace::cli {
+
+// Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
+Task<> keep_within_memory(Runtime& runtime);
+
+}  // namespace millrace::cli
