@@ -68,7 +68,7 @@ class Comparison:
             self.tally[f"{kind}, same {'error' if actual.error else 'rows' if actual.rows else 'no rows'}"] += 1
         elif {actual.error, expected.error} == {None, "22003"}:
             # SQL leaves open whether a value that the result does not need is computed.
-            self.tally["overflow in only one"] += 1
+            self.tally[f"overflow only in {'Millrace' if actual.error else 'PostgreSQL'}"] += 1
         else:
             self.tally["different"] += 1
             self.differences.append(f"{ours}\n  Millrace:   {summary(actual, expected)}\n"

@@ -6,6 +6,25 @@
 #include "query/errors.h"
 
 namespace millrace::query {
+namespace {
+
+// Refuses whatever would wait for the end of a subscription.
+void check_subscriptions(Plan& plan, bool is_outermost) {
+  for_each_subplan(plan, [](Plan& inner) { check_subscriptions(inner, false); });
+  const auto* source = std::get_if<Opaque>(&plan.source);
+  if (!source || !source->endless) return;
+  bool ends = false;
+  for (const Op& op : plan.ops) {
+    ends |= std::holds_alternative<Limit>(op);
+    refuse_if(!ends && (std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
+                        std::holds_alternative<Window>(op)),
+              "sorting or aggregating subscribe(), which never ends,");
+  }
+  refuse_if(!ends && !is_outermost,
+            "subscribe() in a subquery, a set operation or a join with a stream table");
+}
+
+}  // namespace
 
 void Environment::require(Right right, uint32_t relation, std::string_view name) const {
   if (catalog->allows(user, right, relation)) return;
@@ -49,6 +68,7 @@ Schema Query::columns() const {
 Query bind_query(Binder& binder, const Node& select) {
   refuse_if(!is(&select, PG_QUERY__NODE__NODE_SELECT_STMT), "anything but SELECT here");
   Query query = bind_select(binder, nullptr, *select.select_stmt).close();
+  if (binder.subscribes) check_subscriptions(query.plan, true);
   binder.infer_parameters(query.plan);
   return query;
 }
@@ -78,6 +98,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
     whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], level.context());
   }
   rows.plan.add(std::move(whole));
+  if (binder.subscribes) check_subscriptions(rows.plan, false);
   binder.infer_parameters(rows.plan);
   return std::move(rows.plan);
 }

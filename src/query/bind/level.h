@@ -16,6 +16,7 @@ struct Scope {
     std::string column;
     Expr value;
     bool needs_table = false;  // As for a column that USING has merged with another.
+    bool in_key = false;       // Part of its table's primary key.
   };
 
   // Throws if there are several.

@@ -110,7 +110,7 @@ class SelectBinder {
     const bool plain_distinct = select_.n_distinct_clause > 0 && !select_.distinct_clause[0]->node_case;
     if (select_.n_distinct_clause > 0 && !plain_distinct) add_distinct_keys(sort);
     if (plain_distinct) check_order_is_selected(sort);
-    group(plan);
+    group(plan, sort);
 
     for (Expr& value : values_) value = lower(level_, plan, value);
     for (Order& key : sort.keys) key.value = lower(level_, plan, key.value);
@@ -241,7 +241,34 @@ class SelectBinder {
     plan.add(Distinct{values_});
   }
 
-  void group(Plan& plan) {
+  // Grouping by a table's primary key allows its other columns too, so those in use become keys.
+  void add_dependent_keys(std::vector<Expr>& keys, const Sort& sort, const std::optional<Expr>& having) {
+    std::set<uint32_t> used;
+    const auto note = [&](const Expr& value) { expr::add_columns_used(value, used); };
+    std::ranges::for_each(values_, note);
+    std::ranges::for_each(sort.keys, note, &Order::value);
+    if (having) note(*having);
+    for (const Level::Subquery& subquery : level_.subqueries) {
+      std::ranges::for_each(subquery.tested, note);
+      std::ranges::for_each(subquery.correlations, note, &Join::Correlation::value);
+    }
+    for (const Level::WindowUse& use : level_.windows) {
+      Op window = use.window;
+      for_each_expr(window, note);
+    }
+
+    std::map<std::string, bool> has_whole_key;
+    const auto is_key = [&](const Scope::Name& name) { return std::ranges::count(keys, name.value) > 0; };
+    for (const Scope::Name& name : level_.scope.names) {
+      if (name.in_key) has_whole_key.try_emplace(name.table, true).first->second &= is_key(name);
+    }
+    for (const Scope::Name& name : level_.scope.names) {
+      if (has_whole_key[name.table] && used.contains(name.value.index) && !is_key(name))
+        keys.push_back(name.value);
+    }
+  }
+
+  void group(Plan& plan, const Sort& sort) {
     std::vector<Expr> keys;
     for (Node* const& node : MILLRACE_LIST(select_, group_clause)) {
       const bool is_list = is(node, PG_QUERY__NODE__NODE_ROW_EXPR);
@@ -258,6 +285,7 @@ class SelectBinder {
     std::optional<Expr> having;
     if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
     if (keys.empty() && !having && level_.states.empty()) return;
+    add_dependent_keys(keys, sort, having);
     add_aggregate(level_, plan, std::move(keys));
     if (having) add_filter(level_, plan, *having);
   }

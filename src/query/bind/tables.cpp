@@ -22,6 +22,10 @@ Relation named(Plan plan, const std::string& table, const PgQuery__Alias* alias)
   return name_relation(std::move(plan), table, std::move(columns), alias);
 }
 
+void mark_key(Scope& scope, std::span<const uint32_t> key) {
+  for (const uint32_t column : key) scope.names[column].in_key = true;
+}
+
 Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, const PgQuery__Alias* alias) {
   binder.environment.require(Right::kRead, table->id, table->name);
   binder.reads_records = true;
@@ -29,6 +33,7 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
   Relation relation = named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns),
                             table->name + std::string(aside ? kAsideSuffix : ""), alias);
   if (aside) return relation;
+  mark_key(relation.scope, table->key);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
   for (const uint32_t column : table->key) {
     if (column != table->event_time) relation.scope.record_order.push_back(relation.plan.column(column));
@@ -60,8 +65,10 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
   }
   if (const auto table = catalog::find(state.reference_tables, name)) {
     binder.environment.require(Right::kRead, table->id, name);
-    return named(Plan(Opaque{name, [table](Run&) { return open_rows(table->rows); }}, table->columns), name,
-                 alias);
+    Relation rows = named(
+        Plan(Opaque{name, [table](Run&) { return open_rows(table->rows); }}, table->columns), name, alias);
+    mark_key(rows.scope, table->key);
+    return rows;
   }
   if (!name.ends_with(kAsideSuffix)) return std::nullopt;
   const auto table =

@@ -26,7 +26,7 @@ std::string first_words(const Statement& statement) {
   if (first != "CREATE" && first != "ALTER" && first != "DROP") return first;
   const size_t second = text.find_first_not_of(kSpace, first.size());
   return fmt::format(
-      "this form of {} {}", first,
+      "{} {}", first,
       absl::AsciiStrToUpper(std::string(text.substr(second, text.find_first_of(kSpace, second) - second))));
 }
 
@@ -96,6 +96,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return definition(binder, *node.grant_stmt, grant);
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return definition(binder, *node.grant_role_stmt, grant_everywhere);
+    case PG_QUERY__NODE__NODE_RENAME_STMT:
+      unsupported("RENAME");
     default:
       unsupported(first_words(statement));
   }

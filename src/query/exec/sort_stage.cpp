@@ -4,7 +4,7 @@
 
 #include "column/builder.h"
 #include "column/kernels.h"
-#include "query/exec/stage.h"
+#include "query/exec/front_runners.h"
 
 namespace millrace::query {
 namespace {
@@ -25,10 +25,12 @@ class SortStage : public Stage {
     types_ = types_of_values(held);
     with_keys_ = expr::Projection(held);
     rows_.emplace(types_);
+    if (FrontRunners::suits(sort)) front_runners_.emplace(sort);
   }
 
   void push(Chunk input) override {
     if (contender_) input.rows = contender_->filter(input.batch, input.selection());
+    if (front_runners_ && input.size() > 0) input.rows = front_runners_->choose(input);
     if (input.size() == 0) return;
     rows_->append(with_keys_.evaluate(input.batch, input.selection()));
     if (sort_.batches_in_order && rows_->size() >= limit_) return finish();
@@ -50,7 +52,10 @@ class SortStage : public Stage {
   }
 
   bool satisfied() const override { return merging_; }
-  size_t memory_bytes() const override { return rows_->memory_bytes() + sorted_ * sizeof(uint32_t); }
+  size_t memory_bytes() const override {
+    return rows_->memory_bytes() + sorted_ * sizeof(uint32_t) +
+           (front_runners_ ? front_runners_->memory_bytes() : 0);
+  }
 
  private:
   // Row numbers in reverse order, so that the next is at the back.
@@ -141,6 +146,7 @@ class SortStage : public Stage {
   std::vector<Type> types_;  // The input's, then those of the keys that are computed.
   expr::Projection with_keys_;
   std::optional<expr::Evaluator> contender_;
+  std::optional<FrontRunners> front_runners_;
 
   std::optional<BatchBuilder> rows_;
   size_t sorted_ = 0;  // The rows before this are in runs.

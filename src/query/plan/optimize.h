@@ -10,6 +10,8 @@ namespace millrace::query {
 
 // Moves conditions as near to the source as they can go, and turns a join's equalities into its keys.
 void push_down_filters(Plan& plan);
+// Aggregates panes rather than overlapping windows, where it can.
+void aggregate_panes_first(Plan& plan);
 // Tells each sort how many rows a later LIMIT needs.
 void push_down_limits(Plan& plan);
 // Drops the columns that nothing reads.
@@ -21,6 +23,7 @@ bool add_decorrelated(Plan& plan, const Join& join);
 
 inline void optimize(Plan& plan) {
   push_down_filters(plan);
+  aggregate_panes_first(plan);
   push_down_limits(plan);
   prune_columns(plan);
 }

@@ -24,6 +24,9 @@ SELECT site, name, id FROM sites FULL JOIN r USING (site) WHERE id IS NULL OR na
 > 30 | east | NULL
 > 40 | NULL | 4
 > NULL | NULL | 3
+SELECT s.site, name, count(*) FROM sites s JOIN r ON r.site = s.site GROUP BY s.site ORDER BY name;
+> 10 | north | 4
+> 20 | south | 1
 SELECT * FROM sites NATURAL JOIN r WHERE kw < 0;
 > 20 | south | 2 | 2025-06-01 00:00:45+00 | -1.250 | a
 SELECT a.id, b.id FROM r a, r b WHERE a.kw = b.kw AND a.id < b.id;

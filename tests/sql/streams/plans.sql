@@ -45,10 +45,12 @@ EXPLAIN SELECT max(step) FROM (SELECT kw - lag(kw) OVER (PARTITION BY id ORDER B
 EXPLAIN SELECT window_end, count(*) FROM HOP(r, ts, '10 s', '1 min') WHERE window_end = '2025-06-01 00:01' GROUP BY 1;
 > On the leaders of 4 of 4 partitions:
 >   Scan r (ts), event time from 2025-06-01T00:00:00Z before 2025-06-01T00:01:00Z
->   Windows: 60 s long, every 10 s
->   Filter: (window_end = '2025-06-01 00:01:00+00')
->   Partial aggregate: count(*) by window_end
-> Merge aggregates: count(*) by window_end
+>   Partial aggregate: count(*) by date_bin('00:00:10', ts, '1970-01-01 00:00:00+00')
+> Merge aggregates: count(*) by date_bin('00:00:10', ts, '1970-01-01 00:00:00+00')
+> Windows: 60 s long, every 10 s
+> Filter: (window_end = '2025-06-01 00:01:00+00')
+> Aggregate: sum(count(*)) by window_end
+> Project: window_end, sum(count(*))::bigint
 EXPLAIN SELECT name, (SELECT count(*) FROM r WHERE r.site = s.site) FROM sites s;
 > Read sites
 > Left join:

@@ -33,9 +33,9 @@ INSERT INTO t VALUES (1, now()) RETURNING id;
 COPY t FROM 'readings.csv';
 > ERROR 0A000: COPY with a file or program on the server (psql's \copy reads local files) is not supported
 CREATE INDEX ON t (id);
-> ERROR 0A000: this form of CREATE INDEX is not supported
+> ERROR 0A000: CREATE INDEX is not supported
 CREATE VIEW v AS SELECT 1;
-> ERROR 0A000: this form of CREATE VIEW is not supported
+> ERROR 0A000: CREATE VIEW is not supported
 TRUNCATE t;
 > ERROR 0A000: TRUNCATE is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;

@@ -62,6 +62,8 @@ CLOSE finals;
 SELECT view_name, table_name FROM millrace.views;
 > load | r
 
+SELECT count(*) FROM subscribe('load');
+> ERROR 0A000: sorting or aggregating subscribe(), which never ends, is not supported
 CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r;
 > ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table is not supported
 CREATE MATERIALIZED VIEW v AS SELECT site FROM TUMBLE(r, ts, '1 s') GROUP BY site;

@@ -1,0 +1,146 @@
+#!/usr/bin/python3
+"""Runs the queries of scans.sql on Millrace and on DuckDB, over the same week of records."""
+import argparse
+import os
+import re
+import signal
+import statistics
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+DISTRICTS = """CREATE TABLE districts (district_id int PRIMARY KEY, region text, price numeric(4,2));
+    INSERT INTO districts SELECT n, 'region ' || n % 7, 0.20 + n * 0.01 FROM generate_series(0, 59) numbers(n);"""
+DUCKDB_SETUP = "SET autoinstall_known_extensions = false; SET autoload_known_extensions = false; SET threads = 6;"
+
+
+@dataclass
+class Run:
+    cpu_seconds: float
+    seconds: float
+    answer: str
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--millrace", type=Path, default=HERE.parent / "build/release/bin/millrace")
+    parser.add_argument("--duckdb", type=Path, default=Path("duckdb"), help="its command-line program")
+    parser.add_argument("--work", type=Path, required=True, help="keeps the records for later runs")
+    parser.add_argument("--meters", type=int, default=5000, help="each has 30,240 records")
+    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--only", default="", help="a pattern for the names of queries")
+    parser.add_argument("--base-port", type=int, default=27400)
+    return parser.parse_args()
+
+
+def forget_cached(folder: Path) -> None:
+    for path in folder.rglob("*"):
+        if path.is_file():
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+class Millrace:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.program, self.port = options.millrace, options.base_port
+
+    def sql(self, text: str, check: bool = True) -> str:
+        command = ["psql", "-XAtq", "-F,", "-vON_ERROR_STOP=1", f"host=127.0.0.1 port={self.port + 32} dbname=millrace"]
+        return subprocess.run(command, input=text, text=True, stdout=subprocess.PIPE, check=check,
+                              stderr=None if check else subprocess.DEVNULL).stdout.strip()
+
+    def cpu_seconds(self) -> float:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        pages = (opener.open(f"http://127.0.0.1:{self.port + 80 + node}/metrics").read().decode() for node in range(3))
+        return sum(int(re.findall(r"^millrace_process_cpu_micros_total (\d+)", page, re.M)[0]) for page in pages) / 1e6
+
+    def run(self, query: str) -> Run:
+        before = self.cpu_seconds()
+        answer, _, timing = self.sql(f"\\timing on\n{query}").rpartition("Time: ")
+        return Run(self.cpu_seconds() - before, float(timing.split()[0]) / 1000, answer.strip())
+
+    def await_merges(self) -> None:
+        while True:
+            before = self.cpu_seconds()
+            time.sleep(3)
+            if self.cpu_seconds() - before < 0.3:
+                return
+
+
+@contextmanager
+def running(millrace: Millrace, data: Path) -> Iterator[None]:
+    with subprocess.Popen([millrace.program, "up", "--data", data, "--base-port", str(millrace.port)],
+                          stdout=subprocess.DEVNULL) as cluster:
+        try:
+            while cluster.poll() is None and millrace.sql("SELECT count(*) FROM millrace.nodes WHERE state = 'up'", False) != "3":
+                time.sleep(0.2)
+            yield
+        finally:
+            cluster.send_signal(signal.SIGINT)
+
+
+def run_duckdb(options: argparse.Namespace, query: str, times: int) -> list[Run]:
+    query = query.replace("date_trunc('hour', ts)", "make_timestamp(epoch_us(ts) // 3600000000 * 3600000000)")  # Faster.
+    output = subprocess.check_output([options.duckdb, "-readonly", "-list", "-separator", ",", "-noheader", "-nullvalue", "",
+                                      options.work / "sorted.duckdb"],
+                                     input=f"{DUCKDB_SETUP}\n.timer on\n" + f"{query}\n" * times, text=True)
+    return [Run(float(user) + float(system), float(real), answer.strip())
+            for answer, real, user, system in re.findall(r"(?s)(.*?)Run Time \(s\): real (\S+) user (\S+) sys (\S+)", output)]
+
+
+def load(options: argparse.Namespace, millrace: Millrace) -> None:
+    generate = [options.millrace, "gen", "--seed", "1", "--clean", "--meters", str(options.meters),
+                "--from", "2026-01-01T00:00:00Z", "--seconds", str(7 * 86400)]
+    table = subprocess.check_output([options.millrace, "gen", "--format", "sql", "--queries", "0"], text=True)
+    columns = table[table.index("("):table.index(", PRIMARY KEY")].replace("timestamptz", "timestamp") + ")"
+    into_duckdb = f"""{DUCKDB_SETUP} CREATE TEMP TABLE arrived {columns}; COPY arrived FROM '/dev/stdin' (HEADER, AUTO_DETECT false);
+        CREATE TABLE readings AS FROM arrived ORDER BY meter_id, ts; {DISTRICTS} CHECKPOINT;"""
+    millrace.sql(table + DISTRICTS)
+    pipes = []
+    for consumer in ([options.millrace, "feed", "readings", "--cluster", f"127.0.0.1:{millrace.port}"],
+                     [options.duckdb, options.work / "sorted.duckdb", "-c", into_duckdb]):
+        records = subprocess.Popen(generate, stdout=subprocess.PIPE)
+        pipes += [records, subprocess.Popen(consumer, stdin=records.stdout)]
+    assert all(process.wait() == 0 for process in pipes)
+    millrace.sql("CALL seal('readings', '2026-01-09')")
+
+
+def same(ours: str, theirs: str) -> bool:
+    """Apart from how time zones and trailing zeros are printed."""
+    plain = [re.sub(r"\+00|\.0+\b|(?<=\.\d)0+\b|(?<=\.\d\d)0+\b", "", answer) for answer in (ours, theirs)]
+    return plain[0] == plain[1]
+
+
+def main() -> None:
+    options = parse_arguments()
+    millrace = Millrace(options)
+    options.work.mkdir(parents=True, exist_ok=True)
+    with running(millrace, options.work / "millrace"):
+        if not (options.work / "sorted.duckdb").exists():
+            load(options, millrace)
+        millrace.await_merges()
+        records = int(millrace.sql("SELECT count(*) FROM readings"))
+        meter = millrace.sql("SELECT max(meter_id) FROM readings WHERE district_id = 3")
+        print(f"{records:,} records. Millions of the table's rows per CPU-second, and elapsed ms.\n")
+        print("| query | Millrace | DuckDB | ratio | Millrace ms, warm | cold | DuckDB ms, warm | cold |\n" + "|---" * 8 + "|")
+        ratios = []
+        for name, query in re.findall(r"(?s)-- (.*?)\n(.*?;)", (HERE / "scans.sql").read_text().replace("METER", meter)):
+            if not re.search(options.only, name):
+                continue
+            forget_cached(options.work)
+            both = [millrace.run(query) for _ in range(options.runs + 1)], run_duckdb(options, query, options.runs + 1)
+            assert same(both[0][0].answer, both[1][0].answer), (name, both[0][0], both[1][0])
+            ours, theirs = (records / 1e6 / statistics.median(run.cpu_seconds for run in runs[1:]) for runs in both)
+            times = (f"{statistics.median(run.seconds for run in runs[1:]) * 1000:.0f} | {runs[0].seconds * 1000:.0f}" for runs in both)
+            ratios.append(ours / theirs)
+            print(f"| {name} | {ours:,.0f} | {theirs:,.0f} | {ratios[-1]:.2f} | {' | '.join(times)} |", flush=True)
+        print(f"\nGeometric mean of the ratios: {statistics.geometric_mean(ratios):.2f}")
+
+
+if __name__ == "__main__":
+    main()
