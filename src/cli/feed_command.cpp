@@ -50,21 +50,20 @@ class Input {
   const std::string& name() const { return name_; }
 
   // Empty at the end, and nothing if the writer of a pipe has been quiet for a while.
-  std::optional<Bytes> read() const {
+  std::optional<Bytes> read(size_t bytes_max) const {
     constexpr int kQuietMillis = 100;
     Buffer data;
     pollfd readable{.fd = descriptor_, .events = POLLIN};
     if (::poll(&readable, 1, kQuietMillis) <= 0) return std::nullopt;
-    char* const room = data.extend(server::kGatherBytes);
+    char* const room = data.extend(bytes_max);
     size_t size = 0;
     const auto deadline = std::chrono::steady_clock::now() + server::kGatherTime;
     do {
-      const ssize_t got = ::read(descriptor_, room + size, server::kGatherBytes - size);
+      const ssize_t got = ::read(descriptor_, room + size, bytes_max - size);
       if (got < 0) throw Error(sqlstate::kIo, "{}", std::strerror(errno));
       if (got == 0) break;
       size += got;
-    } while (size < server::kGatherBytes && std::chrono::steady_clock::now() < deadline &&
-             ::poll(&readable, 1, 5) > 0);
+    } while (size < bytes_max && std::chrono::steady_clock::now() < deadline && ::poll(&readable, 1, 5) > 0);
     return data.share().slice(0, size);
   }
 
@@ -142,7 +141,8 @@ class Feeder {
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
     if (!options_.epoch.empty()) reading.values.epoch = format::parse_epoch_unit(options_.epoch);
-    server::RecordStream stream(client_.runtime, std::move(reading), [&] { return read(input, endless); });
+    server::RecordStream stream(client_.runtime, std::move(reading),
+                                [&](size_t bytes) { return read(input, bytes, endless); });
     while (std::optional<format::Records> records = co_await stream.next()) {
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
@@ -153,10 +153,10 @@ class Feeder {
     }
   }
 
-  Task<Bytes> read(std::shared_ptr<const Input> input, bool endless) {
+  Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless) {
     while (true) {
       if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
-      const auto read_input = [input] { return input->read(); };
+      const auto read_input = [input, bytes] { return input->read(bytes); };
       if (const std::optional<Bytes> data =
               co_await offload(client_.runtime, Priority::kIntake, read_input)) {
         read_bytes_ += data->size();

@@ -1,24 +1,39 @@
 #include "server/record_stream.h"
 
+#include <algorithm>
+
 namespace millrace::server {
 
 RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source source)
     : runtime_(runtime),
+      streams_(runtime.metrics()["intake_streams"]),
       reader_(std::make_shared<format::RecordReader>(std::move(options))),
-      source_(std::move(source)) {}
+      source_(std::move(source)) {
+  ++streams_;
+}
+
+// A node's streams share a tenth of its memory, so with many senders each gets smaller batches and none
+// waits.
+size_t RecordStream::piece_bytes() const {
+  constexpr size_t kPiecesHeld = 16;  // As text, as batches in flight, and as the messages that carry those.
+  const size_t share = runtime_.memory().limit_bytes() / 10 / streams_ / kPiecesHeld;
+  return std::clamp(share, size_t{16} << 10, size_t{1} << 20);
+}
 
 Task<std::optional<format::Records>> RecordStream::next() {
   while (true) {
+    // A source may overshoot, which should not leave a sliver for a batch of its own.
+    const auto step = [reader = reader_, bytes = 2 * piece_bytes()] { return reader->next(bytes); };
     std::optional<format::Records> records;
     if (reader_->has_much_to_do()) {
-      records = co_await offload(runtime_, Priority::kIntake, [reader = reader_] { return reader->next(); });
+      records = co_await offload(runtime_, Priority::kIntake, step);
     } else {
-      records = reader_->next();  // Cheaper than waking a worker.
+      records = step();  // Cheaper than waking a worker.
     }
     if (records && records->size() > 0) co_return records;
     if (records) continue;
     if (ended_) co_return std::nullopt;
-    Bytes chunk = co_await source_();
+    Bytes chunk = co_await source_(piece_bytes());
     ended_ = chunk.empty();
     ended_ ? reader_->finish() : reader_->push(std::move(chunk));
   }

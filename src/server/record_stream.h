@@ -7,24 +7,29 @@
 
 namespace millrace::server {
 
-// Sources gather this much before they return, unless that takes longer than kGatherTime. Large batches are
-// what makes a record cheap in every later stage.
-inline constexpr size_t kGatherBytes = size_t{1} << 20;
+// How long a source waits for more, once it has something. Large batches are what makes a record cheap in
+// every later stage.
 inline constexpr Duration kGatherTime = 20ms;
 
 class RecordStream {
  public:
-  // Gives the next piece of input, and an empty one at its end.
-  using Source = std::function<Task<Bytes>()>;
+  // Gives the next piece of input, of about the given size if that comes in time; and an empty one at the
+  // end.
+  using Source = std::function<Task<Bytes>(size_t)>;
 
   RecordStream(Runtime& runtime, format::ReadOptions options, Source source);
+  RecordStream(const RecordStream&) = delete;
+  ~RecordStream() { --streams_; }
 
   // At least one record, or nothing at the end. Reads no more input than that takes. Throws as
   // format::RecordReader does.
   Task<std::optional<format::Records>> next();
 
  private:
+  size_t piece_bytes() const;
+
   Runtime& runtime_;
+  Metrics::Value& streams_;
   std::shared_ptr<format::RecordReader> reader_;
   Source source_;
   bool ended_ = false;

@@ -87,7 +87,7 @@ class TcpSocket final : public Socket {
 
  private:
   static constexpr size_t kReadBytesMin = size_t{4} << 10;
-  static constexpr size_t kReadBytesMax = size_t{256} << 10;
+  static constexpr size_t kReadBytesMax = size_t{128} << 10;
   static constexpr int kTlsRecordBytes = 16 << 10;
 
   int descriptor() { return socket_.native_handle(); }

@@ -9,6 +9,14 @@
 
 namespace millrace::format {
 
+namespace {
+
+bool is_integer(Type type) {
+  return type.id == TypeId::kSmallint || type.id == TypeId::kInteger || type.id == TypeId::kBigint;
+}
+
+}  // namespace
+
 std::string printable(std::string_view raw, size_t bytes_max) {
   raw = raw.substr(0, bytes_max);
   if (simdjson::validate_utf8(raw) && !raw.contains('\0')) return std::string(raw);
@@ -102,6 +110,14 @@ void Cells::convert_block() {
   for (size_t column = 0; column < width_; ++column) {
     if (options_.syntax == Syntax::kCopyBinary) {
       convert_column(column, builder_[column], parse_binary);
+    } else if (is_integer(options_.schema[column].type) && options_.syntax < Syntax::kCopyCsv) {
+      // Data frames write whole numbers as 101.0 once their column has a gap.
+      convert_column(column, builder_[column],
+                     [&parser = parsers_[column]](std::string_view text, ColumnBuilder& out) {
+                       if (text.ends_with(".0")) [[unlikely]]
+                         text.remove_suffix(2);
+                       parser.append(text, out);
+                     });
     } else {
       convert_column(column, builder_[column], std::bind_front(&ValueParser::append, &parsers_[column]));
     }

@@ -61,6 +61,7 @@ class CsvSplitter final : public Splitter {
     quoted_lines_ = 0;
     unclosed_ = false;
     for (size_t at = 0;; ++at) {
+      if (spaced_ && !fields_.empty() && text.substr(at).starts_with(' ')) ++at;
       size_t quote = at;
       while (quote < text.size() && text[quote] == ' ') ++quote;
       if (quote < text.size() && text[quote] == '"') [[unlikely]] {
@@ -106,6 +107,9 @@ class CsvSplitter final : public Splitter {
     }
     if (unclosed_) throw Error(kBadRecord, "line {}: the header opens a quote that is never closed", line_);
     while (is_blank(fields_.back())) fields_.pop_back();
+    spaced_ = fields_.size() > 1 &&
+              std::ranges::all_of(std::span(fields_).subspan(1),
+                                  [](std::string_view field) { return field.starts_with(' '); });
     std::vector<bool> given(options_.schema.size());
     for (const std::string_view field : fields_) {
       const auto column = find_column(options_.schema, field);
@@ -155,6 +159,7 @@ class CsvSplitter final : public Splitter {
 
   char delimiter_ = ',';
   bool delimiter_stated_ = false;
+  bool spaced_ = false;  // The header has a space after each delimiter, so rows are taken to have one too.
   std::vector<Heading> header_;
 
   // Of the record being cut.

@@ -62,6 +62,11 @@ bool is_json_number(std::string_view token) {
   return at == token.size();
 }
 
+// Not JSON, but what Python's json module writes.
+bool is_not_finite(std::string_view token) {
+  return token == "NaN" || token == "Infinity" || token == "-Infinity";
+}
+
 class ObjectSplitter : public Splitter {
  public:
   using Splitter::Splitter;
@@ -133,7 +138,7 @@ class ObjectSplitter : public Splitter {
         throw Error("42804", "field \"{}\" is an object or array, but the column is {}", field.name,
                     field.type.name());
       default:
-        return checked_scalar(token);
+        return field.type.layout() == Layout::kDouble && is_not_finite(token) ? token : checked_scalar(token);
     }
   }
 

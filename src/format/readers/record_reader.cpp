@@ -8,7 +8,6 @@
 namespace millrace::format {
 namespace {
 
-constexpr size_t kStepBytes = size_t{3} << 19;
 constexpr size_t kLittleBytes = size_t{32} << 10;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
@@ -54,8 +53,8 @@ class RecordReader::Impl {
     finished_ = true;
   }
 
-  std::optional<Records> next() {
-    if (starved_ && !refill()) return std::nullopt;
+  std::optional<Records> next(size_t text_bytes) {
+    if (starved_ && !refill(text_bytes)) return std::nullopt;
     if (splitter_ || start()) split();
     return cells_.take();
   }
@@ -68,7 +67,7 @@ class RecordReader::Impl {
   std::string_view rest() const { return text_.view().substr(taken_); }
 
   // Adds to the unread text. False if there is nothing new to look at.
-  bool refill() {
+  bool refill(size_t text_bytes) {
     if (last_) {
       if (splitter_) splitter_->check_end();
       return false;
@@ -77,7 +76,7 @@ class RecordReader::Impl {
     if (taken_ > 0) std::memmove(text_.data(), unread.data(), unread.size());
     text_.truncate(unread.size());
     taken_ = 0;
-    const bool grew = input_.read(text_, kStepBytes) > 0;
+    const bool grew = input_.read(text_, text_bytes) > 0;
     last_ = !grew && finished_;
     return grew || last_;
   }
@@ -148,7 +147,7 @@ RecordReader::~RecordReader() = default;
 
 void RecordReader::push(Bytes chunk) { impl_->push(std::move(chunk)); }
 void RecordReader::finish() { impl_->finish(); }
-std::optional<Records> RecordReader::next() { return impl_->next(); }
+std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->next(text_bytes); }
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 
 }  // namespace millrace::format

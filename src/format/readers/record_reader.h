@@ -71,9 +71,10 @@ class RecordReader {
   // There is no more input. Call next() until it gives nothing.
   void finish();
 
-  // A few milliseconds' worth of records, which may be none; or nothing, if it needs more input. Throws Error
-  // at input that cannot be read on from, and at an invalid record unless `keep_invalid`.
-  std::optional<Records> next();
+  // The records in about `text_bytes` more of the input, once decompressed, which may be none; or nothing, if
+  // it needs more input. Throws Error at input that cannot be read on from, and at an invalid record unless
+  // `keep_invalid`.
+  std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 

@@ -98,6 +98,7 @@ constexpr std::string_view kCleanResult = R"(1:[1,2.500,"a b"] 2:[2,null,null])"
 TEST(RecordReader, FilesAsPeopleSaveThemGiveTheCleanResult) {
   for (const std::string& input : {
            std::string(kClean),
+           "meter_id, load, note\n1.0, 2.5, a b\n2.0, , \n"s,
            "\xEF\xBB\xBFmeter_id,load,note\r\n1,2.5,a b\r\n2,,"s,
            "meter_id,load,note\r1,2.5,a b\r2,,\r"s,
            "meter_id;load;note\n1;2.5;a b\n2;;\n"s,
@@ -166,6 +167,11 @@ TEST(RecordReader, MalformedJsonIsNeverTakenForARecord) {
         R"({"meter_id":1,"note":"\u0000"})", R"({"meter_id":1,"a":"\q"})", R"({"meter_id":1,"a":{"b" 1}})"}) {
     EXPECT_THAT(read(open_options(Syntax::kNdjson), line), testing::StartsWith("line 1")) << line;
   }
+}
+
+TEST(RecordReader, FloatsInJsonNeedNotBeFinite) {
+  const ReadOptions options{.schema = {{"a", {TypeId::kDouble}}}};
+  EXPECT_EQ(read(options, "{\"a\":NaN}\n{\"a\":-Infinity}"), R"(1:["NaN"] 2:["-Infinity"])");
 }
 
 TEST(RecordReader, UndeclaredFieldsGoToTheOpenColumn) {

@@ -2,6 +2,7 @@
 
 #include "format/print.h"
 #include "server/access.h"
+#include "server/input_charge.h"
 
 namespace millrace::server::http {
 
@@ -21,7 +22,8 @@ std::string to_json(const Error& error) {
 }
 
 Response response_for(const Error& error) {
-  if (error.is(sqlstate::kUnavailable)) return {.status = 503, .headers = "Retry-After: 1\r\n"};
+  if (error.is(sqlstate::kUnavailable) || error.is(kTooMuchInput))
+    return {.status = 503, .headers = "Retry-After: 1\r\n"};
   if (error.is(kBadLogin)) {
     return {.status = 401, .headers = "WWW-Authenticate: Basic realm=\"Millrace\", charset=\"UTF-8\"\r\n"};
   }

@@ -107,14 +107,14 @@ Task<Request> Connection::read_request() {
   co_return request;
 }
 
-Task<Bytes> Connection::read_body() {
+Task<Bytes> Connection::read_body(size_t wanted_bytes) {
   if (std::exchange(owes_continue_, false)) co_await socket_.write({"HTTP/1.1 100 Continue\r\n\r\n"});
   Buffer& body = parser_->body;
   if (const auto left = parser_->content_length_remaining(); left && !parser_->is_done()) {
-    body.reserve(std::min(*left, kGatherBytes + kGatherBytes / 4));
+    body.reserve(std::min(*left, wanted_bytes + wanted_bytes / 4));
   }
   Instant deadline = kNoDeadline;
-  while (!parser_->is_done() && body.size() < kGatherBytes && co_await receive(deadline)) {
+  while (!parser_->is_done() && body.size() < wanted_bytes && co_await receive(deadline)) {
     if (deadline == kNoDeadline && !body.empty()) deadline = runtime_.now() + kGatherTime;
   }
   co_return std::exchange(body, {}).share();

@@ -23,7 +23,7 @@ class Connection {
   Task<Request> read_request();
   // The next piece of its body, and an empty one at the end. Nothing more is read until it is asked for,
   // which is what slows a sender.
-  Task<Bytes> read_body();
+  Task<Bytes> read_body(size_t wanted_bytes);
 
   Task<> respond(Response response, std::string_view body);
 

@@ -103,7 +103,8 @@ class RecordsCall {
   RecordsCall(const Call& call, partition::TablePtr table, format::ReadOptions options)
       : call_(call),
         expects_aside_(options.keep_invalid),
-        stream_(call.services.runtime, std::move(options), [&call] { return call.connection.read_body(); }),
+        stream_(call.services.runtime, std::move(options),
+                std::bind_front(&Connection::read_body, &call.connection)),
         upload_(call.services.runtime,
                 call.services.feeds.begin(std::move(table), call.request.parameter("feed").value_or("")),
                 [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}

@@ -7,6 +7,7 @@
 #include "server/encode_rows.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
+#include "server/input_charge.h"
 #include "server/parse_sql.h"
 #include "server/running.h"
 
@@ -15,10 +16,13 @@ namespace {
 
 using query::Execution;
 
-Task<std::string> read_sql(Connection& connection) {
+Task<std::string> read_sql(Connection& connection, InputCharge& charge) {
+  constexpr size_t kPieceBytes = size_t{64} << 10;
+
   std::string sql;
-  for (Bytes piece; !(piece = co_await connection.read_body()).empty();) {
+  for (Bytes piece; !(piece = co_await connection.read_body(kPieceBytes)).empty();) {
     sql += piece.view();
+    charge.set(sql.capacity());
     if (sql.size() > query::Statement::kTextBytesMax) {
       throw Error(sqlstate::kLimitExceeded, "the SQL text is longer than {} bytes",
                   query::Statement::kTextBytesMax);
@@ -111,7 +115,8 @@ class SqlCall {
 }  // namespace
 
 Task<> post_sql(const Call& call) {
-  std::string sql = co_await read_sql(call.connection);
+  InputCharge charge(call.services.runtime);
+  std::string sql = co_await read_sql(call.connection, charge);
   SqlCall statements(call);
   co_await statements.run(co_await parse_sql(call.services.runtime, std::move(sql)));
 }

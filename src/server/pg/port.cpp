@@ -77,7 +77,7 @@ Port::Port(const Services& services, TlsContext tls) : services_(services), tls_
 }
 
 Task<> Port::serve(Socket& socket) {
-  Wire wire(socket);
+  Wire wire(socket, services_.runtime);
   if (const std::optional<Error> error = co_await failure_of(converse(wire)))
     wire.send_error(*error, "FATAL");
   co_await wire.flush();

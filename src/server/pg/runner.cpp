@@ -92,7 +92,7 @@ Task<> Runner::receive_rows(Execution& copy) {
                        .schema = copy.columns(),
                        .values = format_options(),
                        .keep_invalid = session_.sets_invalid_aside()},
-                      [&] { return gather_copy_data(done); });
+                      [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });
   while (std::optional<format::Records> records = co_await stream.next()) {
     if (records->batch.rows > 0) co_await guarded(copy.write(std::move(records->batch)));
     if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
@@ -100,10 +100,10 @@ Task<> Runner::receive_rows(Execution& copy) {
   co_await guarded(copy.finish());
 }
 
-Task<Bytes> Runner::gather_copy_data(bool& done) {
+Task<Bytes> Runner::gather_copy_data(size_t wanted_bytes, bool& done) {
   Buffer data;
   Instant deadline = kNoDeadline;
-  while (!done && data.size() < kGatherBytes) {
+  while (!done && data.size() < wanted_bytes) {
     std::optional<Message> message = wire_.take_buffered();
     if (!message) {
       if (deadline == kNoDeadline && !data.empty()) deadline = runtime_.now() + kGatherTime;

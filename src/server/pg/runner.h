@@ -57,7 +57,7 @@ class Runner {
   void throw_if_cancelled() const;
   Task<> send_rows(Portal& portal, size_t rows_max);
   Task<> receive_rows(query::Execution& copy);
-  Task<Bytes> gather_copy_data(bool& done);
+  Task<Bytes> gather_copy_data(size_t wanted_bytes, bool& done);
 
   Runtime& runtime_;
   Wire& wire_;

@@ -6,7 +6,7 @@ namespace millrace::server::pg {
 namespace {
 
 // A buffer that has grown beyond this is given back once it is empty.
-constexpr size_t kKeptBytesMax = size_t{4} << 20;
+constexpr size_t kKeptBytesMax = size_t{1} << 20;
 
 }  // namespace
 
@@ -41,6 +41,9 @@ Task<bool> Wire::receive(Instant deadline) {
   if (taken_ > 0) std::memmove(input_.data(), input_.data() + taken_, input_.size() - taken_);
   input_.truncate(input_.size() - std::exchange(taken_, 0));
   if (input_.empty() && input_.capacity() > kKeptBytesMax) input_ = {};
+  broken_ = true;  // If the charge is refused, the rest of the message is never read.
+  charge_.set(input_.capacity());
+  broken_ = false;
   return socket_.read(input_, deadline);
 }
 

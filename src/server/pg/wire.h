@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/pg_binary.h"
+#include "server/input_charge.h"
 #include "server/socket.h"
 
 namespace millrace::server::pg {
@@ -72,7 +73,7 @@ class Wire {
   static constexpr size_t kEarlyBytesMax = 10'000;
   static constexpr size_t kMessageBytesMax = size_t{64} << 20;
 
-  explicit Wire(Socket& socket) : socket_(socket) {}
+  Wire(Socket& socket, Runtime& runtime) : socket_(socket), charge_(runtime) {}
 
   Socket& socket() const { return socket_; }
   void admit_large_messages() { message_bytes_max_ = kMessageBytesMax; }
@@ -98,6 +99,7 @@ class Wire {
 
   Socket& socket_;
   Buffer input_;
+  InputCharge charge_;
   size_t taken_ = 0;
   size_t message_bytes_max_ = kEarlyBytesMax;
   bool broken_ = false;
