@@ -43,6 +43,7 @@ Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes ass
 struct Procedure {
   std::string_view name;
   std::string_view signature;
+  Right right;
   std::vector<Type> types;  // After the table's name.
   Task<> (*run)(partition::Router&, partition::TableId, std::span<const Expr> args);
 };
@@ -56,24 +57,28 @@ const Procedure& find_procedure(std::string_view name) {
   static const std::vector<Procedure> kProcedures{
       {"seal",
        "table, through",
+       Right::kAdmin,
        {expr::kTimestamp},
        [](Router& router, TableId table, Args args) {
          return partition::seal(router, table, time_of(args[0]));
        }},
       {"open_feed",
        "table, feed",
+       Right::kWrite,
        {expr::kText},
        [](Router& router, TableId table, Args args) {
          return partition::open_feed(router, table, *args[0].value);
        }},
       {"close_feed",
        "table, feed",
+       Right::kWrite,
        {expr::kText},
        [](Router& router, TableId table, Args args) {
          return partition::close_feed(router, table, *args[0].value);
        }},
       {"restate",
        "table, from, to",
+       Right::kAdmin,
        {expr::kTimestamp, expr::kTimestamp},
        [](Router& router, TableId table, Args args) {
          return partition::restate(router, table, {time_of(args[0]), time_of(args[1])});
@@ -91,7 +96,7 @@ Task<ExecutionPtr> call_procedure(SessionState& session, const Environment& envi
     throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
   }
   const partition::TablePtr table = stream_table(*environment.catalog, *args.front().value);
-  environment.require(Right::kWrite, table->id, table->name);
+  environment.require(procedure.right, table->id, table->name);
   co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
   session.note_write();
   co_return completed("CALL");
