@@ -25,3 +25,7 @@ foreach(layer IN LISTS layers)
     add_subdirectory(src/${layer})
   endif()
 endforeach()
+
+if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+  include(cmake/fuzz.cmake)
+endif()

@@ -59,6 +59,11 @@ class Ways:
         with self.sql.cursor().copy(f"COPY readings FROM STDIN {options}".encode()) as copy:
             copy.write(body)
 
+    def as_binary(self, csv: bytes) -> bytes:
+        self.post(csv)
+        with self.sql.cursor().copy("COPY (SELECT * FROM readings ORDER BY ts) TO STDOUT BINARY") as copy:
+            return b"".join(copy)
+
     def insert(self, body: bytes) -> None:
         lines = body.splitlines()[1:]
         for first in range(0, len(lines), 1000):
@@ -94,7 +99,7 @@ class Ways:
             ("HTTP, NDJSON", self.post, new_json, ndjson),
             ("HTTP, JSON array", self.post, None, b"[" + ndjson.strip().replace(b"\n", b",") + b"]"),
             ("`COPY`, CSV", lambda body: self.copy_in("CSV HEADER", body), new_csv, csv),
-            ("`COPY`, binary", lambda body: self.copy_in("BINARY", body), None, self.generate("binary")),
+            ("`COPY`, binary", lambda body: self.copy_in("BINARY", body), None, self.as_binary(csv)),
             ("`INSERT`, 1,000 rows each", self.insert, new_csv, csv),
         ]
         for name, send, new_record, everything in ways:
