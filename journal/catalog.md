@@ -17,13 +17,14 @@ joining, and as the barrier before a statement.
 
 In the simulation (`MILLRACE_NODES=1000 node_test --gtest_filter='Scale*'`), messages that an idle node sends a second:
 
-| nodes | no table | a table of default size |
+| nodes | no table: median, busiest | a table of default size: median, busiest |
 |---|---|---|
-| 9 | 8.5 | 28.4 |
-| 1,000 | 0.3 | 29.2 |
+| 9 | 1.2, 33 | 27, 42 |
+| 1,000 | 0.1, 157 | 20, 4,011 |
 
-These are means. The barrier is not spread: every statement that calls `sync()` reaches the leader, though those of
-one node share a call.
+Without a table the busiest is the catalog's leader. With one it is the table clock's leader, which every node keeps a
+request waiting at: that is the one load here that grows with the cluster. The barrier is not spread either: every
+statement that calls `sync()` reaches the catalog's leader, though those of one node share a call.
 
 ## What is logged
 

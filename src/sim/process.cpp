@@ -94,7 +94,9 @@ void Process::halt(std::string_view why) {
 
 void Process::send(const Address& to, Bytes message) {
   invariant(message.size() <= kMessageBytesMax, "a message fits the network's limit");
-  if (!ended_) world_.links_.send(name(), to, std::move(message));
+  if (ended_) return;
+  ++messages_sent_;
+  world_.links_.send(name(), to, std::move(message));
 }
 
 size_t Process::queued_bytes(const Address& to) const { return world_.links_.queued_bytes(name(), to); }

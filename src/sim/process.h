@@ -57,6 +57,7 @@ class Process final : public Runtime, private Network {
   std::shared_ptr<MemoryDisk> disk_;
   MemoryBudget memory_;
   Metrics metrics_;
+  Metrics::Value& messages_sent_ = metrics_["network_sent_messages_total"];
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   bool ended_ = false;
   bool paused_ = false;
