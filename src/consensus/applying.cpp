@@ -78,6 +78,8 @@ Address Replica::snapshot_source(size_t failures) const {
 
 Task<> Replica::restore_machine() {
   restoring_ = true;
+  spdlog::debug("group {}.{} needs a snapshot: it has applied {}, and its log starts after {}", id_.table,
+                id_.index, applied_, log_.base().last.index);
   for (size_t failures = 0;; ++failures) {
     try {
       ReceivedSnapshot snapshot = co_await services_.snapshots.fetch(
@@ -94,6 +96,7 @@ Task<> Replica::restore_machine() {
     installing_ = false;
     co_await sleep(runtime_, kSnapshotRetry);
   }
+  spdlog::debug("group {}.{} has installed a snapshot at {}", id_.table, id_.index, applied_);
   count("raft_snapshots_installed_total");
   damage_.clear();
   snapshot_failure_.clear();
@@ -104,7 +107,8 @@ Task<> Replica::restore_machine() {
 }
 
 std::optional<Snapshots::Taken> Replica::take_snapshot(LogIndex at_least) {
-  if (!has_state()) throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
+  if (restoring_ || needs_snapshot())
+    throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
   if (machine_.durable_index() >= at_least) return Snapshots::Taken{machine_.snapshot(), origin_};
   if (applied_ >= at_least) machine_.persist_through(at_least);
   return std::nullopt;

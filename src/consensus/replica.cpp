@@ -108,6 +108,7 @@ void Replica::on_peer_event(const Address& peer, Peers::Event event) {
 
 void Replica::tick() {
   raft_.tick();
+  if (!restoring_ && !needs_snapshot() && outruns_disk()) machine_.persist_through(log_.base().last_command);
   if (unreadable_ > log_.base().last.index) release_through(unreadable_, true, true);
   after_event();
 }
@@ -144,6 +145,7 @@ void Replica::update_leading() {
   // A machine that was rebuilt while its replica led has proposals of this same term that it knows nothing
   // of.
   if (applied_ < log_.last_command_through(log_.last_index())) return;
+  spdlog::debug("group {}.{} is led here in term {}, from {}", id_.table, id_.index, term(), applied_);
   leading_term_ = term();
   machine_.on_leading(true);
 }

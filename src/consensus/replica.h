@@ -75,7 +75,7 @@ class Replica final : public Group, private Surroundings {
   uint64_t random() override { return runtime_.random(); }
   bool hears(const Address& peer) const override { return services_.peers.hears(peer); }
   Fitness fitness() const override;
-  bool has_state() const override { return !restoring_ && !needs_snapshot(); }
+  bool has_state() const override { return !restoring_ && !needs_snapshot() && !outruns_disk(); }
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;
   void on_diverged() override;
@@ -94,6 +94,9 @@ class Replica final : public Group, private Surroundings {
 
   // applying.cpp
   bool needs_snapshot() const { return !damage_.empty() || applied_ < log_.base().last_command; }
+  // After a rebase that skipped no command, what the machine has applied may be neither on disk nor in the
+  // log.
+  bool outruns_disk() const { return machine_.durable_index() < log_.base().last_command; }
   void apply_committed();
   void apply(LogIndex index, const Entry& entry);
   Task<> load_and_apply();

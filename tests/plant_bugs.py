@@ -1,0 +1,71 @@
+#!/usr/bin/python3
+"""Shows that the simulation can fail: applies each patch in tests/planted to a copy of the sources, and expects
+some seed to catch it."""
+
+import argparse
+import filecmp
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from simulate import ROOT, run_seeds
+
+COPY = ROOT / "build/planted"
+
+
+def copy_if_changed(source: str, target: str) -> None:
+    """Unchanged files keep their times, so that they are not built again."""
+    if not os.path.exists(target) or not filecmp.cmp(source, target, shallow=False):
+        shutil.copy(source, target)
+
+
+def copy_sources() -> None:
+    for directory in ("src", "cmake"):
+        shutil.copytree(ROOT / directory, COPY / directory, copy_function=copy_if_changed, dirs_exist_ok=True)
+        for copied in (COPY / directory).rglob("*"):
+            if copied.is_file() and not (ROOT / copied.relative_to(COPY)).exists():
+                copied.unlink()
+    for name in ("CMakeLists.txt", "CMakePresets.json"):
+        copy_if_changed(str(ROOT / name), str(COPY / name))
+
+
+def run(*command: object) -> None:
+    done = subprocess.run([*map(str, command)], cwd=COPY, capture_output=True, text=True)
+    if done.returncode != 0:
+        sys.exit(f"{' '.join(map(str, command))} failed:\n{done.stdout[-4000:]}{done.stderr[-4000:]}")
+
+
+def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
+    options = ["--strip=1", "--no-backup-if-mismatch", "--force", f"--input={patch}"]
+    run("patch", *options)
+    try:
+        run("ninja", "-C", "build/release", "-j", jobs, "millrace_simulate")
+    finally:
+        run("patch", "--reverse", *options)
+    results, done = run_seeds(COPY / "build/release/bin/millrace_simulate", range(seeds), jobs, failures_max=1)
+    if not results.failures:
+        print(f"{patch.stem}: NOT CAUGHT by {done} seeds", flush=True)
+        return False
+    seed, text = min(results.failures.items())
+    print(f"{patch.stem}: caught by seed {seed}: {text.splitlines()[0][:150]}", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patches", nargs="*", type=Path, default=sorted((ROOT / "tests/planted").glob("*.patch")))
+    parser.add_argument("--seeds", type=int, default=3000, help="the most to try for each")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    args = parser.parse_args()
+
+    copy_sources()
+    # A bug may leave a variable unused.
+    run("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -w")
+    caught = [is_caught(patch.resolve(), args.seeds, args.jobs) for patch in args.patches]
+    return 0 if all(caught) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
