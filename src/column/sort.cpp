@@ -144,10 +144,13 @@ class Sorter {
     uint32_t* rows = rows_.data() + begin;
     uint64_t* items = scratch_.get() + begin;
     const auto [low, high] = vectorized([=] {
-      std::pair range(items[0], items[0]);
-      for (size_t i = 1; i < count; ++i)
-        range = {std::min(range.first, items[i]), std::max(range.second, items[i])};
-      return range;
+      uint64_t least = items[0];
+      uint64_t most = least;
+      for (size_t i = 0; i < count; ++i) {
+        least = __builtin_elementwise_min(least, items[i]);
+        most = __builtin_elementwise_max(most, items[i]);
+      }
+      return std::pair(least, most);
     });
     const int row_bits = row_bits_;
     const int dropped_bits = std::max(0, row_bits - std::countl_zero(high - low));

@@ -58,6 +58,7 @@ class ExportedFile final : public File {
 
 void Component::fail_check(const Error& cause) const {
   const Error error(sqlstate::kDamaged, "{} is damaged: {}", Folder::name_of(info.file), cause.message());
+  failed_check = true;
   folder->report(info.file, error);
   throw Error(error);
 }

@@ -25,6 +25,7 @@ struct Component {
   uint64_t generation;  // Of the latest flush that it has rows from.
   // Whether the manifest on disk may name it. If so, the file outlasts this object.
   mutable std::atomic<bool> in_manifest = false;
+  mutable std::atomic<bool> failed_check = false;
 };
 
 using ComponentPtr = std::shared_ptr<const Component>;

@@ -1,6 +1,6 @@
 #include "lsm/contents.h"
 
-#include <numeric>
+#include "lsm/keys.h"
 
 namespace millrace::lsm {
 namespace {
@@ -10,8 +10,7 @@ constexpr size_t kDeferredOverheadBytes = 400;
 
 // Those rows of an entry that the checkpoint does not hold.
 Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times) {
-  Rows rows(times.size());
-  std::iota(rows.begin(), rows.end(), 0);
+  Rows rows = consecutive(times.size());
   if (position > checkpoint.through) return rows;
   TimeRange unsaved{kEndOfTime, kEndOfTime};
   std::erase_if(rows, [&](uint32_t row) {
@@ -39,10 +38,7 @@ Contents::Contents(Scheduler& scheduler, Store& store, Shape shape)
 uint64_t Contents::unflushed_rows() const {
   const Checkpoint& checkpoint = store_.checkpoint();
   const bool replayed = applied_.position >= checkpoint.through;
-  uint64_t rows = replayed ? memory_->committed_rows() : checkpoint.unflushed_rows;
-  for (const Deferred& entry : deferred_)
-    rows += entry.commit.position > checkpoint.through ? entry.row_count : 0;
-  return rows;
+  return (replayed ? memory_->committed_rows() : checkpoint.unflushed_rows) + deferred_rows_;
 }
 
 void Contents::append(Position position, const Batch& batch) {
@@ -74,13 +70,19 @@ void Contents::defer(Commit commit, std::string_view rows) {
   }
   // A copy, since the bytes may share a whole message or segment of the log.
   deferred_.push_back({std::move(commit), row_count == 0 ? Bytes() : Bytes::copy_of(rows), row_count});
+  deferred_rows_ += rows_beyond_checkpoint(deferred_.back());
   if (row_count > 0) deferred_bytes_ += rows.size() + kDeferredOverheadBytes;
   account_memory();
+}
+
+size_t Contents::rows_beyond_checkpoint(const Deferred& entry) const {
+  return entry.commit.position > store_.checkpoint().through ? entry.row_count : 0;
 }
 
 Contents::Deferred Contents::take_deferred() {
   Deferred entry = std::move(deferred_.front());
   deferred_.pop_front();
+  deferred_rows_ -= rows_beyond_checkpoint(entry);
   if (entry.row_count > 0) deferred_bytes_ -= entry.rows.size() + kDeferredOverheadBytes;
   return entry;
 }
@@ -99,6 +101,8 @@ void Contents::rebase() {
   const Checkpoint& checkpoint = store_.checkpoint();
   while (!deferred_.empty() && deferred_.front().commit.position <= checkpoint.durable.position)
     take_deferred();
+  deferred_rows_ = 0;
+  for (const Deferred& entry : deferred_) deferred_rows_ += rows_beyond_checkpoint(entry);
   memory_.emplace(Shape(memory_->shape()), scheduler_.storage()->tuning);
   memory_->widen(checkpoint.types);
   if (!checkpoint.carried.empty()) memory_->restore_strays(from_bytes<Batch>(checkpoint.carried));

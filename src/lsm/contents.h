@@ -50,6 +50,7 @@ class Contents {
     size_t row_count = 0;
   };
 
+  size_t rows_beyond_checkpoint(const Deferred& entry) const;
   Deferred take_deferred();
 
   Scheduler& scheduler_;
@@ -60,6 +61,7 @@ class Contents {
   Timestamp cutoff_ = kBeginningOfTime;
   std::deque<Deferred> deferred_;
   size_t deferred_bytes_ = 0;
+  uint64_t deferred_rows_ = 0;  // That the checkpoint does not count.
   size_t accounted_bytes_ = 0;
 };
 

@@ -24,9 +24,10 @@ bool SliceFlush::step() {
 StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp cutoff,
                         size_t carried_rows_max) {
   StraySplit split;
-  if (strays.batch.rows == 0) return split;
-  const Column& times = strays.batch.columns[shape.time];
-  const size_t row_bytes = strays.batch.memory_bytes() / strays.batch.rows;
+  const Batch all = strays.batch();
+  if (all.rows == 0) return split;
+  const Column& times = all.columns[shape.time];
+  const size_t row_bytes = all.memory_bytes() / all.rows;
   carried_rows_max = std::min(carried_rows_max, kCarriedBytesMax / row_bytes);
 
   split.carried = rows_within(times, {cutoff});
@@ -36,11 +37,11 @@ StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp c
     std::ranges::nth_element(latest, last_written, std::greater());
     const Timestamp boundary = timestamp(*last_written + 1);
     const Rows written = rows_within(times, {cutoff, boundary});
-    split.written = strays.batch.take(written);
+    split.written = all.take(written);
     split.last_written = strays.position_of(written.back());
     split.carried = rows_within(times, {boundary});
   }
-  split.carried_bytes = to_bytes(strays.batch.take(split.carried));
+  split.carried_bytes = to_bytes(all.take(split.carried));
   return split;
 }
 

@@ -29,8 +29,8 @@ class IdentitySet {
 
   // Makes room for this many rows in all. It must come before any probe.
   void reserve(size_t rows) {
-    if (rows + rows / 2 < slots_.size()) return;
-    const size_t size = std::max(2 * rows + 8, 2 * slots_.size());
+    if (rows + rows / 4 < slots_.size()) return;
+    const size_t size = std::max(rows + rows / 2 + 8, 2 * slots_.size());
     for (const Slot slot : std::exchange(slots_, std::vector<Slot>(size))) {
       if (slot.taken()) insert(slot);
     }

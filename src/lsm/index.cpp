@@ -38,8 +38,8 @@ void add_number_zone(const Column& column, ColumnBuilder& zones) {
       for (size_t i = 0; i < values.size(); ++i) {
         // A NULL's slot is zero, so setting bits turns it into a value that cannot widen the zone.
         const Key key = ordered(values[i]);
-        low = std::min<Key>(low, key | (null_mask(i) & kMost));
-        high = std::max<Key>(high, key | (null_mask(i) & kLeast));
+        low = __builtin_elementwise_min(low, static_cast<Key>(key | (null_mask(i) & kMost)));
+        high = __builtin_elementwise_max(high, static_cast<Key>(key | (null_mask(i) & kLeast)));
       }
     };
     nulls.empty() ? widen([](size_t) { return Key{0}; })

@@ -2,14 +2,22 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "base/time.h"
+#include "column/builder.h"
 #include "column/flags.h"
 #include "column/kernels.h"
 #include "lsm/shape.h"
 
 namespace millrace::lsm {
+
+inline Rows consecutive(size_t count, uint32_t first = 0) {
+  Rows rows(count);
+  vectorized([=, out = rows.data()] { std::iota(out, out + count, first); });
+  return rows;
+}
 
 // The given columns alone.
 inline Batch project(const Batch& batch, std::span<const uint32_t> columns) {
@@ -17,6 +25,13 @@ inline Batch project(const Batch& batch, std::span<const uint32_t> columns) {
   projected.columns.reserve(columns.size());
   for (const uint32_t column : columns) projected.columns.push_back(batch.columns[column]);
   return projected;
+}
+
+// `rows` ascend, so it is quick to tell whether they can be copied as one range.
+inline void append_ascending(BatchBuilder& out, const Batch& from, RowSpan rows) {
+  if (rows.empty()) return;
+  rows.back() - rows.front() + 1 == rows.size() ? out.append(from, rows.front(), rows.back() + 1)
+                                                : out.append(from, rows);
 }
 
 // Both batches hold just the sort columns.
@@ -81,8 +96,8 @@ inline TimeRange extent_of(const Column& times, TimeRange within = {}) {
     int64_t high = micros(kNoTime.end);
     for (const int64_t time : all) {
       const bool counts = (time >= begin) & (time < end);
-      low = std::min(low, counts ? time : micros(kNoTime.begin));
-      high = std::max(high, counts ? time + 1 : micros(kNoTime.end));
+      low = __builtin_elementwise_min(low, counts ? time : micros(kNoTime.begin));
+      high = __builtin_elementwise_max(high, counts ? time + 1 : micros(kNoTime.end));
     }
     return TimeRange{timestamp(low), timestamp(high)};
   });

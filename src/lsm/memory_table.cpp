@@ -1,7 +1,5 @@
 #include "lsm/memory_table.h"
 
-#include <numeric>
-
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -12,15 +10,6 @@ constexpr size_t kCountedPeriodsMax = 4096;
 Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().begin; }
 
 }  // namespace
-
-void FlushedTimes::add(TimeRange range) {
-  if (ranges_.empty() || range.begin > end_) ranges_.push_back(range);
-  ranges_.back().end = end_ = std::max(end_, range.end);
-}
-
-bool FlushedTimes::search(Timestamp time) const {
-  return std::ranges::upper_bound(ranges_, time, {}, &TimeRange::end)->contains(time);
-}
 
 MemoryTable::MemoryTable(Shape shape, const Tuning& tuning)
     : shape_(std::move(shape)), tuning_(tuning), strays_({}, shape_.types) {}
@@ -85,12 +74,13 @@ std::vector<MemoryTable::Route> MemoryTable::split(std::span<const int64_t> time
   return routes;
 }
 
-void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows, TimeRange insertable) {
+void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows,
+                               std::span<const Verdict> verdicts) {
   // The period after a busy one will be busy too. Asking for a few rows keeps wrong clocks from opening it.
   const size_t follower_rows_min = tuning_.slice_rows_min / 512 + 1;
   for (const uint32_t row : rows) {
     const Timestamp time = timestamp(times[row]);
-    if (!insertable.contains(time)) continue;
+    if (!verdicts.empty() && verdicts[row] != Verdict::kInserted) continue;
     if (stray_counts_.size() == kCountedPeriodsMax) stray_counts_.clear();
     const Timestamp period = floor_to(time, kSliceWidth);
     const size_t count = ++stray_counts_[micros(period)];
@@ -114,10 +104,10 @@ bool MemoryTable::open_ripe_slices() {
 }
 
 std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batch& batch, RowSpan rows,
-                                                   TimeRange insertable) {
+                                                   std::span<const Verdict> verdicts) {
   const auto times = batch.columns[shape_.time].as<int64_t>();
   std::vector<Route> routes = split(times, rows);
-  count_strays(times, routes.front().rows, insertable);
+  count_strays(times, routes.front().rows, verdicts);
   // A slice must get all of its period's rows at its first position, so none of them may be a stray already.
   if (position > strays_.last_position() && open_ripe_slices()) return split(times, rows);
   return routes;
@@ -126,30 +116,22 @@ std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batc
 // Decides the rows of one batch. Rows with one key have one time and so one route, where they are in order.
 class MemoryTable::Admission {
  public:
-  Admission(MemoryTable& table, const Batch& batch, RowSpan rows, TimeRange insertable,
-            const FlushedTimes& flushed, std::span<Verdict> verdicts)
+  Admission(MemoryTable& table, const Batch& batch, std::span<Verdict> verdicts)
       : table_(table),
         key_(table.shape_.key),
         batch_(batch),
-        times_(batch.columns[table.shape_.time].as<int64_t>()),
-        first_row_(rows.front()),
-        hashes_(rows.back() + 1 - first_row_),
-        insertable_(insertable),
-        flushed_(flushed),
-        verdicts_(verdicts) {
-    for (const uint32_t column : key_)
-      mix_hashes(batch.columns[column].slice(first_row_, rows.back() + 1), hashes_);
-  }
+        hashes_(hash_rows(batch, key_)),
+        verdicts_(verdicts) {}
 
-  IdentitySet& prepare(const Route& route) {
+  void prepare(const Route& route) {
     IdentitySet& set = route.slice->identity(key_, route.rows.size(), table_.expected_rows(*route.slice));
     for (size_t i = 0; i < std::min(kPrefetchRows, route.rows.size()); ++i)
       set.prefetch(tag_of(route.rows[i]));
-    return set;
   }
 
   // Leaves only the new rows in the route.
-  void decide(Route& route, IdentitySet& set) {
+  void decide(Route& route) {
+    IdentitySet& set = route.slice->identity(key_, 0, 0);
     Held held{*route.slice, route.rows};
     const TagFilter* filter = route.slice == &table_.strays_ ? nullptr : &stray_filter(*route.slice);
     const size_t size = route.slice->size();
@@ -161,23 +143,16 @@ class MemoryTable::Admission {
       const IdentitySet::Tag tag = tag_of(row);
       IdentitySet::Slot& slot = set.probe(tag, [&](uint32_t other) { return judge(row, held, other); });
       if (slot.taken() || (filter != nullptr && filter->may_hold(tag) && judge_by_strays(row))) continue;
-      const Timestamp time = timestamp(times_[row]);
-      if (flushed_.contains(time)) {
-        verdicts_[row] = Verdict::kUnknown;
-      } else if (!insertable_.contains(time)) {
-        verdicts_[row] = Verdict::kAbsent;
-      } else {
-        verdicts_[row] = Verdict::kInserted;
-        slot = {tag, static_cast<uint32_t>(size + inserted)};
-        rows[inserted++] = row;
-      }
+      if (verdicts_[row] != Verdict::kInserted) continue;
+      slot = {tag, static_cast<uint32_t>(size + inserted)};
+      rows[inserted++] = row;
     }
     route.rows.resize(inserted);
     route.slice->note_entered(inserted);
   }
 
  private:
-  static constexpr size_t kPrefetchRows = 24;
+  static constexpr size_t kPrefetchRows = 32;
 
   // A slice's rows, followed by those of this batch that are about to join them.
   struct Held {
@@ -186,7 +161,7 @@ class MemoryTable::Admission {
     std::optional<Batch> rows;
   };
 
-  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row - first_row_]); }
+  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row]); }
 
   // If `row` has the key of the held row `other`, gives it its verdict.
   [[gnu::noinline]] bool judge(uint32_t row, Held& held, size_t other) {
@@ -227,30 +202,35 @@ class MemoryTable::Admission {
   MemoryTable& table_;
   std::span<const uint32_t> key_;
   const Batch& batch_;
-  std::span<const int64_t> times_;
-  size_t first_row_;
+
   std::vector<uint64_t> hashes_;
-  TimeRange insertable_;
-  const FlushedTimes& flushed_;
+
   std::span<Verdict> verdicts_;
 };
 
-void MemoryTable::admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
-                        const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now) {
+void MemoryTable::admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
-  if (rows.empty()) return;
-  invariant(std::ranges::is_sorted(rows), "admitted rows ascend");
-  std::vector<Route> routes = route(position, batch, rows, insertable);
-  Admission admission(*this, batch, rows, insertable, flushed, verdicts);
-  std::vector<IdentitySet*> sets;
-  sets.reserve(routes.size());
-  for (const Route& route : routes) sets.push_back(route.rows.empty() ? nullptr : &admission.prepare(route));
-  for (size_t i = 0; i < routes.size(); ++i) {
-    Route& route = routes[i];
+  std::vector<Route> routes = route(position, batch, consecutive(batch.rows), verdicts);
+  std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
+  // The strays come last, since the other routes search them.
+  std::ranges::reverse(routes);
+  Admission admission(*this, batch, verdicts);
+  for (const Route& route : routes) admission.prepare(route);
+  Rows inserted;
+  inserted.reserve(batch.rows);
+  for (Route& route : routes) {
+    admission.decide(route);
+    inserted.insert(inserted.end(), route.rows.begin(), route.rows.end());
+  }
+
+  // Gathered once, while in cache, so that each slice gets one range.
+  const Batch& grouped = admitted_.emplace_back(position, batch.take(inserted)).second;
+  size_t done = 0;
+  for (const Route& route : routes) {
     if (route.rows.empty()) continue;
-    admission.decide(route, *sets[i]);
-    route.slice->append(position, batch, route.rows, expected_rows(*route.slice));
-    if (!route.rows.empty()) route.slice->touched = now;
+    route.slice->append(position, grouped, consecutive(route.rows.size(), done), expected_rows(*route.slice));
+    route.slice->touched = now;
+    done += route.rows.size();
   }
 }
 
@@ -261,30 +241,31 @@ void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, In
   }
 }
 
-Batch MemoryTable::staged(Position position) const {
-  BatchBuilder out(shape_.types);
-  size_t rows_max = strays_.size() - strays_.committed();
-  for (const auto& slice : slices_) rows_max += slice->size() - slice->committed();
-  out.reserve(std::min<size_t>(rows_max, 8192));
-  for (const auto& slice : slices_) slice->copy_staged(position, out);
-  strays_.copy_staged(position, out);
-  return out.view();
+Batch MemoryTable::take_staged(Position position) {
+  std::vector<Batch> pieces;
+  for (auto& [at, rows] : admitted_) {
+    if (at == position) pieces.push_back(std::exchange(rows, {}));
+  }
+  if (pieces.size() == 1) return std::move(pieces.front());
+  BatchBuilder all(shape_.types);
+  for (const Batch& piece : pieces) all.append(piece);
+  return all.view();
 }
 
 void MemoryTable::commit(Position position, const Commit& preceding) {
+  std::erase_if(admitted_, [position](const auto& piece) { return piece.first <= position; });
   strays_.commit(position, preceding);
   for (const auto& slice : slices_) slice->commit(position, preceding);
 }
 
 void MemoryTable::discard_staged() {
+  admitted_.clear();
   strays_.discard_staged();
   for (const auto& slice : slices_) slice->discard_staged();
 }
 
 void MemoryTable::restore_strays(const Batch& batch) {
-  Rows all(batch.rows);
-  std::iota(all.begin(), all.end(), 0);
-  strays_.append(0, batch, all, 0);
+  strays_.append(0, batch, consecutive(batch.rows), 0);
   strays_.commit(0, {});
 }
 

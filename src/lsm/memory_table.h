@@ -12,20 +12,6 @@
 
 namespace millrace::lsm {
 
-// The event times that have rows on disk which an admission has not searched.
-class FlushedTimes {
- public:
-  // In the order of their beginnings.
-  void add(TimeRange range);
-  bool contains(Timestamp time) const { return time < end_ && search(time); }
-
- private:
-  bool search(Timestamp time) const;
-
-  std::vector<TimeRange> ranges_;
-  Timestamp end_ = kBeginningOfTime;
-};
-
 class MemoryTable {
  public:
   using Slices = std::vector<std::unique_ptr<Slice>>;
@@ -42,12 +28,12 @@ class MemoryTable {
   size_t committed_rows() const;
   std::vector<SliceView> views() const;
 
-  // As in Tree.
-  void admit(Position position, const Batch& batch, RowSpan rows, TimeRange insertable,
-             const FlushedTimes& flushed, std::span<Verdict> verdicts, Instant now);
+  // Corrects `verdicts` for rows whose key is held, and stages those that remain kInserted.
+  void admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now);
+  // The rest are as in Tree.
   // `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
-  Batch staged(Position position) const;
+  Batch take_staged(Position position);
   void commit(Position position, const Commit& preceding);
   void discard_staged();
 
@@ -68,9 +54,11 @@ class MemoryTable {
   class Admission;
 
   Slice* slice_at(Timestamp time) const;
-  std::vector<Route> route(Position position, const Batch& batch, RowSpan rows, TimeRange insertable);
+  // `verdicts` is empty if every row is to be inserted.
+  std::vector<Route> route(Position position, const Batch& batch, RowSpan rows,
+                           std::span<const Verdict> verdicts);
   std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
-  void count_strays(std::span<const int64_t> times, RowSpan rows, TimeRange insertable);
+  void count_strays(std::span<const int64_t> times, RowSpan rows, std::span<const Verdict> verdicts);
   bool open_ripe_slices();
   size_t expected_rows(const Slice& slice) const { return &slice == &strays_ ? 0 : expected_rows_; }
 
@@ -78,6 +66,7 @@ class MemoryTable {
   const Tuning& tuning_;
   Slices slices_;
   Slice strays_;
+  std::vector<std::pair<Position, Batch>> admitted_;           // Until taken or committed.
   boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
   std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
   size_t expected_rows_ = 0;                                   // In a slice, going by the last ones.

@@ -1,7 +1,5 @@
 #include "lsm/merge.h"
 
-#include <numeric>
-
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -40,12 +38,11 @@ void Merge::Input::drain(const Input* limit, BatchBuilder& out) {
 Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff)
     : shape_(std::move(shape)),
       order_(shape_.order()),
-      all_columns_(shape_.types.size()),
+      all_columns_(consecutive(shape_.types.size())),
       kept_{cutoff},
       block_rows_(output->folder->storage().tuning.block_rows),
       inputs_(inputs.begin(), inputs.end()),
       writer_(std::move(output), shape_) {
-  std::iota(all_columns_.begin(), all_columns_.end(), 0);
   for (const ComponentPtr& input : inputs) trims_ |= input->info.extent.begin < cutoff;
 }
 

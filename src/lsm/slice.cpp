@@ -19,6 +19,23 @@ size_t end_of(std::span<const Mark> marks, Position position) {
 
 }  // namespace
 
+Column SliceView::column(uint32_t column, size_t first_row) const {
+  const Column part = borrowed.columns[column].slice(first_row, size());
+  const auto shared = [this](const Bytes& bytes) {
+    return bytes.empty() ? bytes : Bytes(storage, bytes.view());
+  };
+  return {part.type,
+          shared(part.values),
+          shared(part.nulls),
+          {shared(part.strings.offsets), shared(part.strings.chars)}};
+}
+
+Batch SliceView::batch() const {
+  Batch all{.rows = size()};
+  for (uint32_t i = 0; i < borrowed.columns.size(); ++i) all.columns.push_back(column(i));
+  return all;
+}
+
 size_t SliceView::first_after(Position position) const { return end_of(marks.as<Mark>(), position); }
 
 Position SliceView::position_of(size_t row) const {
@@ -39,28 +56,31 @@ void Slice::append(Position position, const Batch& batch, RowSpan rows, size_t e
   if (rows.empty()) return;
   invariant(position >= last_position(), "rows are staged in the order of the log");
   if (const size_t room = room_for(size_, size_ + rows.size(), expected_rows)) columns_.reserve(room);
-  if (rows.back() - rows.front() + 1 == rows.size()) {
-    columns_.append(batch, rows.front(), rows.back() + 1);
-  } else {
-    columns_.append(batch, rows);
-  }
+  append_ascending(columns_, batch, rows);
   size_ += rows.size();
   mark(position, size_);
-  memory_bytes_ = columns_.memory_bytes() + marks_.capacity();
+  last_position_ = position;
+  after_change();
 }
 
-void Slice::copy_staged(Position position, BatchBuilder& out) const {
-  if (last_position() < position) return;
-  const auto staged = marks().subspan(committed_marks_);
-  const auto found = std::ranges::lower_bound(staged, position, {}, &Mark::position);
-  if (found == staged.end() || found->position != position) return;
-  out.append(all_rows(), found == staged.begin() ? committed() : found[-1].end, found->end);
+// A buffer moves only when it grows.
+void Slice::after_change() {
+  const size_t bytes = columns_.memory_bytes() + marks_.capacity();
+  if (std::exchange(memory_bytes_, bytes) != bytes) storage_ = nullptr;
+}
+
+void Slice::after_removal() {
+  committed_ = committed_marks_ == 0 ? 0 : marks()[committed_marks_ - 1].end;
+  last_position_ = marks().empty() ? 0 : marks().back().position;
+  identity_ = {};
+  entered_ = 0;
+  stray_filter.reset();
 }
 
 void Slice::commit(Position position, const Commit& preceding) {
-  for (; committed_marks_ < marks().size() && marks()[committed_marks_].position <= position;
-       ++committed_marks_) {
+  for (; committed_ < size_ && marks()[committed_marks_].position <= position; ++committed_marks_) {
     if (committed_marks_ == 0) preceding_ = preceding;
+    committed_ = marks()[committed_marks_].end;
   }
 }
 
@@ -68,16 +88,13 @@ void Slice::discard_staged() {
   size_ = committed();
   columns_.truncate(size_);
   marks_.truncate(committed_marks_ * sizeof(Mark));
-  forget_identity();
+  after_removal();
 }
 
-void Slice::forget_identity() {
-  identity_ = {};
-  entered_ = 0;
-  stray_filter.reset();
+void Slice::add_column(Type type) {
+  columns_.add_column(type);
+  after_change();
 }
-
-void Slice::add_column(Type type) { columns_.add_column(type); }
 
 void Slice::retain(Rows rows, size_t rest, std::span<const Type> types, const Commit& preceding) {
   for (size_t row = rest; row < size_; ++row) rows.push_back(row);
@@ -97,15 +114,20 @@ void Slice::retain(Rows rows, size_t rest, std::span<const Type> types, const Co
     committed_marks_ += old.end <= old_committed;
   }
   preceding_ = preceding;
-  memory_bytes_ = size_ == 0 ? 0 : columns_.memory_bytes() + marks_.capacity();
-  forget_identity();
+  storage_ = nullptr;
+  after_change();
+  after_removal();
 }
 
 SliceView Slice::view() const {
-  Batch batch = columns_.view();
-  if (committed() < size_) batch = batch.slice(0, committed());
-  return {time_, time_ == TimeRange{}, std::move(batch),
-          marks_.share().slice(0, committed_marks_ * sizeof(Mark))};
+  if (!storage_) storage_ = std::make_shared<std::pair<Batch, Bytes>>(columns_.view(), marks_.share());
+  Batch rows = all_rows();
+  if (committed_ < size_) rows = rows.slice(0, committed_);
+  return {time_,
+          time_ == TimeRange{},
+          std::move(rows),
+          {nullptr, {marks_.data(), committed_marks_ * sizeof(Mark)}},
+          storage_};
 }
 
 IdentitySet& Slice::identity(std::span<const uint32_t> key, size_t more, size_t expected_rows) {

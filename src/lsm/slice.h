@@ -17,8 +17,15 @@ struct Mark {
 struct SliceView {
   TimeRange time;  // Covers them.
   bool stray = false;
-  Batch batch;
+  // Borrowed from `storage`, since sharing each of a slice's buffers would make a snapshot dear.
+  Batch borrowed;
   Bytes marks;
+  std::shared_ptr<const void> storage;
+
+  size_t size() const { return borrowed.rows; }
+  // These share the storage.
+  Column column(uint32_t column, size_t first_row = 0) const;
+  Batch batch() const;
 
   // The first row that was logged after `position`.
   size_t first_after(Position position) const;
@@ -31,16 +38,16 @@ class Slice {
 
   TimeRange time() const { return time_; }
   size_t size() const { return size_; }
-  size_t committed() const { return committed_marks_ == 0 ? 0 : marks()[committed_marks_ - 1].end; }
+  size_t committed() const { return committed_; }
   Position first_position() const { return marks().front().position; }
-  Position last_position() const { return marks().empty() ? 0 : marks().back().position; }
+  Position last_position() const { return last_position_; }
   // The tree's last commit before the first of these rows was committed, or an earlier one.
   const Commit& preceding() const { return preceding_; }
   size_t memory_bytes() const { return memory_bytes_ + identity_.memory_bytes(); }
 
   // `rows` ascend. Once the slice has grown a little, it makes room for `expected_rows` in one step.
   void append(Position position, const Batch& batch, RowSpan rows, size_t expected_rows);
-  void copy_staged(Position position, BatchBuilder& out) const;
+
   void commit(Position position, const Commit& preceding);
   void discard_staged();
   void add_column(Type type);
@@ -62,13 +69,18 @@ class Slice {
  private:
   std::span<Mark> marks() const;
   void mark(Position position, size_t end);
-  void forget_identity();
+
+  void after_change();
+  void after_removal();
 
   TimeRange time_;
   BatchBuilder columns_;
   size_t size_ = 0;
+  size_t committed_ = 0;
+  Position last_position_ = 0;
   size_t memory_bytes_ = 0;
   Buffer marks_;
+  mutable std::shared_ptr<const void> storage_;  // For views. Dropped when a buffer moves.
   size_t committed_marks_ = 0;
   Commit preceding_;
   IdentitySet identity_;

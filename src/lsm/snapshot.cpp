@@ -122,7 +122,7 @@ std::optional<TimeRange> Snapshot::extent(TimeRange within) const {
   TimeRange all = kNoTime;
   const auto include = [&all](TimeRange part) { all = is_empty(part) ? all : hull(all, part); };
   for (const SliceView& slice : state_->slices)
-    include(extent_within(slice, slice.batch.columns[state_->shape.time], within));
+    include(extent_within(slice, slice.borrowed.columns[state_->shape.time], within));
   for (const ComponentPtr& component : *state_->components)
     include(intersection(component->info.extent, within));
   return is_empty(all) ? std::nullopt : std::optional(all);
@@ -147,13 +147,14 @@ std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const 
 
   for (const SliceView& slice : state_->slices) {
     const size_t first = spec.after ? slice.first_after(*spec.after) : 0;
-    if (first == slice.batch.rows || !slice.time.overlaps(time)) continue;
-    Column times = slice.batch.columns[state_->shape.time].slice(first, slice.batch.rows);
+    if (first == slice.size() || !slice.time.overlaps(time)) continue;
+    Column times = slice.column(state_->shape.time, first);
     const TimeRange extent = extent_within(slice, times, time);
     if (is_empty(extent)) continue;
+    Batch rows{.rows = slice.size() - first};
+    for (const uint32_t column : spec.columns) rows.columns.push_back(slice.column(column, first));
     cursors.push_back(
-        std::make_unique<SliceCursor>(project(slice.batch, spec.columns).slice(first, slice.batch.rows),
-                                      std::move(times), extent, covers(time, slice.time)));
+        std::make_unique<SliceCursor>(std::move(rows), std::move(times), extent, covers(time, slice.time)));
   }
   if (!spec.after) {
     const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec});

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/handle.h"
 
 namespace millrace::lsm {
@@ -139,9 +141,17 @@ Export Store::export_all() const {
   Export all{checkpoint().durable.position, export_meta()};
   for (const ComponentPtr& component : *components_) {
     all.files.push_back(export_file(component));
-    all.names.push_back(Folder::name_of(component->info.file));
+    all.names.push_back(Folder::name_of(component->info.identity));
   }
   return all;
+}
+
+ComponentPtr Store::find_whole(std::string_view name) const {
+  uint64_t identity = 0;
+  std::from_chars(name.begin(), name.end(), identity, 16);
+  const auto found =
+      std::ranges::find(*components_, identity, [](const ComponentPtr& c) { return c->info.identity; });
+  return found == components_->end() || (*found)->failed_check ? nullptr : *found;
 }
 
 Task<> Store::install(Bytes meta, std::vector<std::string> paths) {
@@ -150,6 +160,12 @@ Task<> Store::install(Bytes meta, std::vector<std::string> paths) {
     throw Error(sqlstate::kDamaged, "a peer's manifest does not match its files");
   Components components;
   for (size_t i = 0; i < paths.size(); ++i) {
+    if (paths[i].empty()) {
+      const std::string name = Folder::name_of(manifest.components[i].identity);
+      if (!components.emplace_back(find_whole(name)))
+        throw Error(sqlstate::kUnavailable, "{} is no longer here", name);
+      continue;
+    }
     const ComponentPtr component = components.emplace_back(new_copy(manifest.components[i]));
     const auto file = co_await offload(runtime_, Priority::kFlush, [component, path = paths[i]] {
       component->folder->move_in(path, component->info.file);

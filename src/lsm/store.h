@@ -46,6 +46,8 @@ class Store {
 
   Bytes export_meta() const;
   Export export_all() const;
+  // By its name in an export. Null if it is not here, or has failed a check.
+  ComponentPtr find_whole(std::string_view name) const;
   // These two replace everything, so no apply() may be running. `components` are copies of the manifest's.
   Task<> adopt(Manifest manifest, Components components);
   Task<> install(Bytes meta, std::vector<std::string> paths);

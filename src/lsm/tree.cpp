@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
+#include "lsm/keys.h"
 #include "lsm/merge_policy.h"
 #include "lsm/mirror.h"
 #include "lsm/snapshot_state.h"
@@ -11,13 +12,27 @@
 namespace millrace::lsm {
 namespace {
 
-FlushedTimes flushed_after(const Components& components, uint64_t generation) {
-  FlushedTimes times;
-  for (const ComponentPtr& component : components) {
-    if (component->generation > generation) times.add(component->info.extent);
+// The event times that have rows on disk from flushes after some generation.
+class FlushedTimes {
+ public:
+  FlushedTimes() = default;
+  FlushedTimes(const Components& components, uint64_t generation) {
+    for (const ComponentPtr& component : components) {
+      if (component->generation <= generation) continue;
+      const TimeRange range = component->info.extent;
+      if (ranges_.empty() || range.begin > end_) ranges_.push_back(range);
+      ranges_.back().end = end_ = std::max(end_, range.end);
+    }
   }
-  return times;
-}
+
+  bool contains(Timestamp time) const {
+    return time < end_ && std::ranges::upper_bound(ranges_, time, {}, &TimeRange::end)->contains(time);
+  }
+
+ private:
+  std::vector<TimeRange> ranges_;
+  Timestamp end_ = kBeginningOfTime;
+};
 
 }  // namespace
 
@@ -64,12 +79,25 @@ class Tree::Impl {
     return contents;
   }
 
-  const FlushedTimes& flushed_times() {
-    if (flushed_times_of_.lock() != store.components()) {
-      flushed_times_of_ = store.components();
-      flushed_times_ = flushed_after(*store.components(), 0);
+  // Gives each row the verdict that it is to have unless its key is in memory.
+  void presume(const Offer& offer, Verdict* verdicts) {
+    if (flushed_times_version_ != store.version()) {
+      flushed_times_version_ = store.version();
+      flushed_times_ = {*store.components(), 0};
     }
-    return flushed_times_;
+    const std::optional<uint64_t> searched = offer.rules.searched;
+    const FlushedTimes since = searched && *searched < store.generation()
+                                   ? FlushedTimes(*store.components(), *searched)
+                                   : FlushedTimes();
+    const FlushedTimes& unsearched = searched ? since : flushed_times_;
+    const TimeRange insertable = offer.rules.insertable;
+    const auto times = offer.batch->columns[contents.memory().shape().time].as<int64_t>();
+    for (const uint32_t row : offer.rows) {
+      const Timestamp time = timestamp(times[row]);
+      *verdicts++ = unsearched.contains(time)   ? Verdict::kUnknown
+                    : insertable.contains(time) ? Verdict::kInserted
+                                                : Verdict::kAbsent;
+    }
   }
 
   Task<> install(Bytes meta, std::vector<std::string> paths) {
@@ -83,6 +111,11 @@ class Tree::Impl {
     co_await store.install(std::move(meta), std::move(paths));
     contents.restart();
     upkeep.forget_requests();
+    // Another component may have failed a check while this ran.
+    if (std::ranges::any_of(*store.components(),
+                            [](const ComponentPtr& c) { return c->failed_check.load(); })) {
+      throw Error(sqlstate::kDamaged, "a component that was kept is damaged");
+    }
     damaged = false;
     ++runtime.metrics()["lsm_installs_total"];
   }
@@ -121,7 +154,7 @@ class Tree::Impl {
   Timer notice_;
   bool installing_ = false;
   FlushedTimes flushed_times_;
-  std::weak_ptr<const Components> flushed_times_of_;
+  uint64_t flushed_times_version_ = 0;
 };
 
 Tree::Tree(Scheduler& scheduler, std::string directory, Shape shape, OnDamage on_damage)
@@ -134,21 +167,29 @@ const Shape& Tree::shape() const { return impl_->contents.memory().shape(); }
 
 void Tree::widen(std::span<const Type> types) { impl_->contents.memory().widen(types); }
 
-void Tree::admit(Position position, const Batch& batch, RowSpan rows, const AdmitRules& rules,
-                 std::span<Verdict> verdicts) {
+void Tree::admit(Position position, std::span<const Offer> offers) {
   Contents& contents = impl_->caught_up();
-  const bool stale = rules.searched && *rules.searched < impl_->store.generation();
-  const FlushedTimes unsearched =
-      stale ? flushed_after(*impl_->store.components(), *rules.searched) : FlushedTimes();
-  contents.memory().admit(position, batch, rows, rules.insertable,
-                          rules.searched ? unsearched : impl_->flushed_times(), verdicts,
-                          impl_->runtime.now());
+  size_t count = 0;
+  for (const Offer& offer : offers) count += offer.rows.size();
+  if (count == 0) return;
+  BatchBuilder offered(shape().types);
+  offered.reserve(count);
+  std::vector<Verdict> verdicts(count);
+  for (const Offer& offer : offers) {
+    impl_->presume(offer, verdicts.data() + offered.size());
+    append_ascending(offered, *offer.batch, offer.rows);
+  }
+  contents.memory().admit(position, offered.view(), verdicts, impl_->runtime.now());
   contents.account_memory();
+  const Verdict* next = verdicts.data();
+  for (const Offer& offer : offers) {
+    for (const uint32_t row : offer.rows) offer.verdicts[row] = *next++;
+  }
 }
 
 void Tree::append(Position position, const Batch& batch) { impl_->caught_up().append(position, batch); }
 
-Batch Tree::staged(Position position) const { return impl_->contents.memory().staged(position); }
+Batch Tree::take_staged(Position position) { return impl_->contents.memory().take_staged(position); }
 
 void Tree::commit(Position position, Bytes note) {
   impl_->caught_up().commit({position, std::move(note)});
@@ -210,6 +251,8 @@ Stats Tree::stats() const {
 bool Tree::damaged() const { return impl_->damaged; }
 
 Export Tree::export_durable() const { return impl_->store.export_all(); }
+
+bool Tree::holds(std::string_view name) const { return impl_->store.find_whole(name) != nullptr; }
 
 Task<> Tree::install(Bytes meta, std::vector<std::string> paths) {
   return impl_->install(std::move(meta), std::move(paths));

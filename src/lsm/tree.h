@@ -22,6 +22,14 @@ struct AdmitRules {
   std::optional<uint64_t> searched;
 };
 
+// Rows for Tree::admit.
+struct Offer {
+  const Batch* batch;
+  RowSpan rows;  // They ascend.
+  AdmitRules rules;
+  std::span<Verdict> verdicts;  // By row of the batch. Set for each of `rows`.
+};
+
 struct Stats {
   uint64_t records = 0;  // Committed. Expired ones count until their component is dropped.
   uint64_t memory_bytes = 0;
@@ -35,7 +43,7 @@ struct Export {
   Position position = 0;  // The log is needed after this.
   Bytes meta;
   std::vector<std::shared_ptr<File>> files;  // Immutable, and readable on any thread for as long as held.
-  std::vector<std::string> names;  // One for each file, without slashes, and never used for other contents.
+  std::vector<std::string> names;            // One for each file, without slashes. The same on every replica.
 };
 
 // Use it only on the event loop.
@@ -61,15 +69,14 @@ class Tree {
 
   // Writing. Positions never decrease, and several calls may stage under the same one.
 
-  // Decides the identity of `rows` of `batch`, which ascend, and stages the new ones. Sets verdicts[row] for
-  // each. The first call after a time as follower builds the identity sets.
-  void admit(Position position, const Batch& batch, RowSpan rows, const AdmitRules& rules,
-             std::span<Verdict> verdicts);
+  // Decides the identity of the offered rows, in order, and stages the new ones. One call for many offers is
+  // far cheaper than a call for each. The first call after a time as follower builds the identity sets.
+  void admit(Position position, std::span<const Offer> offers);
   // Stages every row unchecked. In a replay, rows that are already durable are skipped. A batch with more
   // columns widens the tree.
   void append(Position position, const Batch& batch);
-  // A copy of the rows staged under `position`, in any order: what followers are to append.
-  Batch staged(Position position) const;
+  // The rows that admit() staged under `position`, in any order: what followers are to append. Ask only once.
+  Batch take_staged(Position position);
   // Makes the rows staged up to `position` visible. Call it for entries without rows too, so that
   // durable_position() can pass them. `note` is the owner's small state as of this position. A position that
   // is not after position() is ignored.
@@ -107,9 +114,11 @@ class Tree {
   bool damaged() const;
 
   Export export_durable() const;
+  // Whether this tree has an export's file already, and knows of no damage to it.
+  bool holds(std::string_view name) const;
   // Replaces all contents by an export, durably and atomically. `paths` are synced copies of its files, in
-  // order; they are moved into the tree. Make no other change meanwhile, and end the task before the tree.
-  // Throws kDamaged if they don't match.
+  // order, which are moved into the tree; one that the tree holds() may be empty. Make no other change
+  // meanwhile, and end the task before the tree. Throws if a file is damaged or missing.
   Task<> install(Bytes meta, std::vector<std::string> paths);
   // Deletes the tree's directory, in the background. Only the destructor may follow.
   void destroy();

@@ -122,8 +122,7 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
 
   // The oldest slices are the least likely to get more rows.
   const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
-  size_t bytes_freed =
-      plan.strays.batch.rows > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
+  size_t bytes_freed = plan.strays.size() > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
   for (const auto& slice : memory.slices()) {
     const bool wanted = bytes_freed < bytes_wanted && slice->committed() > 0;
     if ((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) {
@@ -169,17 +168,16 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
     co_await write(std::move(strays.written),
                    strays.last_written > 0 ? strays.last_written : plan.at.position);
   for (const SliceView& slice : plan.slices) {
-    if (slice.batch.rows > 0 && slice.time.end > edit.cutoff)
-      co_await write(slice.batch, slice.position_of(slice.batch.rows - 1));
+    if (slice.size() > 0 && slice.time.end > edit.cutoff)
+      co_await write(slice.batch(), slice.position_of(slice.size() - 1));
   }
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
   co_await store.apply(edit);
 
-  contents_.memory().release_strays(plan.strays.batch.rows, std::move(strays.carried));
-  for (const SliceView& slice : plan.slices)
-    contents_.memory().release(slice.time, slice.batch.rows, plan.at);
+  contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
+  for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
   contents_.account_memory();
   note_flush(plan, edit.added);
 }

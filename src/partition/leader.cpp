@@ -79,10 +79,13 @@ void Leader::propose() {
   const bool can_take = context_.scheduler.has_room() && group_.has_room() && !context_.clock->is_starting();
 
   Proposal proposal{group_.next_index()};
+  std::vector<Part> taken;
   for (size_t bytes = 0; can_take && !waiting_.empty() && bytes < kEntryBytesMax; waiting_.pop_front()) {
     bytes += waiting_.front().write->bytes;  // All the request's, which is cheap and errs on the safe side.
-    decide(std::move(waiting_.front()), limits, proposal);
+    taken.push_back(std::move(waiting_.front()));
   }
+  admit(proposal.index, taken, limits);
+  for (Part& part : taken) decide(std::move(part), limits, proposal);
   if (!waiting_.empty()) {
     std::erase_if(waiting_,
                   [&](const Part& part) { return context_.runtime.now() - part.arrived_at > kWaitMax; });
@@ -92,12 +95,41 @@ void Leader::propose() {
 
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
   header_changed_ = false;
-  proposal.entry.aside = set_aside(proposal.parts, now);
+  if (const Batch aside = set_aside(proposal.parts, now); aside.rows > 0)
+    proposal.entry.aside = to_bytes(aside);
   proposal.entry.header = to_bytes(header_);
   Entry logged = proposal.entry;
-  if (!proposal.parts.empty()) logged.records = to_bytes(store_.records().staged(proposal.index));
+  if (!proposal.parts.empty()) logged.records = to_bytes(store_.records().take_staged(proposal.index));
   group_.propose(to_bytes(logged));
   proposals_.push_back(std::move(proposal));
+}
+
+void Leader::admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits) {
+  std::vector<lsm::Offer> offers;
+  std::deque<Rows> narrowed;
+  offers.reserve(parts.size());
+  for (const Part& part : parts) {
+    Write& write = *part.write;
+    if (write.kind == Write::Kind::kUnparsed) continue;
+    const auto times = write.rows.columns[context_.table->event_time].as<int64_t>();
+    const auto is_expired = [&](uint32_t row) { return times[row] < micros(limits.expired_before); };
+    RowSpan undecided = part.rows;
+    if (part.searched || std::ranges::any_of(part.rows, is_expired)) {
+      Rows& rows = narrowed.emplace_back();
+      for (const uint32_t row : part.rows) {
+        if (is_expired(row)) {
+          write.verdicts[row] = Verdict::kAbsent;
+        } else if (!part.searched || write.verdicts[row] == Verdict::kAbsent) {
+          rows.push_back(row);
+        }
+      }
+      undecided = rows;
+    }
+    const Timestamp seal = write.kind == Write::Kind::kRestated ? kBeginningOfTime : header_.seal;
+    const lsm::AdmitRules rules{{std::max(seal, limits.expired_before), limits.future_from}, part.searched};
+    offers.push_back({&write.rows, undecided, rules, write.verdicts});
+  }
+  store_.records().admit(index, offers);
 }
 
 void Leader::decide(Part part, const Limits& limits, Proposal& proposal) {
@@ -109,20 +141,7 @@ void Leader::decide(Part part, const Limits& limits, Proposal& proposal) {
   }
 
   const auto times = write.rows.columns[context_.table->event_time].as<int64_t>();
-  const Timestamp seal = write.kind == Write::Kind::kRestated ? kBeginningOfTime : header_.seal;
-  const lsm::AdmitRules rules{{std::max(seal, limits.expired_before), limits.future_from}, part.searched};
 
-  Rows undecided;
-  undecided.reserve(part.rows.size());
-  for (const uint32_t row : part.rows) {
-    const bool found_on_disk = part.searched && write.verdicts[row] != Verdict::kAbsent;
-    if (times[row] < micros(limits.expired_before)) {
-      write.verdicts[row] = Verdict::kAbsent;
-    } else if (!found_on_disk) {
-      undecided.push_back(row);
-    }
-  }
-  store_.records().admit(proposal.index, write.rows, undecided, rules, write.verdicts);
   search_later(split_off(part, [&](uint32_t row) { return write.verdicts[row] == Verdict::kUnknown; }));
 
   const auto outcome = [&](Verdict verdict, Timestamp time) {

@@ -55,6 +55,7 @@ class Leader {
 
   void request_beat();
   void propose();
+  void admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
   void decide(Part part, const Limits& limits, Proposal& proposal);
   Batch set_aside(const std::vector<Part>& parts, Timestamp now);
   void search_later(Part part);

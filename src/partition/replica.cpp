@@ -17,7 +17,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
              }),
       changed_(context.runtime) {
   group_ = &groups_.open(id_, group_options(*context.table, partition, self), *this);
-  store_.records().mirror(context.courier, [this, self] {
+  store_.mirror(context.courier, [this, self] {
     const std::optional<Address> leader = group_->leader();
     return leader == self ? std::nullopt : leader;
   });
@@ -93,7 +93,7 @@ void Replica::on_leading(bool leading) {
 }
 
 Task<> Replica::take_over() {
-  co_await store_.records().catch_up();
+  co_await store_.catch_up();
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   changed_.notify();

@@ -29,20 +29,27 @@ void Store::widen(const TableDef& table) {
   aside_.widen(aside_shape(table).types);
 }
 
+void Store::mirror(lsm::Courier& courier, const lsm::Tree::Source& source) {
+  records_.mirror(courier, source);
+  aside_.mirror(courier, source);
+}
+
+Task<> Store::catch_up() {
+  co_await records_.catch_up();
+  co_await aside_.catch_up();
+}
+
 void Store::commit(lsm::Position position, const Entry& entry) {
   records_.commit(position, entry.header);
-  apply_rest(position, entry);
+  if (!entry.aside.empty()) aside_.append(position, from_bytes<Batch>(entry.aside));
+  aside_.commit(position);
+  adopt(records_.note());
 }
 
 void Store::follow(lsm::Position position, const Entry& entry) {
   // The header is kept, and would pin the whole message.
   records_.defer(position, entry.records.view(), Bytes::copy_of(entry.header.view()));
-  apply_rest(position, entry);
-}
-
-void Store::apply_rest(lsm::Position position, const Entry& entry) {
-  aside_.append(position, entry.aside);
-  aside_.commit(position);
+  aside_.defer(position, entry.aside.view());
   adopt(records_.note());
 }
 
@@ -69,12 +76,9 @@ consensus::Snapshot Store::snapshot() const {
   consensus::Snapshot snapshot{
       .index = std::min(records.position, aside.position),
       .meta = to_bytes(SnapshotMeta{records.meta, aside.meta, static_cast<uint32_t>(records.files.size())})};
-  // A tree's meta names its files, so its checksum keeps two exports from using one name for different bytes.
-  const uint32_t stamp = checksum(snapshot.meta.view());
   for (const lsm::Export* tree : {&records, &aside}) {
-    for (const auto& file : tree->files) {
-      snapshot.files.push_back({fmt::format("{:08x}-{}", stamp, snapshot.files.size()), file});
-    }
+    for (size_t i = 0; i < tree->files.size(); ++i)
+      snapshot.files.push_back({tree->names[i], tree->files[i]});
   }
   return snapshot;
 }

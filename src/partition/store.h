@@ -9,9 +9,10 @@ namespace millrace::partition {
 
 // A log entry. The leader has decided every row's outcome, so applying it decides nothing.
 struct Entry {
-  Bytes header;   // An encoded Header.
-  Bytes records;  // An encoded Batch, or nothing. Followers leave it encoded.
-  Batch aside;
+  Bytes header;  // An encoded Header.
+  // Each is an encoded Batch, or nothing. Followers leave them encoded.
+  Bytes records;
+  Bytes aside;
 };
 
 class Store {
@@ -27,6 +28,9 @@ class Store {
 
   // Takes on columns that were added to the table.
   void widen(const TableDef& table);
+  // As in lsm::Tree.
+  void mirror(lsm::Courier& courier, const lsm::Tree::Source& source);
+  Task<> catch_up();
   // For the leader, which has staged the entry's records already.
   void commit(lsm::Position position, const Entry& entry);
   void follow(lsm::Position position, const Entry& entry);
@@ -38,7 +42,6 @@ class Store {
   void destroy();
 
  private:
-  void apply_rest(lsm::Position position, const Entry& entry);
   void adopt(const Bytes& header);
 
   lsm::Tree records_;

@@ -108,12 +108,16 @@ struct Replica {
   }
 
   // Copies an export's files here, as catching up does.
-  std::vector<std::string> receive(const Export& sent) const {
+  std::vector<std::string> receive(const Export& sent, bool only_missing = false) const {
     Disk& disk = machine.runtime().disk();
     disk.remove("incoming");
     disk.make_directory("incoming");
     std::vector<std::string> paths;
     for (size_t i = 0; i < sent.files.size(); ++i) {
+      if (only_missing && tree->holds(sent.names[i])) {
+        paths.emplace_back();
+        continue;
+      }
       const auto file = disk.open(paths.emplace_back("incoming/" + sent.names[i]), OpenMode::kWrite);
       file->write(0, sent.files[i]->read(0, sent.files[i]->size()).view());
       file->sync();

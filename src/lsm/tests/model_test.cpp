@@ -111,7 +111,9 @@ class Trial {
     std::vector<Verdict> verdicts(batch.rows);
     for (Rows rows = all_rows(batch.rows); !rows.empty();) {
       if (staged_through_ == log_.size() || below(2) == 0) ++staged_through_;
-      tree().admit(staged_through_, batch, rows, rules, verdicts);
+      const size_t half = below(rows.size() + 1);
+      tree().admit(staged_through_, std::array{Offer{&batch, RowSpan(rows).first(half), rules, verdicts},
+                                               Offer{&batch, RowSpan(rows).subspan(half), rules, verdicts}});
       std::erase_if(rows, [&](uint32_t row) {
         return verdicts[row] != Verdict::kUnknown && check(records[row], verdicts[row], rules);
       });
@@ -147,7 +149,7 @@ class Trial {
   void commit() {
     const Position position = log_.size() + 1;
     staged_through_ = std::max(staged_through_, position);
-    log_.push_back({tree().staged(position), tree().shape().types.size(), next_cutoff_});
+    log_.push_back({tree().take_staged(position), tree().shape().types.size(), next_cutoff_});
     tree().drop_before(next_cutoff_);
     tree().commit(position, note_at(position));
   }
@@ -209,7 +211,7 @@ class Trial {
   void install_on_follower() {
     calm_disks();
     const Export sent = tree().export_durable();
-    world_.run(follower().tree->install(sent.meta, follower().receive(sent)));
+    world_.run(follower().tree->install(sent.meta, follower().receive(sent, below(2) == 0)));
     EXPECT_EQ(follower().tree->durable_position(), sent.position);
   }
 

@@ -15,6 +15,13 @@ Records readings(int64_t second, int sensors) {
   return records;
 }
 
+void flip_bit_in_a_component(const Replica& replica) {
+  const auto& files = replica.machine.volume().files();
+  std::ranges::find_if(files, [](const auto& file) {
+    return file.first.ends_with(".component");
+  })->second->flip_bit(200);
+}
+
 class TreeTest : public testing::Test {
  protected:
   static Tuning tuning() {
@@ -100,7 +107,8 @@ TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
   const Records fresh = {
       {"fast", 300 * kSecond, 1}, {"right", 150 * kSecond, 1}, {"other", 300 * kSecond, 1}};
   std::vector<Verdict> verdicts(3);
-  leader.tree->admit(leader.tree->position() + 1, batch_of(fresh), all_rows(3), {}, verdicts);
+  const Batch batch = batch_of(fresh);
+  leader.tree->admit(leader.tree->position() + 1, std::array{Offer{&batch, all_rows(3), {}, verdicts}});
   EXPECT_EQ(verdicts, (std::vector{Verdict::kSame, Verdict::kInserted, Verdict::kInserted}));
 }
 
@@ -210,6 +218,19 @@ TEST_F(TreeTest, RefusesToInstallADamagedCopy) {
   EXPECT_EQ(follower.tree->durable_position(), 0);
 }
 
+TEST_F(TreeTest, RepairFetchesOnlyTheDamagedFile) {
+  Replica& follower = add_follower();
+  stream(200, &follower);
+  flip_bit_in_a_component(leader);
+  EXPECT_THROW(scan(leader.tree->snapshot()), Error);
+  world.run_for(1ms);
+  const Export sent = follower.tree->export_durable();
+  const std::vector<std::string> paths = leader.receive(sent, true);
+  EXPECT_EQ(std::ranges::count(paths, ""), paths.size() - 1);
+  world.run(leader.tree->install(sent.meta, paths));
+  EXPECT_GE(scan(leader.tree->snapshot()).size(), 50 * paths.size());
+}
+
 TEST_F(TreeTest, RefusesANewerFormat) {
   leader.machine.runtime().disk().make_directory("tables/1");
   write_document(leader.machine.runtime().disk(), "tables/1/manifest", 99, "");
@@ -246,10 +267,7 @@ TEST_F(TreeTest, ALeadersDamageIsFoundRatherThanCopied) {
   Replica& follower = add_follower();
   world.isolate("b:1");
   stream(100, &follower);
-  std::string flipped;
-  for (const auto& [path, inode] : leader.machine.volume().files()) {
-    if (path.ends_with(".component") && std::exchange(flipped, path).empty()) inode->flip_bit(200);
-  }
+  flip_bit_in_a_component(leader);
   world.heal();
   stream(20, &follower);
   EXPECT_EQ(leader.damage_reports, 1);
