@@ -35,12 +35,13 @@ class Ways:
         self.sql.execute(self.create.encode())
 
     def generate(self, form: str) -> bytes:
-        return subprocess.run([str(PROGRAM), "gen", "--clean", "--seed", "1", "--format", form, "--seconds", "200",
-                               "--meters", str(self.records // 10)], capture_output=True, check=True).stdout
+        command = f"gen --clean --seed 1 --format {form} --seconds 200 --meters {self.records // 10}"
+        return millrace(*command.split()).stdout.encode()
 
     def server_cpu_seconds(self) -> float:
-        return sum(float(line.split()[1]) for node in self.cluster.nodes
-                   for line in node.http("/metrics").body.splitlines() if line.startswith(b"process_cpu_seconds"))
+        return sum(
+            float(line.split()[1]) for node in self.cluster.nodes
+            for line in node.http("/metrics").body.splitlines() if line.startswith(b"process_cpu_seconds"))
 
     def request(self, method: str, path: str, body: bytes | None = None) -> http.client.HTTPResponse:
         self.http.request(method, path, body)
@@ -52,8 +53,8 @@ class Ways:
         self.request("POST", "/v1/tables/readings/records", body).read()
 
     def feed(self, body: bytes) -> None:
-        subprocess.run([str(PROGRAM), "feed", "readings", "--hold", "--cluster", self.cluster.addresses], input=body,
-                       check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([str(PROGRAM), "feed", "readings", "--hold", "--cluster", self.cluster.addresses],
+                       input=body, check=True, stdout=subprocess.DEVNULL)
 
     def copy_in(self, options: str, body: bytes) -> None:
         with self.sql.cursor().copy(f"COPY readings FROM STDIN {options}".encode()) as copy:
@@ -71,7 +72,8 @@ class Ways:
             self.sql.execute(b"INSERT INTO readings VALUES " + b",".join(rows).replace(b"''", b"NULL"))
 
     def psql(self, statement: str) -> None:
-        subprocess.run(["psql", "-XAt", self.node.dsn, "-c", statement], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(["psql", "-XAt", self.node.dsn, "-c", statement], check=True,
+                       stdout=subprocess.DEVNULL)
 
     def report(self, name: str, small: Iterator[Callable[[], object]], large: Callable[[], object]) -> None:
         cpu = self.server_cpu_seconds()
@@ -79,7 +81,8 @@ class Ways:
         cpu = self.server_cpu_seconds() - cpu
         millis = [1000 * timed(one) for one in itertools.islice(small, SMALL_REPEATS)]
         one = f"{statistics.median(millis):.1f}" if millis else ""
-        print(f"| {name} | {one} | {self.records / seconds / 1e6:.2f} | {1e9 * cpu / self.records:,.0f} |", flush=True)
+        print(f"| {name} | {one} | {self.records / seconds / 1e6:.2f} | {1e9 * cpu / self.records:,.0f} |",
+              flush=True)
 
     def ways_in(self) -> None:
         csv, ndjson = self.generate("csv"), self.generate("ndjson")
@@ -114,7 +117,8 @@ class Ways:
         def post_sql(query: str) -> None:
             self.request("POST", "/v1/sql", query.encode()).read()
 
-        self.report("`SELECT` over HTTP", itertools.repeat(lambda: post_sql(one)), lambda: post_sql(everything))
+        self.report("`SELECT` over HTTP", itertools.repeat(lambda: post_sql(one)),
+                    lambda: post_sql(everything))
         self.report("`SELECT`, text", itertools.repeat(lambda: self.sql.execute(one.encode())),
                     lambda: self.psql(everything))
         for form in "CSV", "BINARY":
@@ -133,8 +137,8 @@ class Ways:
 
         self.records = int(self.records * 0.8)
         self.report("Subscription, HTTP", iter(()), subscribe)
-        self.report("Subscription, `COPY`", iter(()), lambda: self.psql(
-            f"COPY (SELECT * FROM subscribe('by_meter', 'final', since => '{since}') LIMIT {self.records}) TO STDOUT"))
+        finals = f"SELECT * FROM subscribe('by_meter', 'final', since => '{since}') LIMIT {self.records}"
+        self.report("Subscription, `COPY`", iter(()), lambda: self.psql(f"COPY ({finals}) TO STDOUT"))
 
 
 def timed(action: Callable[[], object]) -> float:
@@ -152,7 +156,8 @@ def main() -> None:
         try:
             cluster.form()
             ways = Ways(cluster, records)
-            print("| way | one record, ms | million records a second | server CPU, ns a record |\n|---|--:|--:|--:|")
+            print("| way | one record, ms | million records a second | server CPU, ns a record |")
+            print("|---|--:|--:|--:|")
             ways.ways_in()
             ways.ways_out()
         finally:

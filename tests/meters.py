@@ -37,7 +37,8 @@ class Meters:
         self.table = f"readings_{next(_numbers)}"
         self.view = f"{self.table}_load"
         node.sql(f"""CREATE TABLE {self.table} (
-                       meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb, PRIMARY KEY (meter, ts)
+                       meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb,
+                       PRIMARY KEY (meter, ts)
                      ) WITH (event_time = 'ts', lateness = '5 seconds', partitions = 4 {options})""")
         if view:
             node.sql(f"""CREATE MATERIALIZED VIEW {self.view} WITH (revise_every = '1 second') AS
@@ -66,7 +67,8 @@ class Meters:
 
 
 @contextmanager
-def stream(node: Node, path: str, headers: dict[str, str] | None = None) -> Iterator[http.client.HTTPResponse]:
+def stream(node: Node, path: str,
+           headers: dict[str, str] | None = None) -> Iterator[http.client.HTTPResponse]:
     with closing(http.client.HTTPConnection(node.http_address, timeout=60)) as connection:
         connection.request("GET", path, headers=headers or {})
         response = connection.getresponse()
@@ -77,7 +79,8 @@ def stream(node: Node, path: str, headers: dict[str, str] | None = None) -> Iter
 @contextmanager
 def subscribe(node: Node, **parameters: object) -> Iterator[Iterator[Any]]:
     """The messages of a subscription. `since` stands for the parameter `from`."""
-    query = urlencode({name.replace("since", "from"): value for name, value in parameters.items()}, doseq=True)
+    query = urlencode({name.replace("since", "from"): value
+                       for name, value in parameters.items()}, doseq=True)
     with stream(node, f"/v1/subscribe?{query}") as response:
         yield map(json.loads, response)
 

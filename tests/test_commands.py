@@ -17,7 +17,8 @@ def meters(shared_cluster: Cluster) -> Meters:
 
 
 def feeds(meters: Meters) -> list[tuple[str, ...]]:
-    return meters.node.sql(f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' AND feed <> ''")
+    return meters.node.sql(f"""SELECT feed, state FROM millrace.feeds
+                               WHERE table_name = '{meters.table}' AND feed <> '' """)
 
 
 def test_files_may_come_in_any_order(meters: Meters, shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -61,25 +62,29 @@ def test_mistakes_are_named(meters: Meters, shared_cluster: Cluster) -> None:
 
 def test_verify_recomputes_finals(meters: Meters, shared_cluster: Cluster) -> None:
     meters.send(*(reading(second % 2, second) for second in range(30)), feed="north", progress=at(30))
-    shown = shared_cluster.run("watch", meters.view, "--emit", "final", "--from", at(20), "--finals", 1).stdout
-    heading, *table = [line.split() for line in shown.splitlines()]
+    shown = shared_cluster.run("watch", meters.view, "--emit", "final", "--from", at(20), "--finals", 1)
+    heading, *table = [line.split() for line in shown.stdout.splitlines()]
     assert heading == [at(20), "to", at(30), "final"]
     assert sorted(table) == [["0", "5.000"], ["1", "5.000"], ["meter", "kw"]]
     assert "3 of 3 final windows (6 rows) match" in shared_cluster.run("verify", meters.view).stdout
-    assert "1 of 1 final" in shared_cluster.run("verify", meters.view, "--from", at(10), "--to", at(20)).stdout
+    middle = shared_cluster.run("verify", meters.view, "--from", at(10), "--to", at(20))
+    assert "1 of 1 final" in middle.stdout
 
 
 def test_a_live_pipe_and_its_watcher_outlast_their_node(cluster: Cluster) -> None:
     meters = Meters(cluster[1])
     common = ["--cluster", cluster[0].address]
-    watch = ["watch", meters.view, "--json", "--emit", "final", "--from", at(0), "--finals", "4"]
-    with subprocess.Popen([str(PROGRAM), "feed", meters.table, *common], stdin=subprocess.PIPE, text=True) as feeder, \
-            subprocess.Popen([str(PROGRAM), *watch, *common], stdout=subprocess.PIPE, text=True) as watcher:
+    feed = [str(PROGRAM), "feed", meters.table, *common]
+    watch = [str(PROGRAM), "watch", meters.view, "--json", "--emit", "final", "--from", at(0),
+             "--finals", "4"]
+    with (subprocess.Popen(feed, stdin=subprocess.PIPE, text=True) as feeder,
+          subprocess.Popen(watch + common, stdout=subprocess.PIPE, text=True) as watcher):
         try:
             assert feeder.stdin and watcher.stdout
             finals = (message for message in map(json.loads, watcher.stdout) if message["type"] == "window")
             for second in range(0, 50, 10):
-                print(ndjson(reading(meter, second + 9) for meter in range(100)), file=feeder.stdin, flush=True)
+                feeder.stdin.write(ndjson(reading(meter, second + 9) for meter in range(100)))
+                feeder.stdin.flush()
                 eventually(lambda: meters.count() == 10 * second + 100)
                 if second == 20:
                     assert next(finals)["window_end"] == at(10)

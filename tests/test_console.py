@@ -1,14 +1,13 @@
 """The console, in headless Chromium."""
 
 import os
-import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from selenium import webdriver  # type: ignore
-from selenium.webdriver.chrome.service import Service  # type: ignore
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 
 from cluster import Cluster, eventually
 from meters import Meters, at, reading
@@ -25,7 +24,7 @@ def open_browser(profile: Path) -> Any:
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+    return webdriver.Chrome(service=Service("chromedriver"), options=options)
 
 
 class Page:
@@ -33,7 +32,8 @@ class Page:
         self.browser = browser
 
     def text(self, selector: str) -> str:
-        return str(self.browser.execute_script("return document.querySelector(arguments[0]).innerText", selector))
+        return str(
+            self.browser.execute_script("return document.querySelector(arguments[0]).innerText", selector))
 
     def shows(self, selector: str, words: str) -> None:
         try:

@@ -22,9 +22,16 @@ from meters import START, Meters, at, reading
 
 CLIENTS = Path(__file__).parent / "clients"
 TYPES = {
-    "boolean": True, "smallint": -32768, "integer": 2**31 - 1, "bigint": -2**63, "numeric(9,3)": Decimal("-12.500"),
-    "numeric(30,10)": Decimal("12345678901234567890.0000000001"), "real": 0.5, "double precision": 0.1 + 0.2,
-    "text": "é\n'", "uuid": uuid.UUID("ffeeddcc-bbaa-9988-7766-554433221100"),
+    "boolean": True,
+    "smallint": -32768,
+    "integer": 2**31 - 1,
+    "bigint": -2**63,
+    "numeric(9,3)": Decimal("-12.500"),
+    "numeric(30,10)": Decimal("12345678901234567890.0000000001"),
+    "real": 0.5,
+    "double precision": 0.1 + 0.2,
+    "text": "é\n'",
+    "uuid": uuid.UUID("ffeeddcc-bbaa-9988-7766-554433221100"),
     "timestamptz": datetime(1969, 7, 20, 20, 17, 40, 123456, timezone.utc),
 }
 
@@ -51,8 +58,9 @@ def test_psycopg_carries_every_type(node: Node, mark: str) -> None:
         cursor = connection.cursor(binary=mark == "%b")
         cursor.executemany(f"INSERT INTO {table} VALUES ({', '.join([mark] * len(ROWS[0]))})", ROWS)
         for _ in range(10):  # The driver prepares a statement once it has seen it five times.
-            assert cursor.execute(f"SELECT * FROM {table} WHERE id < {mark} ORDER BY id", [3]).fetchall() == ROWS
-        others = (date(2027, 1, 5), timedelta(days=-1, seconds=5), Decimal("0.00012"), datetime(2027, 1, 5, 12))
+            assert cursor.execute(f"SELECT * FROM {table} WHERE id < {mark} ORDER BY id",
+                                  [3]).fetchall() == ROWS
+        others = (date(2027, 1, 5), timedelta(-1, 5), Decimal("0.00012"), datetime(2027, 1, 5, 12))
         assert cursor.execute(f"SELECT {', '.join([mark] * 4)}", others).fetchone() == others
 
 
@@ -90,7 +98,8 @@ def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Nod
 def test_a_subscription_through_copy_runs_until_it_is_cancelled(node: Node) -> None:
     meters = Meters(node)
     with node.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
-        query = f"COPY (SELECT meter, kw, window_status FROM subscribe('{meters.view}', emit => 'final')) TO STDOUT"
+        query = f"""COPY (SELECT meter, kw, window_status FROM subscribe('{meters.view}', emit => 'final'))
+                    TO STDOUT"""
         with connection.cursor().copy(query) as source:
             meters.send(reading(7, 1), feed="north", progress=at(10))
             assert source.read_row() == ("7", "1.000", "final")
@@ -104,14 +113,16 @@ def test_asyncpg(node: Node) -> None:
     meters.send(reading(7, 1, extra={"a": 1}), feed="north", progress=at(10))
 
     async def run() -> None:
-        async with asyncpg.create_pool(host="127.0.0.1", port=node.sql_port, user="millrace", database="millrace",
-                                       min_size=1, max_size=1) as pool:
+        async with asyncpg.create_pool(host="127.0.0.1", port=node.sql_port, user="millrace",
+                                       database="millrace", min_size=1, max_size=1) as pool:
             marks = ", ".join(f"${index + 1}" for index in range(len(ROWS[0])))
             await pool.executemany(f"INSERT INTO asyncpg VALUES ({marks})", ROWS)
             copied = [(row[0] + 2, *row[1:]) for row in ROWS]
             assert await pool.copy_records_to_table("asyncpg", records=copied) == "COPY 2"
-            assert [tuple(row) for row in await pool.fetch("SELECT * FROM asyncpg ORDER BY id")] == ROWS + copied
-            assert await pool.fetchval(f"SELECT extra FROM {meters.table} WHERE ts >= $1", START) == '{"a": 1}'
+            assert [tuple(row)
+                    for row in await pool.fetch("SELECT * FROM asyncpg ORDER BY id")] == ROWS + copied
+            assert await pool.fetchval(f"SELECT extra FROM {meters.table} WHERE ts >= $1",
+                                       START) == '{"a": 1}'
             async with pool.acquire() as connection, connection.transaction():
                 numbers = connection.cursor("SELECT n FROM generate_series(1, $1::int) AS n", 25, prefetch=10)
                 assert [row["n"] async for row in numbers] == list(range(1, 26))
@@ -139,7 +150,8 @@ def test_node_pg(node: Node) -> None:
     installed = ROOT / "build/npm"
     if not (installed / "node_modules/pg").exists():
         assert shutil.which("npm"), "this test needs Node.js and npm"
-        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1"], check=True)
+        subprocess.run(["npm", "install", "--silent", "--ignore-scripts", "--prefix", installed, "pg@8.23.1"],
+                       check=True)
     run_client(Meters(node), "node", CLIENTS / "node_pg.js",
                env={**os.environ, "NODE_PATH": str(installed / "node_modules")})
 
@@ -161,7 +173,8 @@ def test_the_queries_that_grafana_sends(node: Node) -> None:
     tables = [name for (name,) in node.sql(f"""
         SELECT CASE WHEN {IN_SEARCH_PATH} THEN quote_ident(table_name)
                     ELSE quote_ident(table_schema) || '.' || quote_ident(table_name) END AS "table"
-        FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
+        FROM information_schema.tables
+        WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
         ORDER BY CASE WHEN {IN_SEARCH_PATH} THEN 0 ELSE 1 END, 1""")]
     assert tables.index(meters.table) < tables.index(meters.view) < tables.index("millrace.nodes")
     for name in f"'{meters.view}'", f"'public.{meters.view}'":
@@ -174,7 +187,8 @@ def test_the_queries_that_grafana_sends(node: Node) -> None:
             ("window_end", "timestamp with time zone"), ("meter", "bigint"), ("kw", "numeric")]
 
     # What $__timeGroupAlias and $__timeFilter become.
-    assert node.sql(f"""SELECT floor(extract(epoch from window_end)/60)*60 AS "time", avg(kw) FROM {meters.view}
+    assert node.sql(f"""SELECT floor(extract(epoch from window_end)/60)*60 AS "time", avg(kw)
+                        FROM {meters.view}
                         WHERE window_end BETWEEN '{at(0)}' AND '{at(120)}' GROUP BY 1 ORDER BY 1""") == [
         (START.timestamp(), 2), (START.timestamp() + 60, 4)]
 

@@ -24,13 +24,14 @@ def exchange(node: Node, request: bytes) -> bytes:
 
 
 def test_sql_gives_columns_and_exact_values(node: Node) -> None:
-    reply = node.http("/v1/sql", """SELECT 9007199254740993 AS n, 0.1234567890123456789012::numeric AS d, NULL::text AS t,
-                                           timestamptz '2027-01-05 15:00+01' AS at, '{"a": [1]}'::jsonb AS j""")
+    reply = node.http("/v1/sql", """
+        SELECT 9007199254740993 AS n, 0.1234567890123456789012::numeric AS d, NULL::text AS t,
+               timestamptz '2027-01-05 15:00+01' AS at, '{"a": [1]}'::jsonb AS j""")
+    types = {"n": "bigint", "d": "numeric", "t": "text", "at": "timestamp with time zone", "j": "jsonb"}
+    row = [9007199254740993, Decimal("0.1234567890123456789012"), None, "2027-01-05T14:00:00Z", {"a": [1]}]
     assert json.loads(reply.body, parse_float=Decimal) == {
-        "columns": [{"name": "n", "type": "bigint"}, {"name": "d", "type": "numeric"}, {"name": "t", "type": "text"},
-                    {"name": "at", "type": "timestamp with time zone"}, {"name": "j", "type": "jsonb"}],
-        "rows": [[9007199254740993, Decimal("0.1234567890123456789012"), None, "2027-01-05T14:00:00Z", {"a": [1]}]],
-        "warnings": [], "command": "SELECT 1"}
+        "columns": [{"name": name, "type": type_name} for name, type_name in types.items()],
+        "rows": [row], "warnings": [], "command": "SELECT 1"}
 
 
 def test_statements_of_one_body_share_a_session(node: Node) -> None:
@@ -139,7 +140,8 @@ def test_requests_made_for_another_site_are_refused(node: Node, headers: dict[st
 
 def test_requests_may_be_pipelined_and_malformed_ones_end_the_connection(node: Node) -> None:
     post = b"POST /v1/sql HTTP/1.1\r\nContent-Length: 8\r\n\r\nSELECT 1"
-    answer = exchange(node, post + b"HEAD / HTTP/1.1\r\n\r\nGET /nothing HTTP/1.1\r\n\r\nnonsense\r\n\r\n" + post)
+    answer = exchange(node,
+                      post + b"HEAD / HTTP/1.1\r\n\r\nGET /nothing HTTP/1.1\r\n\r\nnonsense\r\n\r\n" + post)
     assert re.findall(rb"HTTP/1.1 (\d+)", answer) == [b"200", b"200", b"404", b"400"]
     assert b"<html" not in answer
     assert exchange(node, b"GET /health HTTP/1.0\r\n\r\n").endswith(b'{"status":"ok"}\n')
@@ -150,7 +152,8 @@ def test_metrics_are_in_prometheus_form(node: Node) -> None:
     lines = node.http("/metrics").body.decode().splitlines()
     samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     assert all(re.fullmatch(r'[a-z_0-9]+(\{(\w+="[^"]*",?)+\})?', name) for name in samples)
-    assert float(samples["process_cpu_seconds_total"]) > 0 and int(samples["process_resident_memory_bytes"]) > 1e6
+    assert float(samples["process_cpu_seconds_total"]) > 0
+    assert int(samples["process_resident_memory_bytes"]) > 1e6
     assert "# TYPE process_cpu_seconds_total counter" in lines
 
 

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 from decimal import Decimal
+from typing import Any
 
 import pytest
 
@@ -23,7 +24,8 @@ def meters(shared_cluster: Cluster) -> Meters:
 
 def test_a_record_is_saved_once_through_any_node(meters: Meters, shared_cluster: Cluster) -> None:
     reply = meters.send(reading(1, 0), reading(2, 0), reading(1, 0))
-    assert (reply.status, reply.json()) == (200, {"saved": 2, "duplicate": 1, "aside": [], "unacknowledged": []})
+    assert reply.status == 200
+    assert reply.json() == {"saved": 2, "duplicate": 1, "aside": [], "unacknowledged": []}
     meters.node = shared_cluster[1]
     reply = meters.send(reading(2, 0), reading(3, 0), feed="other")
     assert (reply.status, reply.json()["saved"], reply.json()["duplicate"]) == (200, 1, 1)
@@ -70,18 +72,20 @@ def test_invalid_rows_can_be_set_aside_with_their_text(meters: Meters) -> None:
 
 
 def test_every_format_gives_the_same_record(meters: Meters) -> None:
+    record: dict[str, Any]
     record = {"meter": 2**63 - 1, "ts": "2020-03-01T10:00:00.5Z", "kw": 1.25, "note": 'é "a"\nb'}
     csv = f'\ufeffNote;KW;TS;Meter\r\n"é ""a""\nb";1.25;2020-03-01 11:00:00.500+01;{2**63 - 1}'
     zstd = subprocess.run(["zstd"], input=csv.encode(), capture_output=True, check=True).stdout
     assert meters.send(record).json()["saved"] == 1
     for reply in [
-        meters.post(json.dumps([record], indent=2), "application/json; charset=utf-8"),
-        meters.post(csv, "text/csv"),
-        meters.node.http(meters.path(), csv),
-        meters.node.http(meters.path(), zstd, {"Content-Type": "text/csv", "Content-Encoding": "zstd"}),
-        meters.node.http(meters.path(), gzip.compress(ndjson([record]).encode()), {"Content-Encoding": "gzip"}),
-        meters.send({**record, "ts": 1583056800500}, epoch="ms"),
-        meters.send({**record, "ts": 1583056800.5}, epoch="s"),
+            meters.post(json.dumps([record], indent=2), "application/json; charset=utf-8"),
+            meters.post(csv, "text/csv"),
+            meters.node.http(meters.path(), csv),
+            meters.node.http(meters.path(), zstd, {"Content-Type": "text/csv", "Content-Encoding": "zstd"}),
+            meters.node.http(meters.path(), gzip.compress(ndjson([record]).encode()),
+                             {"Content-Encoding": "gzip"}),
+            meters.send({**record, "ts": 1583056800500}, epoch="ms"),
+            meters.send({**record, "ts": 1583056800.5}, epoch="s"),
     ]:
         assert (reply.status, reply.json()["duplicate"]) == (200, 1), reply.body
     assert meters.node.sql(f"SELECT meter, kw, note FROM {meters.table}") == [

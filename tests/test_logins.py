@@ -74,14 +74,17 @@ def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(clust
 
 
 @pytest.mark.parametrize("own_certificate", [False, True])
-def test_both_ports_serve_tls(make_cluster: Callable[..., Cluster], tmp_path: Path, own_certificate: bool) -> None:
-    secret, password, trusted, key = (tmp_path / name for name in ("secret", "password", "trusted.crt", "own.key"))
+def test_both_ports_serve_tls(make_cluster: Callable[..., Cluster], tmp_path: Path,
+                              own_certificate: bool) -> None:
+    secret, password, trusted, key = (tmp_path / name
+                                      for name in ("secret", "password", "trusted.crt", "own.key"))
     secret.write_text("a secret that the nodes share")
     password.write_text("adm1n")
     arguments: list[object] = ["--secret-file", secret]
     if own_certificate:
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=own", "-addext",
-                        "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", trusted], check=True, capture_output=True)
+        subprocess.run([
+            "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=own", "-addext",
+            "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", trusted], check=True, capture_output=True)
         arguments += ["--tls-cert", trusted, "--tls-key", key]
     cluster = make_cluster(arguments=arguments)
     cluster.form("--secret-file", secret, "--admin-password-file", password)

@@ -55,7 +55,8 @@ def test_copy_goes_out_and_in_again(meters: Meters, tmp_path: Path, options: str
     notes = ["", None, 'a,b;"c"\n\\N\té', "\\.", "none"]
     source.send(*({"meter": n, "ts": at(n), "kw": -n / 8, "note": note, "extra": {"n": [n]}}
                   for n, note in enumerate(notes)))
-    shown = psql(meters.node, "SET TimeZone = 'Asia/Kolkata';", rf"\copy {source.table} TO '{tmp_path}/f' {options}",
+    shown = psql(meters.node, "SET TimeZone = 'Asia/Kolkata';",
+                 rf"\copy {source.table} TO '{tmp_path}/f' {options}",
                  rf"\copy {target.table} FROM '{tmp_path}/f' {options}")
     assert shown.count("COPY 5") == 2
     stored = [meters.node.sql(f"SELECT * FROM {one.table} ORDER BY meter") for one in (source, target)]

@@ -49,10 +49,10 @@ void require_ready(const Services& services) {
   throw Error(sqlstate::kUnavailable, "this node is not ready: it is starting, or waits for `millrace init`");
 }
 
-bool needs_login(const Services& services, const Socket& socket) {
-  const bool has_users = services.catalog.state()->requires_login();
-  if (socket.from_loopback()) return has_users;
-  if (!socket.encrypted()) throw Error(kRefusedClient, "clients on other machines must use TLS");
+bool needs_login(const catalog::State& catalog, Channel channel) {
+  const bool has_users = catalog.requires_login();
+  if (channel.from_loopback) return has_users;
+  if (!channel.encrypted) throw Error(kRefusedClient, "clients on other machines must use TLS");
   if (!has_users) throw Error(kRefusedClient, "until a user exists, only clients on loopback are served");
   return true;
 }

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "catalog/user.h"
+#include "catalog/state.h"
 #include "server/socket.h"
 
 namespace millrace::server {
@@ -15,7 +15,7 @@ inline constexpr std::string_view kRefusedClient = "28000";
 void require_ready(const Services& services);
 
 // Whether this client has to log in. Throws if it may not even try: off loopback that takes TLS and users.
-bool needs_login(const Services& services, const Socket& socket);
+bool needs_login(const catalog::State& catalog, Channel channel);
 
 // Null if there is none, even after catching up with the catalog.
 Task<std::shared_ptr<const catalog::User>> find_user(const Services& services, std::string name);

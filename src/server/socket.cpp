@@ -45,8 +45,7 @@ class TcpSocket final : public Socket {
     from_loopback_ = peer.is_loopback();
   }
 
-  bool from_loopback() const override { return from_loopback_; }
-  bool encrypted() const override { return tls_ != nullptr; }
+  Channel channel() const override { return {from_loopback_, encrypted()}; }
 
   bool hung_up() override {
     pollfd watch{.fd = descriptor(), .events = POLLRDHUP};
@@ -90,6 +89,7 @@ class TcpSocket final : public Socket {
   static constexpr size_t kReadBytesMax = size_t{128} << 10;
   static constexpr int kTlsRecordBytes = 16 << 10;
 
+  bool encrypted() const { return tls_ != nullptr; }
   int descriptor() { return socket_.native_handle(); }
 
   Task<bool> wait(tcp::socket::wait_type what, Instant deadline) {

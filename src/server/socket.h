@@ -14,12 +14,16 @@ struct Disconnected : std::exception {};
 
 inline constexpr Instant kNoDeadline = Instant::max();
 
+struct Channel {
+  bool from_loopback = false;
+  bool encrypted = false;
+};
+
 class Socket {
  public:
   virtual ~Socket() = default;
 
-  virtual bool from_loopback() const = 0;
-  virtual bool encrypted() const = 0;
+  virtual Channel channel() const = 0;
   // Whether the peer has closed its end. Does not wait.
   virtual bool hung_up() = 0;
 

@@ -50,7 +50,11 @@ Extent measure(std::string_view text) {
 // simdjson's on-demand interface tells a number by its first character, and leaves the rest to us.
 bool is_json_number(std::string_view token) {
   size_t at = token.starts_with('-') ? 1 : 0;
-  const auto skip = [&](auto... any) { return at < token.size() && ((token[at] == any) || ...) && ++at; };
+  const auto skip = [&](auto... any) {
+    const bool found = at < token.size() && ((token[at] == any) || ...);
+    if (found) ++at;
+    return found;
+  };
   const auto skip_digits = [&] {
     const size_t begin = at;
     while (at < token.size() && is_digit(token[at])) ++at;

@@ -14,8 +14,7 @@ class ScriptedSocket final : public Socket {
  public:
   ScriptedSocket(std::string_view input, size_t packet_bytes) : input_(input), packet_bytes_(packet_bytes) {}
 
-  bool from_loopback() const override { return true; }
-  bool encrypted() const override { return false; }
+  Channel channel() const override { return {.from_loopback = true}; }
   bool hung_up() override { return true; }
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }

@@ -111,13 +111,13 @@ Task<> Port::serve(Socket& socket) {
 
 Task<> Port::serve_request(Connection& connection) {
   const Request request = co_await connection.read_request();
-  refuse_other_sites(request,
-                     services_.catalog.state()->requires_login() || !connection.socket().from_loopback());
+  const Channel channel = connection.socket().channel();
+  refuse_other_sites(request, services_.catalog.state()->requires_login() || !channel.from_loopback);
   require_ready(services_);
   if (request.path == "/health") co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
 
   Call call{services_, connection, request, std::string(kAnonymous)};
-  if (needs_login(services_, connection.socket())) {
+  if (needs_login(*services_.catalog.state(), channel)) {
     call.user = co_await authenticate(std::string(request.header("authorization")));
   }
   co_await route(call);

@@ -94,7 +94,8 @@ Task<> Port::converse(Wire& wire) {
   const std::string user = take("user");
   if (user.empty()) throw Error(kRefusedClient, "no user name is given in the startup packet");
   require_ready(services_);
-  if (needs_login(services_, wire.socket())) co_await authenticate(wire, user, deadline);
+  if (needs_login(*services_.catalog.state(), wire.socket().channel()))
+    co_await authenticate(wire, user, deadline);
   wire.send('R').number(kAuthenticated);
   wire.admit_large_messages();
 
@@ -126,7 +127,7 @@ Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant dea
     }
     if (code != kTlsRequest && code != kGssRequest) co_return read_parameters(wire, message, code);
 
-    const bool encrypts = code == kTlsRequest && tls_ && !wire.socket().encrypted();
+    const bool encrypts = code == kTlsRequest && tls_ && !wire.socket().channel().encrypted;
     // Bytes that came in the clear must not pass for ones that came through TLS.
     if (encrypts && wire.has_unread_input()) {
       throw Error(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");

@@ -25,6 +25,16 @@ std::optional<std::string> log_in(std::optional<catalog::Verifier> verifier, std
   return scram.answer_final(kClientFinal);
 }
 
+TEST(Access, OtherMachinesNeedTlsAndALogin) {
+  catalog::State catalog;
+  EXPECT_FALSE(needs_login(catalog, {.from_loopback = true}));
+  EXPECT_THROW(needs_login(catalog, {.encrypted = true}), Error);
+  catalog.users["ana"] = std::make_shared<catalog::User>();
+  EXPECT_TRUE(needs_login(catalog, {.from_loopback = true}));
+  EXPECT_TRUE(needs_login(catalog, {.encrypted = true}));
+  EXPECT_THROW(needs_login(catalog, {}), Error);
+}
+
 TEST(Scram, AcceptsOnlyTheRightPassword) {
   EXPECT_EQ(log_in(verifier_of("pencil"), kServerNonce), "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
   EXPECT_EQ(log_in(verifier_of("pen"), kServerNonce), std::nullopt);
