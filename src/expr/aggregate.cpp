@@ -4,6 +4,7 @@
 
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
+#include "expr/states/cells.h"
 
 namespace millrace::expr {
 namespace {
@@ -142,9 +143,7 @@ class Planner {
       throw Error(sqlstate::kUnsupported, "percentile_cont of intervals is not supported");
     }
     value = kKind == Kind::kPercentileCont ? as_double(value) : convert(value, value.type);
-    const Expr wanted = fraction(call_.args[0]);
-    if (wanted.is_null()) return null(value.type);
-    return state(kKind, {value, wanted, boolean(call_.descending)});
+    return state(kKind, {value, fraction(call_.args[0]), boolean(call_.descending)});
   }
 
  private:
@@ -171,9 +170,7 @@ class Planner {
     Expr value = as_double(written);
     if (!columns_used(value).empty())
       throw Error(sqlstate::kUnsupported, "a percentile's fraction must be constant");
-    if (value.is_constant() && value.value && !(value.as<double>() >= 0 && value.as<double>() <= 1)) {
-      throw Error(sqlstate::kOutOfRange, "percentile value {} is not between 0 and 1", value.as<double>());
-    }
+    if (value.is_constant() && value.value) checked_fraction(value.as<double>());
     return value;
   }
 

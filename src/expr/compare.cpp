@@ -1,6 +1,7 @@
 // Building comparisons, so that they run on the narrowest type that gives the same answers.
 #include <algorithm>
 
+#include "expr/evaluator.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
@@ -84,6 +85,8 @@ Expr build_in(std::vector<Expr> args, const Context& context) {
   args.resize(first_alone);
   if (args.size() > 1) {
     convert_compared("=", args, context);
+    // A conversion that failed was left unfolded, and the list holds only constants.
+    for (Expr& candidate : std::span(args).subspan(1)) candidate = evaluate_constant(candidate);
     const auto nulls = std::ranges::remove_if(args.begin() + 1, args.end(), &Expr::is_null);
     if (!nulls.empty()) alternatives.push_back(null(kBoolean));
     args.resize(args.size() - nulls.size());

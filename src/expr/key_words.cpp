@@ -121,7 +121,7 @@ Word string_word(const Column& column, NumberOf number_of) {
 // Without -0, and with one NaN.
 Column canonical_doubles(Column column) {
   column.values = generate<double>(column.size(), [values = column.as<double>().data()](size_t row) {
-    return values[row] != values[row] ? NAN : values[row] + 0.0;
+    return __builtin_isnan(values[row]) ? NAN : values[row] + 0.0;
   });
   return column;
 }

@@ -104,7 +104,7 @@ void add_float_operators(Registry& registry) {
     return finite_from(a * b, a, b);
   });
   Overload& over = define(registry, "/", [](A a, B b) {
-    if (b == 0 && a == a) errors::division_by_zero();
+    if (b == 0 && !std::isnan(a)) errors::division_by_zero();
     if (a / b == 0 && a != 0 && !std::isinf(b)) errors::float_underflow();
     return finite_from(a / b, a, b);
   });

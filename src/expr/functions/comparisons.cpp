@@ -14,7 +14,7 @@ namespace {
 struct Equal {
   template <class T>
   bool operator()(const T& a, const T& b) const {
-    if constexpr (std::is_same_v<T, double>) return a == b || (a != a && b != b);
+    if constexpr (std::is_same_v<T, double>) return a == b || (__builtin_isnan(a) && __builtin_isnan(b));
     return a == b;
   }
 };
@@ -22,7 +22,7 @@ struct Equal {
 struct Less {
   template <class T>
   bool operator()(const T& a, const T& b) const {
-    if constexpr (std::is_same_v<T, double>) return !(a >= b) && a == a;
+    if constexpr (std::is_same_v<T, double>) return !(a >= b) && !__builtin_isnan(a);
     return a < b;
   }
 };

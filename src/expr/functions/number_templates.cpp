@@ -50,8 +50,8 @@ class NumberTemplate {
 
     std::string out;
     const size_t first_zero = whole_.find('0');
-    for (size_t at = whole_.size();
-         at-- > 0 && (!digits.empty() || (first_zero != Text::npos && at >= first_zero));) {
+    for (size_t at = whole_.size(); !digits.empty() || at > first_zero;) {
+      --at;
       out.insert(out.begin(), whole_[at] == ',' ? ',' : digits.empty() ? '0' : digits.back());
       if (whole_[at] != ',' && !digits.empty()) digits.pop_back();
     }

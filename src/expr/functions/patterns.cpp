@@ -20,9 +20,10 @@ class LikePattern {
         pieces_.emplace_back();
       } else if (pattern[at] == '_') {
         pieces_.back().push_back(kAnyCharacter);
-      } else if (pattern[at] == '\\' && ++at == pattern.size()) {
-        throw Error(errors::kBadEscape, "LIKE pattern must not end with escape character");
       } else {
+        at += pattern[at] == '\\' ? 1 : 0;
+        if (at == pattern.size())
+          throw Error(errors::kBadEscape, "LIKE pattern must not end with escape character");
         pieces_.back().push_back(folded(pattern[at]));
       }
     }

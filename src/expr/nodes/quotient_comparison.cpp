@@ -11,7 +11,7 @@ namespace {
 constexpr double kRelativeMargin = 1e-12;
 
 // Without a cast that only makes the slots wider.
-const Expr& narrowest(const Expr& value) {
+Expr narrowest(const Expr& value) {
   const bool only_widens = value.is_call("cast") && widens(value.args[0].type, value.type) &&
                            value.args[0].type.scale == value.type.scale;
   return only_widens ? value.args[0] : value;

@@ -64,6 +64,11 @@ std::unique_ptr<Cells> make_quantile_sketches();
 std::unique_ptr<Cells> make_distinct(const State& state);
 std::unique_ptr<Cells> make_percentiles(const State& state);
 
+inline double checked_fraction(double fraction) {
+  if (fraction >= 0 && fraction <= 1) return fraction;
+  throw Error(sqlstate::kOutOfRange, "percentile value {} is not between 0 and 1", fraction);
+}
+
 // The value at `fraction` of a finished kQuantileSketch. Empty if it has no values.
 std::optional<double> sketch_quantile(std::string_view sketch, double fraction);
 

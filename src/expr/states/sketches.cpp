@@ -153,7 +153,7 @@ std::optional<double> sketch_quantile(std::string_view sketch, double fraction) 
   const auto buckets = from_bytes<QuantileSketch>(Bytes(nullptr, sketch)).buckets;
   int64_t total = 0;
   for (const auto& bucket : buckets) total += bucket.count;
-  auto rank = static_cast<int64_t>(std::ceil(fraction * static_cast<double>(total)));
+  auto rank = static_cast<int64_t>(std::ceil(checked_fraction(fraction) * static_cast<double>(total)));
   for (const auto [key, count] : buckets) {
     if (rank <= count) return QuantileSketch::value_of(key);
     rank -= count;

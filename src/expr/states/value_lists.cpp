@@ -96,12 +96,16 @@ class Distinct final : public ValueLists {
   GroupTable pairs_;
 };
 
+std::optional<double> fraction_of(const Expr& constant) {
+  return constant.is_null() ? std::nullopt : std::optional(checked_fraction(constant.as<double>()));
+}
+
 class Percentiles final : public ValueLists {
  public:
   explicit Percentiles(const State& state)
       : ValueLists(state.inputs[0].type),
         interpolates_(state.kind == State::Kind::kPercentileCont),
-        fraction_(evaluate_constant(state.inputs[1]).as<double>()),
+        fraction_(fraction_of(evaluate_constant(state.inputs[1]))),
         descending_(state.inputs[2] == boolean(true)),
         pairs_(pair_types()) {}
 
@@ -115,7 +119,7 @@ class Percentiles final : public ValueLists {
     ColumnBuilder out(all.columns[1].type);
     RowSpan left = sorted;
     for (const uint32_t count : counts) {
-      count == 0 ? out.add_null() : add_percentile(out, all.columns[1], left.first(count));
+      count == 0 || !fraction_ ? out.add_null() : add_percentile(out, all.columns[1], left.first(count));
       left = left.subspan(count);
     }
     return out.view();
@@ -128,7 +132,7 @@ class Percentiles final : public ValueLists {
   void add_percentile(ColumnBuilder& out, const Column& values, RowSpan sorted) const {
     const auto count = static_cast<double>(sorted.size());
     if (!interpolates_) {
-      const size_t rank = std::max(static_cast<size_t>(std::ceil(fraction_ * count)), size_t{1});
+      const size_t rank = std::max(static_cast<size_t>(std::ceil(*fraction_ * count)), size_t{1});
       // Of equal values that are written differently, the same one is taken in any order of arrival.
       const auto is_before = [&](uint32_t a, uint32_t b) {
         return compare_values(values, a, values, b) * (descending_ ? -1 : 1) < 0;
@@ -138,7 +142,7 @@ class Percentiles final : public ValueLists {
           std::ranges::max(equal, {}, [&](uint32_t candidate) { return bytes_of(values, candidate); });
       return out.append(values, row, row + 1);
     }
-    const double position = fraction_ * (count - 1);
+    const double position = *fraction_ * (count - 1);
     const double below = values.as<double>()[sorted[static_cast<size_t>(position)]] + 0.0;
     const double above = values.as<double>()[sorted[static_cast<size_t>(std::ceil(position))]] + 0.0;
     const double part = position - std::floor(position);
@@ -146,7 +150,7 @@ class Percentiles final : public ValueLists {
   }
 
   bool interpolates_;
-  double fraction_;
+  std::optional<double> fraction_;
   bool descending_;
   BatchBuilder pairs_;
 };

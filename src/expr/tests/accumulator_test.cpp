@@ -57,6 +57,11 @@ TEST(FirstAndLast, FollowTheOrderAndKeepNulls) {
   EXPECT_EQ(result_of("min({-1.5,-10,-1.55,-9.99}::numeric)"), "-10");
 }
 
+TEST(Percentiles, CheckTheirFraction) {
+  EXPECT_EQ(result_of("percentile_cont(NULL) within group (order by {1,2}::int)"), "NULL");
+  EXPECT_THROW(result_of("approx_percentile({1,2}::int, 1.5)"), Error);
+}
+
 Batch sequence(int64_t count) {
   return {{{kBigint, generate<int64_t>(count, [](size_t row) { return row; })}}, static_cast<size_t>(count)};
 }
@@ -128,7 +133,7 @@ class EveryState : public testing::Test {
     }
   }
 
-  std::mt19937_64 random_{2};
+  std::mt19937_64 random_{2};  // NOLINT(bugprone-random-generator-seed)
   Batch input_;
   Rows groups_;
   std::vector<State> states_;

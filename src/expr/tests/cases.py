@@ -29,7 +29,8 @@ VALUES = {
     'timestamp': '2027-03-28 02:30|2027-10-31 02:30|2027-01-31 23:59:59.999999|1969-07-20 20:17:40.5',
     'timestamptz': '2027-03-27 02:30+01|2027-03-28 01:00Z|2027-10-31 00:30Z|2027-10-31 01:30Z'
                    '|2024-12-30 12:00:01.25Z|1960-02-29 00:00Z|2000-12-31 23:00Z',
-    'interval': '0|1 day|24 hours|1 mon|30 days|-1 year -5 mons|15 min|1 day -01:00:00.5|100 years 45 days 30:00',
+    'interval': '0|1 day|24 hours|1 mon|30 days|-1 year -5 mons|15 min|1 day -01:00:00.5'
+                '|100 years 45 days 30:00',
     'jsonb': '1|1.0|2.5|null|true|"a"|"x\\ty\\"é"|[]|{}|[1, "a", [2, 3], {"a": 1}]|{"a": 1}|["a"]|[[2]]'
              '|{"a": {"b": [5, 6]}, "b": null, "c d": "},]", "é": 1.50}|{"a": {"b": [6]}}',
 }
@@ -50,23 +51,26 @@ WORDS = {
     'decimal': '0.5|5.2|2.50|-1.5|0.0005|100|1e3',
     'arithmetic': '+|-|*|/|%',
     'comparison': '=|<>|<|<=|>|>=',
-    'unit': 'microseconds|milliseconds|second|minute|hour|day|week|month|quarter|year|decade|century|millennium',
+    'unit': 'microseconds|milliseconds|second|minute|hour|day|week|month|quarter'
+            '|year|decade|century|millennium',
     'field': 'epoch|dow|isodow|doy|isoyear|timezone|timezone_hour|timezone_minute|nonsense',
     'zone': "'UTC'|'America/New_York'|'Asia/Kathmandu'|'Australia/Lord_Howe'|'UTC+3'|'Nowhere'",
     'like': "'%'|'a%'|'%a'|'_'|'%b_'|'a\\%b'|'%A%a'|'_本%'|'%an%na'|''|'___'",
-    'regex': "'^a'|'a|ab'|'(an)+'|'[A-Z]'|'\\d+'|'.$'|'x*'|'('|'\\yt'|'a(.*?)a'".replace('a|ab', 'a¦ab'),
+    'regex': "'^a'|'a¦ab'|'(an)+'|'[A-Z]'|'\\d+'|'.$'|'x*'|'('|'\\yt'|'a(.*?)a'",
     'key': "'a'|'b'|'c d'|'é'|'z'",
     'path': "'{a}'|'{a,b,1}'|'{a,b,-2}'|'{}'|'{3,a}'|'{\"c d\"}'|'{a, b}'",
-    'picture': "'YYYY-MM-DD HH24:MI:SS.US'|'FMDay, FMMonth FMDDth YY'|'Dy DD MON yyyy HH12:MI am TZ'|'MONTH day'"
-               "|'IYYY-\"W\"IW-ID IDDD'|'Q W WW DDD D J CC'|'SSSS MS FF2 OF TZH:TZM BC'",
+    'picture': "'YYYY-MM-DD HH24:MI:SS.US'|'FMDay, FMMonth FMDDth YY'|'Dy DD MON yyyy HH12:MI am TZ'"
+               "|'MONTH day'|'IYYY-\"W\"IW-ID IDDD'|'Q W WW DDD D J CC'|'SSSS MS FF2 OF TZH:TZM BC'",
     'digits': "'999'|'999.99'|'FM999,999.99'|'000.0'|'FM990.00'|'9G999D9'|'FM0000'|'99099.909'",
 }
 FORMS = """
-<number> <arithmetic> <number>; <exact> <arithmetic> <exact>; <exact> / <exact>; <number> <arithmetic> <decimal>
+<number> <arithmetic> <number>; <exact> <arithmetic> <exact>; <exact> / <exact>
+<number> <arithmetic> <decimal>
 <any> + <any>; <any> - <any>; <any> * <any>; <number> + '2'; - <number>; abs(<number>); NULL + <number>
 <integer> {&|#|<<|>>} <small>; <integer> {&|#} <integer>; ~ <integer>; {gcd|lcm}(<int8>, <integer>)
 <number> <comparison> <number>; <ordered> <comparison> <ordered>; <decimal> <comparison> <number>
-[number] <comparison> <decimal>; [ordered] <comparison> <same>; [ordered] <comparison> [same]; <time> <comparison> <time>
+[number] <comparison> <decimal>; [ordered] <comparison> <same>; [ordered] <comparison> [same]
+<time> <comparison> <time>
 <jsonb> {=|<>} <jsonb>; <number> <comparison> '1'; [exact] / <decimal> <comparison> <decimal>
 [number] in (<small>, <decimal>, 1); [ordered] in (<same>, <same>, NULL); <number> in (<number>, 1, 2)
 [number] between <small> and <decimal>; [bool] {and|or} [bool]; not ([bool] or ([bool] and [bool]))
@@ -74,7 +78,8 @@ FORMS = """
 case when [bool] then [number] when [bool] then <decimal> else [number] end; case when [bool] then [any] end
 case when <bool> then <any> else <any> end; coalesce([any], [same], <same>); coalesce([number], 0)
 nullif([number], <number>); nullif([ordered], <same>); {greatest|least}([ordered], [same], <same>)
-{greatest|least}([number], <small>); <any>::{int2|int|int8|numeric|float8|real|bool|text|date|timestamp|timestamptz}
+{greatest|least}([number], <small>)
+<any>::{int2|int|int8|numeric|float8|real|bool|text|date|timestamp|timestamptz}
 [number]::{int2|int|int8|numeric|numeric(5,2)|numeric(20,0)|numeric(38,20)|real|float8}; [any]::text
 <time>::{date|timestamp|timestamptz}; <jsonb>::{int|numeric|float8|bool|numeric(5,1)}
 {round|trunc|floor|ceil|sign}([number]); {round|trunc}(<exact>, <small>); {div|mod}(<exact>, <exact>)
@@ -83,24 +88,34 @@ log(<numeric>, <numeric>); {sin|acos|cbrt|degrees|tanh}(<float8>); {scale|trim_s
 width_bucket(<number>, <small>, <decimal>, 7)
 <text> || <any>; concat([any], <any>, NULL); concat_ws(<text>, [text], NULL, <int>)
 {length|octet_length|upper|lower|initcap|reverse|md5|ascii|btrim|ltrim|rtrim}([text])
-{left|right|substr|repeat|lpad}(<text>, <small>); substr(<text>, <small>, <small>); {lpad|rpad}(<text>, <small>, <text>)
-quote_{ident|literal}({<text>|'user'|'a"\\b'}); {btrim|strpos|starts_with}(<text>, <text>); {replace|translate}(<text>, <text>, <text>)
+{left|right|substr|repeat|lpad}(<text>, <small>); substr(<text>, <small>, <small>)
+{lpad|rpad}(<text>, <small>, <text>)
+quote_{ident|literal}({<text>|'user'|'a"\\b'}); {btrim|strpos|starts_with}(<text>, <text>)
+{replace|translate}(<text>, <text>, <text>)
 split_part(<text>, {'a'|' '|''|'an'}, <small>); chr({65|228|26085|128512|0}); to_hex({<int>|<int8>})
 [text] {~~|~~*|!~~} <like>; [text] ~~ <text>; <text> ~~ like_escape('a!%b', '!'); [text] {~|~*|!~} <regex>
-substring(<text>, <regex>); regexp_replace(<text>, <regex>, {'-'|'<\\1\\&>'}{|, 'g'|, 'gi'}); regexp_count(<text>, <regex>)
+substring(<text>, <regex>); regexp_replace(<text>, <regex>, {'-'|'<\\1\\&>'}{|, 'g'|, 'gi'})
+regexp_count(<text>, <regex>)
 <temporal> {+|-} <temporal>; <time> {+|-} <interval>; <date> {+|-} <int>; <time> {+|-} {'1 day'|NULL}
 <interval> {*|/} {<decimal>|<small>|7}; justify_{days|hours|interval}(<interval>); age(<time>, <time>)
-date_trunc('<unit>', [temporal]); date_trunc('<unit>', <timestamptz>, <zone>); date_bin(<interval>, <time>, <time>)
+date_trunc('<unit>', [temporal]); date_trunc('<unit>', <timestamptz>, <zone>)
+date_bin(<interval>, <time>, <time>)
 extract({<unit>|<field>} from [temporal]); date_part('{<unit>|<field>}', <temporal>); timezone(<zone>, <time>)
-to_timestamp({1.5|1798761600.123456|-1e9}); make_date(2024, <small>, {29|30}); make_timestamptz(2027, 3, 28, <small>, 30, 1.5)
+to_timestamp({1.5|1798761600.123456|-1e9}); make_date(2024, <small>, {29|30})
+make_timestamptz(2027, 3, 28, <small>, 30, 1.5)
 to_char(<time>, <picture>); to_char({<exact>|<decimal>|<decimal>::float8}, <digits>)
 to_timestamp({'2027-03-28 02:30:15.5'|'2027/3/8'|'2027-13-01'|'x'}, 'YYYY-MM-DD HH24:MI:SS.MS')
-to_timestamp('05 jan 27 {1|12|13}:02 {AM|pm} {+05|-03}', 'DD Mon YY HH12:MI AM TZH'); to_date('2027{0131|0229}', 'YYYYMMDD')
-<jsonb> {->|->>|?|-} <key>; <jsonb> {->|->>} <small>; <jsonb> {#>|#>>|?¦|?&} <path>; <jsonb> {@>|<@|¦¦} <jsonb>
+to_timestamp('05 jan 27 {1|12|13}:02 {AM|pm} {+05|-03}', 'DD Mon YY HH12:MI AM TZH')
+to_date('2027{0131|0229}', 'YYYYMMDD')
+<jsonb> {->|->>|?|-} <key>; <jsonb> {->|->>} <small>; <jsonb> {#>|#>>|?¦|?&} <path>
+<jsonb> {@>|<@|¦¦} <jsonb>
 jsonb_{typeof|array_length}(<jsonb>)
-{sum|avg|count}({|distinct }[exact]); {min|max|count}([one_spelling]); count(distinct [ordered]); {sum|avg}([interval])
-{stddev|variance|var_pop|stddev_pop}({|distinct }[exact]); bool_{and|or}([bool]); sum([exact]) filter (where [bool])
-{sum|avg}(case when [bool] then [exact] else <decimal> end); sum(coalesce([exact], 0)); avg([exact]) <comparison> <decimal>
+{sum|avg|count}({|distinct }[exact]); {min|max|count}([one_spelling]); count(distinct [ordered])
+{sum|avg}([interval])
+{stddev|variance|var_pop|stddev_pop}({|distinct }[exact]); bool_{and|or}([bool])
+sum([exact]) filter (where [bool])
+{sum|avg}(case when [bool] then [exact] else <decimal> end); sum(coalesce([exact], 0))
+avg([exact]) <comparison> <decimal>
 percentile_cont({0|0.5|0.9|1|2}) within group (order by [exact]{| desc})
 percentile_disc({0|0.5|0.9|1}) within group (order by {[integer]|[text]|[time]}{| desc})
 """
@@ -108,7 +123,10 @@ ROWS = 6
 
 
 class Drawer:
-    """Fills in a form: {a|b} is a choice, <name> a word or a constant of a type, and [name] a column."""
+    """Fills in a form: {a|b} is a choice, <name> a word or a constant of a type, and [name] a column.
+
+    A broken bar stands for a | that separates nothing.
+    """
 
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)

@@ -52,6 +52,10 @@ TEST(Builders, InferTheTypesOfParameters) {
   EXPECT_THAT(types, ElementsAre(kBigint, kNumeric, std::nullopt, kText));
 }
 
+TEST(Builders, RefuseAListedValueThatCannotBeConverted) {
+  EXPECT_THROW(parse("{1}::real in (1e40, 1, 2)"), Error);
+}
+
 TEST(Builders, NeedAClockForNow) {
   EXPECT_EQ(call("now", {}, {.now = timestamp(5)}), constant(kTimestamp, int64_t{5}));
   EXPECT_THROW(call("now", {}), Error);

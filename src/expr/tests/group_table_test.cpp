@@ -46,7 +46,7 @@ TEST(GroupTable, NumbersKeysLikeAMapAsTheirRangeGrows) {
   const std::vector<std::vector<Type>> shapes = {
       {kInteger},        {kBigint}, {kText}, {kDouble}, {{TypeId::kUuid}}, {kInteger, kText, kBoolean},
       {kBigint, kBigint}};
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   for (const auto& types : shapes) {
     GroupTable table(types);
     std::map<Key, uint32_t> model;

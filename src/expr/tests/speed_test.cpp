@@ -26,7 +26,7 @@ const Expr kExtra = column(7, kJsonb);
 
 const std::vector<Batch>& all_readings() {
   static const std::vector<Batch> batches = [] {
-    std::mt19937_64 random(1);
+    std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
     std::vector<Batch> made;
     while (made.size() < kBatches) {
       BatchBuilder out(std::vector{kInteger, kInteger, kLoad, kDouble, kText, kBigint, kTimestamp, kJsonb});
