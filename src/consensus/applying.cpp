@@ -83,7 +83,7 @@ Task<> Replica::restore_machine() {
   for (size_t failures = 0;; ++failures) {
     try {
       ReceivedSnapshot snapshot = co_await services_.snapshots.fetch(
-          id_, snapshot_source(failures), [this] { return log_.base().last_command; });
+          id_, snapshot_source(failures), [this] { return log_.base().last_command; }, machine_);
       const LogIndex index = snapshot.index;
       installing_ = true;
       co_await machine_.install(std::move(snapshot));

@@ -120,7 +120,17 @@ class Host::Impl {
       peers_.tick();
       snapshots_.tick();
       log_bytes_ = static_cast<int64_t>(log.bytes());
+      short_of_room_ = is_short_of_room();
+      log.trim_spares(short_of_room_);
       if (may_release_oldest_segment()) tasks_.spawn(release_segments());
+    }
+  }
+
+  bool is_short_of_room() const {
+    try {
+      return runtime.disk().free_bytes() < std::max(log.bytes(), log_bytes_max_ / 4);
+    } catch (const Error&) {
+      return true;
     }
   }
 
@@ -130,7 +140,7 @@ class Host::Impl {
       oldest_since_ = runtime.now();
       return false;
     }
-    const bool forced = log.bytes() > std::min(log_bytes_max_, runtime.disk().free_bytes());
+    const bool forced = short_of_room_ || log.bytes() > log_bytes_max_;
     const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
     bool may = true;
     for (const auto [id, last] : std::map(oldest->last_indexes)) {
@@ -173,6 +183,7 @@ class Host::Impl {
   std::map<GroupId, uint64_t> placed_at_;
   std::vector<GroupId> woken_;
   Instant oldest_since_;
+  bool short_of_room_ = false;
   Metrics::Value& log_bytes_;
   std::shared_ptr<void> serving_losses_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();

@@ -16,7 +16,7 @@
 namespace millrace::consensus {
 
 struct HostOptions {
-  // Past this size, or that of the disk's free space, machines are made to persist and the log is no longer
+  // Past this size, or when the disk is short of room, machines are made to persist and the log is no longer
   // kept for replicas that lag.
   uint64_t log_bytes_max = uint64_t{4} << 30;
   uint64_t segment_bytes = uint64_t{32} << 20;

@@ -104,7 +104,8 @@ Task<Bytes> Snapshots::read_chunk(Caller caller, ChunkRequest request) {
                              });
 }
 
-Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<LogIndex()> needed) {
+Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<LogIndex()> needed,
+                                        const StateMachine& machine) {
   std::optional<Turn> turn;
   for (;;) {
     Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group, needed()}, kCallTimeout));
@@ -115,18 +116,29 @@ Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::functi
       turn.emplace(*this);
       if (waits) continue;
     }
-    co_await fetch_files(group, peer, offer);
-    if (offer.index >= needed()) {
-      ReceivedSnapshot received{offer.index, offer.meta, staging_directory(group)};
-      for (auto& [name, size] : offer.files) received.names.push_back(std::move(name));
+    co_await fetch_files(group, peer, offer, machine);
+    if (auto received = complete(group, offer, machine); received && offer.index >= needed()) {
       staged_.erase(group);
-      co_return received;
+      co_return std::move(*received);
     }
     ++runtime_.metrics()["raft_snapshot_rounds_repeated_total"];
   }
 }
 
-Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer) {
+std::optional<ReceivedSnapshot> Snapshots::complete(GroupId group, const Offer& offer,
+                                                    const StateMachine& machine) {
+  ReceivedSnapshot received{offer.index, offer.meta, staging_directory(group)};
+  for (const auto& [name, size] : offer.files) {
+    const bool staged = staged_[group].sizes.contains(name);
+    if (!staged && !machine.holds(name)) return std::nullopt;
+    runtime_.metrics()["raft_snapshot_files_held_total"] += staged ? 0 : 1;
+    received.names.push_back(name);
+    received.paths.push_back(staged ? fmt::format("{}/{}", staging_directory(group), name) : "");
+  }
+  return received;
+}
+
+Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer, const StateMachine& machine) {
   const std::string directory = staging_directory(group);
   Staged kept{.origin = offer.origin};
   for (const auto& [name, size] : offer.files) {
@@ -145,7 +157,7 @@ Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer) {
 
   for (uint32_t i = 0; i < offer.files.size(); ++i) {
     const auto& [name, size] = offer.files[i];
-    if (kept.sizes.contains(name)) continue;
+    if (kept.sizes.contains(name) || machine.holds(name)) continue;
     co_await fetch_file(peer, {group, offer.id, i}, fmt::format("{}/{}", directory, name), size);
     staged_[group].sizes[name] = size;
   }

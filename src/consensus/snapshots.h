@@ -24,7 +24,8 @@ class Snapshots {
   // Fetches from `peer` until it holds a snapshot whose index is at least what `needed` returns by then. Each
   // round fetches only the files that are new since the last, so it converges while the peer flushes and
   // merges. Throws Error.
-  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<LogIndex()> needed);
+  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<LogIndex()> needed,
+                               const StateMachine& machine);
   // Removes what fetch() left on disk.
   Task<> discard(GroupId group);
   // Lets go of the files of offers that nobody reads.
@@ -50,7 +51,9 @@ class Snapshots {
 
   Task<Offer> make_offer(Caller caller, OfferRequest request);
   Task<Bytes> read_chunk(Caller caller, ChunkRequest request);
-  Task<> fetch_files(GroupId group, Address peer, Offer offer);
+  Task<> fetch_files(GroupId group, Address peer, Offer offer, const StateMachine& machine);
+  // Empty if a file that the machine held has gone since.
+  std::optional<ReceivedSnapshot> complete(GroupId group, const Offer& offer, const StateMachine& machine);
   Task<> fetch_file(Address peer, ChunkRequest request, std::string path, uint64_t size);
 
   Rpc& rpc_;

@@ -24,12 +24,13 @@ struct Snapshot {
   std::vector<SnapshotFile> files;
 };
 
-// A Snapshot that has arrived. Its files are synced, at `directory`/name.
+// A Snapshot that has arrived. Its files are synced.
 struct ReceivedSnapshot {
   LogIndex index = 0;
   Bytes meta;
   std::string directory;
   std::vector<std::string> names;
+  std::vector<std::string> paths;  // One for each name. Empty for a file that the machine holds().
 };
 
 // Called on the loop, and never from inside a call to the Group or the Host. It may call the Group.
@@ -54,9 +55,12 @@ class StateMachine {
   // The state as of durable_index(). It must be cheap.
   virtual Snapshot snapshot() = 0;
 
+  // Whether the machine already has a sound copy of a peer's file, which then need not be fetched.
+  virtual bool holds(const std::string& /*name*/) const { return false; }
+
   // Replaces all state, atomically and durably, so that durable_index() is the snapshot's index, even if that
-  // is lower than before. Nothing is applied meanwhile. Take the files by renaming them: the directory is
-  // removed afterwards. Throwing Error, as for a bad checksum, fetches a snapshot from another replica.
+  // is lower than before. Nothing is applied meanwhile. Take the files by renaming them: those that are left
+  // are removed. Throwing Error, as for a bad checksum, fetches a snapshot from another replica.
   virtual Task<> install(ReceivedSnapshot snapshot) = 0;
 };
 

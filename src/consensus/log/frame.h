@@ -89,6 +89,7 @@ struct SegmentName {
 };
 
 inline const std::string kLogDirectory = "log";
+inline const std::string kSpareSuffix = ".spare";  // Of a released segment.
 
 struct Witness {
   uint64_t lineage = 0;

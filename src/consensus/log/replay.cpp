@@ -130,7 +130,9 @@ LogContents replay_log(Disk& disk) {
   for (const std::string& file : files) {
     const auto name = SegmentName::parse(file);
     const auto holds_frames = [&](const Segment& segment) { return segment.name.salt == name->salt; };
-    if (name && std::ranges::none_of(contents.segments, holds_frames)) disk.remove(name->path());
+    if (name ? std::ranges::none_of(contents.segments, holds_frames) : file.ends_with(kSpareSuffix)) {
+      disk.remove(fmt::format("{}/{}", kLogDirectory, file));
+    }
   }
   // After a crash of the process alone, the last frame may be readable and yet not durable.
   if (!contents.segments.empty()) contents.segments.back().file->sync();

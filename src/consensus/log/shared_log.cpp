@@ -5,7 +5,9 @@
 namespace millrace::consensus {
 namespace {
 
-const std::string kSparePath = kLogDirectory + "/spare";
+// Overwriting a file costs about 40% less than growing one, so released segments are kept this long for
+// reuse.
+constexpr Duration kSpareLifetime = 2min;
 
 // A frame stops taking entries at this size.
 constexpr size_t kFrameBytes = 8 << 20;
@@ -19,11 +21,12 @@ struct SharedLog::WriteJob {
   uint64_t offset = 0;
   Bytes frame;
   Witness witness;
-  std::string released_path;
+  std::string reused_path;    // A spare to start the segment from.
+  std::string released_path;  // A segment to make a spare of.
 
   void run(Disk& disk) {
     if (!file) {
-      if (disk.exists(kSparePath)) disk.rename(kSparePath, path);
+      if (!reused_path.empty()) disk.rename(reused_path, path);
       file = disk.open(path, OpenMode::kDirect);
       disk.sync_directory(kLogDirectory);
     }
@@ -31,7 +34,7 @@ struct SharedLog::WriteJob {
     file->sync();
     disk.write_witness(to_bytes(witness).view());
     if (released_path.empty()) return;
-    disk.rename(released_path, kSparePath);
+    disk.rename(released_path, released_path + kSpareSuffix);
     disk.sync_directory(kLogDirectory);
   }
 };
@@ -100,6 +103,20 @@ uint64_t SharedLog::bytes() const {
   return total;
 }
 
+void SharedLog::trim_spares(bool short_of_room) {
+  if (spares_.empty() || (!short_of_room && runtime_.now() - spares_.front().released_at < kSpareLifetime))
+    return;
+  const auto remove = [&disk = runtime_.disk(), path = spares_.front().path] {
+    try {
+      disk.remove(path);
+    } catch (const Error& error) {
+      spdlog::warn("{}; the next start will try again", error.message());
+    }
+  };
+  runtime_.submit(Priority::kFlush, remove, [] {});
+  spares_.pop_front();
+}
+
 void SharedLog::write() {
   if (writing_ || (changed_.empty() && dropped_.empty() && !checkpoint_due_)) return;
   bool urgent = false;
@@ -163,6 +180,10 @@ SharedLog::WriteJob SharedLog::prepare_write() {
   Segment& head = segments_.back();
   job.path = head.name.path();
   job.file = head.file;
+  if (!head.file && !spares_.empty()) {
+    job.reused_path = std::move(spares_.back().path);
+    spares_.pop_back();
+  }
   job.offset = head.bytes;
   job.frame = frame_.finish(head.name.salt, ++sequence_, segments_.front().first_sequence);
   job.witness = {node_.lineage, sequence_};
@@ -227,6 +248,7 @@ Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Byte
 
 void SharedLog::finish_write(const WriteJob& job) {
   segments_.back().file = job.file;
+  if (!job.released_path.empty()) spares_.push_back({job.released_path + kSpareSuffix, runtime_.now()});
   ++syncs_;
   bytes_written_ += static_cast<int64_t>(job.frame.size());
   for (const GroupId id : in_frame_) {

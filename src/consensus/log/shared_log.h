@@ -39,6 +39,8 @@ class SharedLog {
   Task<Loaded> load(GroupId id, LogIndex first, LogIndex last);
 
   uint64_t bytes() const;
+  // Removes a released segment that has not been reused for a while. Call it regularly.
+  void trim_spares(bool short_of_room);
   // The segment to release next, if it is complete and no release is under way.
   const Segment* oldest_segment() const;
   // Copies to the head of the log what the groups still hold in the oldest segment, then recycles that.
@@ -54,6 +56,10 @@ class SharedLog {
     LogIndex index = 0;
     Place from;
     Bytes data;
+  };
+  struct Spare {
+    std::string path;
+    Instant released_at;
   };
   struct WriteJob;
 
@@ -74,6 +80,7 @@ class SharedLog {
   NodeRecord node_;
   std::map<GroupId, GroupLog> groups_;
   std::deque<Segment> segments_;
+  std::deque<Spare> spares_;
   uint64_t sequence_ = 0;
 
   // For the next frame.

@@ -1,8 +1,9 @@
 // Decides how long a log write waits for company.
 //
-// A sync costs about as much processor time as a few hundred records, so sustained writes are spaced out. A
-// writer that waits for each answer before it sends more gains nothing from that, so holds that gather
-// nothing turn it off.
+// A sync costs as much processor time as several hundred records, so once writes are sustained each waits a
+// little. When the nodes propose in step, that is enough for one sync to take a node's own entries and all
+// its peers'. A writer that waits for each answer gains nothing from this, so holds that gather nothing turn
+// it off.
 #pragma once
 
 #include <algorithm>
@@ -15,27 +16,33 @@ namespace millrace::consensus {
 class SyncPacer {
  public:
   Duration hold_time(Instant now, uint64_t waiting_bytes) {
-    if (now < unpaced_until_ || waiting_bytes >= kWorthSyncingBytes) return Duration::zero();
-    const Duration hold = paced_until_ - (kBurst - 1) * kInterval - now;
-    if (hold > Duration::zero() && !held_) held_ = {now, waiting_bytes};
-    return hold;
+    const bool sustained = busy_until_ - now > (kBurst - 1) * kSustainedInterval;
+    if (!held_ && (!sustained || now < unpaced_until_)) return Duration::zero();
+    if (waiting_bytes >= kWorthSyncingBytes) return Duration::zero();
+    if (!held_) held_ = {now, waiting_bytes};
+    return std::max(held_->since + kGatherTime, written_at_ + kIntervalMin) - now;
   }
 
   void on_write(Instant now, uint64_t bytes) {
-    paced_until_ = std::min(std::max(paced_until_, now) + kInterval, now + kBurst * kInterval);
+    busy_until_ =
+        std::min(std::max(busy_until_, now) + kSustainedInterval, now + 2 * kBurst * kSustainedInterval);
+    written_at_ = now;
     if (held_ && bytes > held_->bytes) {
       fruitless_holds_ = 0;
-    } else if (held_ && now - held_->since >= kInterval / 2 && ++fruitless_holds_ >= kFruitlessHoldsMax) {
+    } else if (held_ && ++fruitless_holds_ >= kFruitlessHoldsMax) {
       unpaced_until_ = now + kUnpacedTime;
     }
     held_.reset();
   }
 
  private:
-  static constexpr Duration kInterval = 8ms;
-  static constexpr int kBurst = 8;  // So many may come at once after a pause.
+  // Writes are sustained once kBurst more have come than one every kSustainedInterval.
+  static constexpr Duration kSustainedInterval = 30ms;
+  static constexpr int kBurst = 8;
+  static constexpr Duration kGatherTime = 4ms;
+  static constexpr Duration kIntervalMin = 10ms;
   static constexpr uint64_t kWorthSyncingBytes = 1 << 20;
-  static constexpr uint64_t kFruitlessHoldsMax = 4;
+  static constexpr uint64_t kFruitlessHoldsMax = 6;
   static constexpr Duration kUnpacedTime = 500ms;
 
   struct Held {
@@ -43,7 +50,8 @@ class SyncPacer {
     uint64_t bytes = 0;
   };
 
-  Instant paced_until_;
+  Instant busy_until_;
+  Instant written_at_;
   Instant unpaced_until_;
   std::optional<Held> held_;
   uint64_t fruitless_holds_ = 0;

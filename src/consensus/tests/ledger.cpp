@@ -9,7 +9,9 @@ Ledger::Ledger(Host& host, GroupId id, GroupOptions options, History& history)
     disk().make_directory(directory_);
     if (const auto manifest = read_document(disk(), path("manifest"), 1))
       manifest_ = from_bytes<Manifest>(*manifest);
-    commands_ = read_files(directory_, manifest_.files);
+    std::vector<std::string> paths = manifest_.files;
+    for (std::string& name : paths) name = path(name);
+    commands_ = read_files(paths);
     check_against_history();
   } catch (const Error& error) {
     damage = error.message();
@@ -19,11 +21,10 @@ Ledger::Ledger(Host& host, GroupId id, GroupOptions options, History& history)
   if (!damage.empty()) group_->rebuild(damage);
 }
 
-Ledger::Commands Ledger::read_files(const std::string& directory,
-                                    const std::vector<std::string>& names) const {
+Ledger::Commands Ledger::read_files(const std::vector<std::string>& paths) const {
   Commands commands;
-  for (const std::string& name : names) {
-    const std::optional<Bytes> contents = read_document(disk(), fmt::format("{}/{}", directory, name), 1);
+  for (const std::string& name : paths) {
+    const std::optional<Bytes> contents = read_document(disk(), name, 1);
     if (!contents) throw Error(sqlstate::kDamaged, "{} is missing", name);
     commands.merge(from_bytes<Commands>(*contents));
   }
@@ -104,12 +105,12 @@ Snapshot Ledger::snapshot() {
 Task<> Ledger::install(ReceivedSnapshot snapshot) {
   flush_.reset();
   co_await sleep(host_.runtime(), 3ms);
-  Commands commands = read_files(snapshot.directory, snapshot.names);
+  Commands commands = read_files(snapshot.paths);
   disk().make_directory(directory_);
   Manifest next{.index = snapshot.index};
-  for (const std::string& name : snapshot.names) {
+  for (const std::string& received : snapshot.paths) {
     next.files.push_back(new_name());
-    disk().rename(fmt::format("{}/{}", snapshot.directory, name), path(next.files.back()));
+    disk().rename(received, path(next.files.back()));
   }
   adopt(std::move(next));
   commands_ = std::move(commands);

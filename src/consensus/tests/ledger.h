@@ -42,7 +42,7 @@ class Ledger : public StateMachine {
   Disk& disk() const { return host_.runtime().disk(); }
   std::string path(const std::string& name) const { return directory_ + "/" + name; }
   std::string new_name() const { return fmt::format("{:x}", host_.runtime().random()); }
-  Commands read_files(const std::string& directory, const std::vector<std::string>& names) const;
+  Commands read_files(const std::vector<std::string>& paths) const;
   void adopt(Manifest manifest);
   void check_against_history();
 

@@ -115,11 +115,23 @@ TEST(Replication, SyncsArePacedUnderLoadButALoneWriterIsNotHeld) {
   EXPECT_LE(cluster.metric(0, "log_syncs_total") - syncs, 140);
 
   ASSERT_TRUE(cluster.converge());
-  cluster.world.run_for(100ms);
+  cluster.world.run_for(1s);
   ASSERT_TRUE(cluster.write("lone", 0, 2ms));
   const Duration start = cluster.world.elapsed();
   for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.write("one after another", i % 30));
   EXPECT_LT(cluster.world.elapsed() - start, 1000 * 2ms);
+}
+
+TEST(Replication, NodesThatProposeInStepShareOneSync) {
+  Cluster cluster({.groups = 30, .host = {}});
+  ASSERT_TRUE(cluster.converge());
+  const int64_t syncs = cluster.metric(0, "log_syncs_total");
+  for (int beat = 0; beat < 500; ++beat) {
+    for (uint32_t group = 0; group < 30; ++group)
+      cluster.group(group % 3, group).propose(Bytes::copy_of("x"));
+    cluster.world.run_for(20ms);
+  }
+  EXPECT_LE(cluster.metric(0, "log_syncs_total") - syncs, 520);
 }
 
 TEST(Replication, ADeadFollowerCannotPinTheLogAndReturnsBySnapshot) {
