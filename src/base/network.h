@@ -21,6 +21,8 @@ class Network {
     // `from` is a node's advertised address or, for a client, a name that send() accepts while it is linked.
     std::function<void(const Address& from, Bytes message)> on_message;
     std::function<void(const Address& peer)> on_link_broken;
+    // Asked before room is made for a large message. If not, the link is broken.
+    std::function<bool(const Address& peer)> is_trusted = [](const Address&) { return true; };
   };
 
   virtual ~Network() = default;

@@ -37,6 +37,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     network_.set_receiver({
         .on_message = [this](const Address& from, Bytes message) { receive(from, message); },
         .on_link_broken = [this](const Address& peer) { link_broke(peer); },
+        .is_trusted = [this](const Address& peer) { return pass_gate(peer, Permission{}).has_value(); },
     });
   }
 

@@ -24,12 +24,14 @@ std::map<partition::TableId, Placements> moving_groups(const State& state) {
   return moving;
 }
 
-// A move that waits for a node which is not active copies nothing, and must not hold up those that could.
+// A move that waits for lost nodes copies nothing, and must not hold up those that could.
+bool is_stalled(const State& state, const Replicas& replicas, const Replicas& leaving) {
+  const auto is_lost = [&](const Address& node) { return state.find_node(node)->state == NodeState::kLost; };
+  return std::ranges::any_of(replicas, is_lost) || std::ranges::count_if(leaving, is_lost) > 1;
+}
+
 Transfers running_transfers(const State& state) {
   Transfers transfers;
-  const auto is_active = [&](const Address& node) {
-    return state.find_node(node)->state == NodeState::kActive;
-  };
   for (const auto& [name, table] : state.tables) {
     for (const auto& [partition, history] : table->relocations) {
       if (history.leaving.empty() || partition == partition::kClock) continue;
@@ -38,7 +40,7 @@ Transfers running_transfers(const State& state) {
         return history.placed_at.contains(node) ? history.placed_at.at(node) : 0;
       };
       const Address& newcomer = *std::ranges::max_element(replicas, {}, placed_at);
-      if (!std::ranges::all_of(replicas, is_active)) continue;
+      if (is_stalled(state, replicas, history.leaving)) continue;
       ++transfers.by_node[newcomer];
       ++transfers.by_node[replicas.front() == newcomer ? history.leaving.front() : replicas.front()];
     }

@@ -18,7 +18,7 @@ constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kGreetingTimeout = 10s;
 // A failure to connect is reported this much later, which paces callers that retry at once.
 constexpr Duration kRedialPause = 20ms;
-constexpr size_t kGreetingBytesMax = 4096;
+constexpr size_t kStrangerBytesMax = size_t{16} << 10;
 constexpr size_t kStagingBytes = size_t{32} << 10;
 // Messages up to this size are copied together, which is cheaper than one more piece in a gathered write.
 constexpr size_t kCopiedBytesMax = 2048;
@@ -80,6 +80,9 @@ void Link::connect(const std::vector<tcp::endpoint>& endpoints) {
                           std::ignore = socket_.set_option(Socket::linger(true, 0), error);
                           return fail("nothing listens there");
                         }
+                        // The greeting has a password in it.
+                        if (!context_ && !peer_is_local())
+                          return fail("another machine needs TLS: pass --ca-file", true);
                         tune(socket_);
                         fail_after(kGreetingTimeout, "no greeting");
                         context_ ? secure(asio::ssl::stream_base::client) : start();
@@ -165,14 +168,9 @@ void Link::on_read(size_t count) {
   while (!closed_) {
     if (!frame_) {
       if (rest.size() < sizeof(FrameHeader)) break;
-      frame_ = FrameHeader();
-      std::memcpy(&*frame_, rest.data(), sizeof(FrameHeader));
+      begin_frame(rest);
+      if (closed_) return;
       rest.remove_prefix(sizeof(FrameHeader));
-      if (frame_->mark != FrameHeader().mark ||
-          frame_->size > (greeted_ ? Network::kMessageBytesMax : kGreetingBytesMax)) {
-        return fail("it is not the --listen port of a node of this release", true);
-      }
-      message_.reserve(frame_->size);
     }
     const std::string_view part = rest.substr(0, frame_->size - message_.size());
     message_.append(part);
@@ -183,6 +181,16 @@ void Link::on_read(size_t count) {
   std::memmove(staging_.data(), rest.data(), rest.size());
   staging_.truncate(rest.size());
   if (!closed_) read();
+}
+
+void Link::begin_frame(std::string_view header) {
+  frame_ = FrameHeader();
+  std::memcpy(&*frame_, header.data(), sizeof(FrameHeader));
+  if (frame_->mark != FrameHeader().mark || frame_->size > Network::kMessageBytesMax) {
+    return fail("it is not the --listen port of a node of this release", true);
+  }
+  if (frame_->size > kStrangerBytesMax && !events_.may_be_large(*this)) return fail("it has not logged in");
+  message_.reserve(frame_->size);
 }
 
 void Link::deliver() {

@@ -23,6 +23,7 @@ class Link : public std::enable_shared_from_this<Link> {
   struct Events {
     std::function<void(Link&, Bytes)> on_greeting;
     std::function<void(Link&, Bytes)> on_message;
+    std::function<bool(Link&)> may_be_large;  // The message that is arriving.
     // `notable` if it points to a mistake in the setup, rather than to a peer that is down.
     std::function<void(Link&, std::string_view why, bool notable)> on_failure;
   };
@@ -66,6 +67,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void read();
   void on_read(size_t count);
+  void begin_frame(std::string_view header);
   void deliver();
   void write();
   void on_written(size_t count);

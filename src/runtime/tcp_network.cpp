@@ -159,6 +159,11 @@ class TcpNetwork final : public Network {
     if (!peer.empty()) receiver_.on_message(peer, std::move(message));
   }
 
+  bool may_be_large(Link& link) {
+    const Address& peer = links_.at(&link).peer;
+    return !peer.empty() && receiver_.is_trusted(peer);
+  }
+
   void on_failure(Link& link, std::string_view why, bool notable) {
     const Address peer = links_.at(&link).peer;
     if (peer.empty()) return remove_link(&link);
@@ -190,9 +195,9 @@ class TcpNetwork final : public Network {
   std::optional<tcp::acceptor> acceptor_;
   asio::steady_timer accept_pause_;
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
-  const Link::Events events_{std::bind_front(&TcpNetwork::on_greeting, this),
-                             std::bind_front(&TcpNetwork::on_message, this),
-                             std::bind_front(&TcpNetwork::on_failure, this)};
+  const Link::Events events_{
+      std::bind_front(&TcpNetwork::on_greeting, this), std::bind_front(&TcpNetwork::on_message, this),
+      std::bind_front(&TcpNetwork::may_be_large, this), std::bind_front(&TcpNetwork::on_failure, this)};
   std::unordered_map<Link*, KnownLink> links_;
   std::unordered_map<Address, Peer> peers_;
   uint64_t visitors_ = 0;

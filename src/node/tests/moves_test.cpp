@@ -76,6 +76,28 @@ TEST_P(MovesTest, ADeadNodeIsReplacedAfterTheDelayAndTakesAShareAgainWhenItRetur
   expect_all_stored(0);
 }
 
+TEST_P(MovesTest, AZoneThatIsCutOffCostsNoWriteAndGetsItsShareBack) {
+  found_with_records(6);
+  for (const char* node : {"n0:1", "n3:1"}) cluster.world.isolate(node);
+  write_more(1);
+  ASSERT_TRUE(cluster.settle());
+  write_more(2);
+  cluster.world.heal();
+  ASSERT_TRUE(cluster.settle());
+  for (size_t node = 0; node < 6; ++node) EXPECT_EQ(cluster[node].partitions.status().size(), 6);
+  expect_all_stored(3);
+}
+
+TEST_P(MovesTest, PartitionsWhoseEveryNodeIsLostWaitForThemAndAreNotMadeAnew) {
+  found_with_records(6);
+  for (const size_t node : {3, 4, 5}) cluster.machine(node).lose_power();
+  EXPECT_FALSE(cluster.settle(60s));
+  EXPECT_EQ(cluster.write(0, "t", 0, written)[Outcome::kSaved], 0);
+  for (const size_t node : {3, 4, 5}) cluster.restart(node);
+  ASSERT_TRUE(cluster.settle());
+  expect_all_stored(0);
+}
+
 TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
   found_with_records(3);
   cluster.world.run_for(1s);

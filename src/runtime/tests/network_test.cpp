@@ -20,7 +20,10 @@ class Server {
  public:
   explicit Server(TlsContext tls = nullptr, Address listen = "127.0.0.1:0")
       : runtime_({.network = {.listen = std::move(listen), .tls = std::move(tls)}}) {
-    rpc_.set_gate([](const Credentials& who, std::optional<Permission>) { return "user " + who.user; });
+    rpc_.set_gate([](const Credentials& who, std::optional<Permission>) -> Result<std::string> {
+      if (who.password == "wrong") return fail(sqlstate::kNotAllowed, "no");
+      return "user " + who.user;
+    });
     thread_ = std::jthread([this] { runtime_.run(); });
   }
   ~Server() { runtime_.stop(); }
@@ -98,6 +101,15 @@ TEST(NetworkTest, OnlyHoldersOfTheSecretAreNodes) {
   EXPECT_EQ(identity(address, {.credentials = {"ann"}}), "user ann");
   EXPECT_EQ(identity(Server().address(), {.tls = client_context(trusted)}), "refused");
   std::remove(trusted.c_str());
+}
+
+TEST(NetworkTest, NoRoomIsMadeForALargeMessageFromAClientThatCannotLogIn) {
+  const Server server;
+  SystemRuntime runtime({.network = {.credentials = {"ann", "wrong"}}});
+  Rpc rpc(runtime);
+  EXPECT_TRUE(runtime.run(rpc.call(server.address(), Echo{}, 30s)).error().is(sqlstate::kNotAllowed));
+  const Echo large{Bytes::copy_of(std::string(1 << 20, 'x'))};
+  EXPECT_TRUE(runtime.run(rpc.call(server.address(), large, 30s)).error().is(sqlstate::kUnavailable));
 }
 
 TEST(NetworkTest, AShortSecretIsRefused) { EXPECT_THROW(Authority("short"), Error); }
