@@ -134,9 +134,9 @@ public class FlinkJob implements DynamicTableSourceFactory {
       last = Sample.now();
       if (last.records < records / 5 && last.seconds - first.seconds < secondsMax / 5.0) warm = last;
     }
-    if (result.isDone() || last.records == records) result.get();
-    System.out.printf("{\"records\": %d, \"records_per_cpu_second\": %.0f}%n", last.records,
-        (last.records - warm.records) / (last.cpuSeconds - warm.cpuSeconds));
+    if (result.isDone()) result.get();
+    double rate = (last.records - warm.records) / (last.cpuSeconds - warm.cpuSeconds);
+    System.out.println(String.format("{\"records\": %d, \"records_per_cpu_second\": %.0f}", last.records, rate));
   }
 
   public static void main(String[] arguments) {

@@ -11,7 +11,7 @@ from subprocess import DEVNULL
 
 import numpy as np
 
-from .workload import COLUMNS, EXTREME, NULLABLE, WATCHED, Workload
+from .workload import COLUMNS, EXTREME, NULLABLE, WATCHED, Workload, total_load
 
 # The narrowest types that hold the values. Version 18.16 has no DateTime64, so ts counts milliseconds.
 TYPES = {"meter_id": "Int64", "ts": "Int64", "transformer_id": "Int32", "feeder_id": "Int16",
@@ -147,7 +147,7 @@ def replicated(workload: Workload, work: Path, base_port: int) -> dict[str, floa
         result = cluster.load(workload.records, "insert_quorum=2")
         for server in range(3):
             stored = int(cluster.sql("SELECT sum(load_kw) FROM readings", server))
-            assert stored == workload.total_load(len(workload.records)), f"replica {server} is wrong"
+            assert stored == total_load(workload.records), f"replica {server} is wrong"
         cluster.sql("OPTIMIZE TABLE readings PARTITION tuple() FINAL")
         size = cluster.sql("SELECT sum(bytes_on_disk) / sum(rows) FROM system.parts WHERE active")
         return result | {"bytes_per_record": float(size)}
@@ -181,7 +181,7 @@ def shared_views(workload: Workload, work: Path, base_port: int) -> dict[str, fl
                     f"SELECT * FROM readings WHERE {EXTREME}")
         result = cluster.load(workload.records)
         watts = int(cluster.sql("SELECT sumMerge(a0) FROM feeders"))
-        assert watts == workload.total_load(len(workload.records))
+        assert watts == total_load(workload.records)
         return result
 
 
@@ -194,5 +194,5 @@ def views_as_written(workload: Workload, work: Path, base_port: int) -> dict[str
             create_panes(cluster, f"q{number}", query.slide_seconds, query.keys, states, query.where)
         count = 3 * BATCH_ROWS
         result = cluster.load(workload.records[:count])
-        assert int(cluster.sql("SELECT sumMerge(a0) FROM q0")) == workload.total_load(count)
+        assert int(cluster.sql("SELECT sumMerge(a0) FROM q0")) == total_load(workload.records[:count])
         return result

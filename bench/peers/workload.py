@@ -34,9 +34,10 @@ class Workload:
     records: np.ndarray
     queries: list[Query]
 
-    def total_load(self, count: int) -> int:
-        """What the first `count` records' loads add up to, to check that a peer did its work."""
-        return int(np.maximum(self.records["load_kw"][:count], 0).sum(dtype=np.int64))
+
+def total_load(records: np.ndarray) -> int:
+    """For checking that a peer did its work."""
+    return int(np.maximum(records["load_kw"], 0).sum(dtype=np.int64))
 
 
 def parse_query(sql: str) -> Query:

@@ -83,11 +83,11 @@ void print_numeric(Buffer& out, Int128 value, int scale) {
   write_up_to(out, sizeof(digits) + 3 + scale, [&](char* at, char*) {
     const auto count = static_cast<int>(end - digits);
     if (value < 0) *at++ = '-';
-    for (int place = std::max(count, scale + 1); place > 0; --place) {
-      if (place == scale) *at++ = '.';
-      *at++ = place > count ? '0' : end[-place];
-    }
-    return at;
+    const char* point = end - std::min(count, scale);
+    at = count > scale ? std::copy(+digits, digits + count - scale, at) : std::fill_n(at, 1, '0');
+    if (scale == 0) return at;
+    *at++ = '.';
+    return std::copy(point, end, std::fill_n(at, scale - (end - point), '0'));
   });
 }
 

@@ -54,7 +54,8 @@ pid_t spawn(std::vector<std::string> arguments, const std::filesystem::path& log
   dup2(output.number(), STDOUT_FILENO);
   dup2(output.number(), STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);
-  execv("/proc/self/exe", argv.data());
+  execv(program.c_str(), argv.data());
+  execv("/proc/self/exe", argv.data());  // The file has been replaced, as by a build.
   _exit(127);
 }
 

@@ -58,24 +58,28 @@ class Checker {
   };
 
   void generate(size_t chunk, int64_t from, int64_t to) {
-    chunks_[chunk].clear();
+    for (Columns& district : chunks_[chunk]) {
+      for (auto& column : district) column.clear();
+    }
     for (auto feed = static_cast<int>(chunk); feed < workload_.options().feeds; feed += std::ssize(chunks_)) {
       for (const ReadingId id : workload_.due_between(feed, from, to)) {
-        if (ledger_.saved(id)) chunks_[chunk].add(workload_.record(id));
+        if (!ledger_.saved(id)) continue;
+        const Record record = workload_.record(id);
+        Columns& columns = chunks_[chunk][record[kDistrict]];
+        for (size_t i = 0; i < record.size(); ++i) columns[i].push_back(record[i]);
       }
     }
   }
 
   void add_chunks(Shared& shared, int64_t checked_through) const {
     if (shared.reach != 0) shared.totals.forget_before(checked_through - shared.reach);
-    for (const Chunk& chunk : chunks_) shared.totals.add(chunk);
+    shared.totals.add(chunks_);
   }
 
   void check_through(View& view, int64_t complete) {
     for (; view.next_end <= complete; view.next_end += view.finals->query.slide) {
       if (const std::string fault = check_window(view); !fault.empty()) {
-        wrong_.add(
-            fmt::format("{}, window ending {}: {}", view.finals->view, time_text(view.next_end), fault));
+        wrong_.add(fmt::format("{}, window ending {}: {}\n  {}", view.finals->view, time_text(view.next_end), fault, select_sql(view.finals->query, "readings", {})));
       }
     }
   }

@@ -7,27 +7,18 @@
 namespace millrace::grid {
 namespace {
 
-int64_t evaluate(Term term, const Chunk& chunk, uint32_t row) {
-  const int64_t value = chunk.columns[term.column][row];
+constexpr int64_t kAllTime = INT64_MAX;
+
+int64_t evaluate(Term term, const Columns& columns, uint32_t row) {
+  const int64_t value = columns[term.column][row];
   return term.modulus == 0 ? value : value % term.modulus;
 }
 
 int64_t stretch_of(const Query& query) {
-  return query.size == 0 ? INT64_MAX : std::gcd(query.slide, query.size);
+  return query.size == 0 ? kAllTime : std::gcd(query.slide, query.size);
 }
 
 }  // namespace
-
-void Chunk::add(const Record& record) {
-  for (size_t i = 0; i < record.size(); ++i) columns[i].push_back(record[i]);
-  rows_of_district[record[kDistrict]].push_back(rows++);
-}
-
-void Chunk::clear() {
-  for (auto& column : columns) column.clear();
-  for (auto& district : rows_of_district) district.clear();
-  rows = 0;
-}
 
 void Totals::Measure::add(int64_t value) {
   if (value != kNull) add({1, value, static_cast<int32_t>(value), static_cast<int32_t>(value)});
@@ -65,20 +56,26 @@ Totals::Signature Totals::signature(const Query& query) {
 Totals::Totals(const Query& query)
     : filters_(query.filters), keys_(query.keys), stretch_(stretch_of(query)) {}
 
-void Totals::select(const Chunk& chunk) {
-  const auto one_district = std::ranges::find_if(filters_, [](const Filter& filter) {
-    return filter.term == Term{kDistrict} && filter.least == filter.greatest;
-  });
-  if (one_district != filters_.end()) {
-    selected_ = chunk.rows_of_district[one_district->least];
-  } else {
-    selected_.resize(chunk.rows);
-    std::iota(selected_.begin(), selected_.end(), 0);
+void Totals::add(std::span<const Chunk> chunks) {
+  for (int64_t district = 0; district < kDistrictCount; ++district) {
+    const auto rules_out = [&](const Filter& filter) {
+      return filter.term == Term{kDistrict} && (district < filter.least || district > filter.greatest);
+    };
+    if (std::ranges::any_of(filters_, rules_out)) continue;
+    for (const Chunk& chunk : chunks) {
+      select(chunk[district]);
+      add_selected(chunk[district]);
+    }
   }
+}
+
+void Totals::select(const Columns& columns) {
+  selected_.resize(columns[kTs].size());
+  std::iota(selected_.begin(), selected_.end(), 0);
   for (const Filter filter : filters_) {
     size_t kept = 0;
     for (const uint32_t row : selected_) {
-      const int64_t value = evaluate(filter.term, chunk, row);
+      const int64_t value = evaluate(filter.term, columns, row);
       selected_[kept] = row;
       kept += static_cast<size_t>(value >= filter.least) & static_cast<size_t>(value <= filter.greatest);
     }
@@ -86,9 +83,7 @@ void Totals::select(const Chunk& chunk) {
   }
 }
 
-void Totals::add(const Chunk& chunk) {
-  select(chunk);
-  const auto& columns = chunk.columns;
+void Totals::add_selected(const Columns& columns) {
   Groups* groups = nullptr;
   int64_t start = 0;
   for (const uint32_t row : selected_) {
@@ -98,12 +93,13 @@ void Totals::add(const Chunk& chunk) {
       groups = &by_start_[start];
     }
     GroupKey key = 0;
-    for (const Term term : keys_) key = extend_key(key, evaluate(term, chunk, row));
+    for (const Term term : keys_) key = extend_key(key, evaluate(term, columns, row));
     Cell& cell = (*groups)[key];
     ++cell.rows;
-    cell.id_digest += (columns[kMeter][row] + columns[kTransformer][row] + columns[kFeeder][row] +
-                       columns[kSubstation][row]) %
-                      kIdDigestModulus;
+    if (stretch_ == kAllTime) {
+      const int64_t ids = columns[kMeter][row] + columns[kTransformer][row] + columns[kFeeder][row] + columns[kSubstation][row];
+      cell.id_digest += ids % kIdDigestModulus;
+    }
     cell.load.add(columns[kLoad][row]);
     cell.voltage.add(columns[kVoltage][row]);
   }

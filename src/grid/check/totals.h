@@ -8,15 +8,10 @@
 
 namespace millrace::grid {
 
-// Saved records by column, with each district's row numbers.
-struct Chunk {
-  std::array<std::vector<int64_t>, kColumnCount> columns;
-  std::array<std::vector<uint32_t>, kDistrictCount> rows_of_district;
-  uint32_t rows = 0;
-
-  void add(const Record& record);
-  void clear();
-};
+// Some records of one district, by column.
+using Columns = std::array<std::vector<int64_t>, kColumnCount>;
+// Most queries are about one district, so each has its own.
+using Chunk = std::array<Columns, kDistrictCount>;
 
 // The totals per group and stretch of time, for the queries that have the same filters and keys.
 class Totals {
@@ -27,7 +22,7 @@ class Totals {
 
   explicit Totals(const Query& query);
 
-  void add(const Chunk& chunk);
+  void add(std::span<const Chunk> chunks);
   void forget_before(int64_t time);
 
   // The bounds lie on the edges of the query's windows.
@@ -59,7 +54,8 @@ class Totals {
 
   using Groups = boost::unordered_flat_map<GroupKey, Cell>;
 
-  void select(const Chunk& chunk);
+  void select(const Columns& columns);
+  void add_selected(const Columns& columns);
 
   std::vector<Filter> filters_;
   std::vector<Term> keys_;

@@ -84,7 +84,7 @@ int64_t Fleet::clock_error(int64_t meter) const {
 // A line between random points a few minutes apart, with noise on top: a walk that needs no memory.
 int64_t Fleet::load_watts(int64_t meter, int64_t tariff, int64_t due, Dice& noise) const {
   constexpr int64_t kReadingsPerLeg = 8;
-  constexpr int64_t kTypicalWatts[] = {900, 1100, 1400, 600, 6000, 30'000};
+  static constexpr int64_t kTypicalWatts[] = {900, 1100, 1400, 600, 6000, 30'000};
   const int64_t typical = kTypicalWatts[tariff == kNull ? 0 : tariff];
   const int64_t step = due / kReportPeriod + meter;
   const auto point = [&](int64_t leg) {
@@ -96,7 +96,7 @@ int64_t Fleet::load_watts(int64_t meter, int64_t tariff, int64_t due, Dice& nois
 }
 
 Record Fleet::reading(int64_t meter, int64_t due) const {
-  constexpr int64_t kTariffMix[] = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
+  static constexpr int64_t kTariffMix[] = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
                                     1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5, kNull};
   constexpr int64_t kOutageLength = 2 * kMinute;
   Dice traits(seed_for(seed_, kTraits), meter);
