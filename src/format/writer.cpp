@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 #include "format/print.h"
 
@@ -210,26 +211,40 @@ RowWriter RowWriter::copy_text(const Schema& schema, const Options& options, cha
   return delimited(schema, Style::kCopyText, options, delimiter);
 }
 
-void RowWriter::write_row(Buffer& out, const Batch& batch, size_t row) const {
-  for (size_t i = 0; i < cells_.size(); ++i) {
-    out.append(cells_[i].prefix);
-    cells_[i].writer.write(out, batch.columns[i], row);
+// Timestamps are slow to print, and often repeat: all rows of a window have the same start and end.
+template <class RowNumbers>
+void RowWriter::write_each(Buffer& out, const Batch& batch, RowNumbers rows) const {
+  struct Printed {
+    int64_t micros;
+    size_t offset;
+    size_t size = 0;
+  };
+  std::vector<Printed> last(cells_.size());
+  for (std::string_view separator; const size_t row : rows) {
+    out.append(std::exchange(separator, between_rows_));
+    for (size_t i = 0; i < cells_.size(); ++i) {
+      const Column& column = batch.columns[i];
+      out.append(cells_[i].prefix);
+      const bool is_time = column.type.id == TypeId::kTimestamp && !column.is_null(row);
+      if (is_time && last[i].size > 0 && last[i].micros == column.as<int64_t>()[row]) {
+        char* copy = out.extend(last[i].size);
+        std::memcpy(copy, out.data() + last[i].offset, last[i].size);
+        continue;
+      }
+      const size_t offset = out.size();
+      cells_[i].writer.write(out, column, row);
+      if (is_time) last[i] = {column.as<int64_t>()[row], offset, out.size() - offset};
+    }
+    out.append(suffix_);
   }
-  out.append(suffix_);
 }
 
 void RowWriter::write_rows(Buffer& out, const Batch& batch, size_t begin, size_t end) const {
-  for (size_t row = begin; row < end; ++row) {
-    if (row > begin) out.append(between_rows_);
-    write_row(out, batch, row);
-  }
+  write_each(out, batch, std::views::iota(begin, end));
 }
 
 void RowWriter::write_rows(Buffer& out, const Batch& batch, RowSpan rows) const {
-  for (size_t i = 0; i < rows.size(); ++i) {
-    if (i > 0) out.append(between_rows_);
-    write_row(out, batch, rows[i]);
-  }
+  write_each(out, batch, rows);
 }
 
 }  // namespace millrace::format

@@ -43,7 +43,7 @@ class RowWriter {
   static RowWriter csv(const Schema& schema, const Options& options = {}, char delimiter = ',');
   static RowWriter copy_text(const Schema& schema, const Options& options = {}, char delimiter = '\t');
 
-  void write_row(Buffer& out, const Batch& batch, size_t row) const;
+  void write_row(Buffer& out, const Batch& batch, size_t row) const { write_rows(out, batch, row, row + 1); }
   // JSON rows get commas between them, and no brackets around them.
   void write_rows(Buffer& out, const Batch& batch, size_t begin, size_t end) const;
   void write_rows(Buffer& out, const Batch& batch, RowSpan rows) const;
@@ -59,6 +59,9 @@ class RowWriter {
 
   static RowWriter json(const Schema& schema, bool with_names);
   static RowWriter delimited(const Schema& schema, Style style, const Options& options, char delimiter);
+
+  template <class RowNumbers>
+  void write_each(Buffer& out, const Batch& batch, RowNumbers rows) const;
 
   std::vector<Cell> cells_;
   std::string suffix_;
