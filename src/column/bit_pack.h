@@ -3,6 +3,7 @@
 // vectors.
 #pragma once
 
+#include <bit>
 #include <cstring>
 #include <span>
 
@@ -10,7 +11,38 @@
 
 namespace millrace {
 
-// U is uint32_t or uint64_t.
+// The least and the greatest of some integers.
+template <class T>
+struct Frame {
+  T low;
+  T high;
+
+  unsigned width() const {
+    using U = std::make_unsigned_t<T>;
+    return std::bit_width(static_cast<U>(static_cast<U>(high) - static_cast<U>(low)));
+  }
+};
+
+template <class T, class ValueAt>
+Frame<T> frame_of(size_t count, ValueAt value_at) {
+  return vectorized([=] {
+    T low = value_at(0);
+    T high = low;
+    for (size_t i = 0; i < count; ++i) {
+      const T value = value_at(i);
+      low = value < low ? value : low;
+      high = value > high ? value : high;
+    }
+    return Frame<T>{low, high};
+  });
+}
+
+template <class T>
+Frame<T> frame_of(std::span<const T> values) {
+  return frame_of<T>(values.size(), [values](size_t i) { return values[i]; });
+}
+
+// U is an unsigned integer.
 template <class U>
 class BitPacking {
  public:
@@ -30,10 +62,10 @@ class BitPacking {
       unsigned shift = 0;
       const auto add = [&](const Word& next) {
         const Word bits = (next - base) & mask;
-        word |= bits << shift;
+        word |= bits << static_cast<U>(shift);
         std::memcpy(out, &word, kWordBytes);
         const bool full = shift + width >= kBits;
-        word = (word & (full ? U{0} : ~U{0})) | bits >> 1 >> (kBits - 1 - shift);
+        word = (word & static_cast<U>(full ? 0 : -1)) | bits >> 1 >> static_cast<U>(kBits - 1 - shift);
         out += full ? kWordBytes : 0;
         shift = (shift + width) % kBits;
       };
@@ -55,6 +87,7 @@ class BitPacking {
   // May write up to a word past the end of `out`.
   static void unpack(const char* in, U base, unsigned width, std::span<U> out) {
     vectorized([=] {
+      if (width == 0) return fill(out.data(), out.size(), base);
       const U mask = mask_of(width);
       for (size_t step = 0, bit = 0; step < steps(out.size()); ++step, bit += width) {
         Word low;
@@ -62,10 +95,26 @@ class BitPacking {
         std::memcpy(&low, in + bit / kBits * kWordBytes, kWordBytes);
         std::memcpy(&high, in + (bit + width - 1) / kBits * kWordBytes, kWordBytes);
         const unsigned shift = bit % kBits;
-        const Word values = ((low >> shift | high << 1 << (kBits - 1 - shift)) & mask) + base;
+        const Word values =
+            ((low >> static_cast<U>(shift) | high << 1 << static_cast<U>(kBits - 1 - shift)) & mask) + base;
         std::memcpy(out.data() + step * kLanes, &values, kWordBytes);
       }
     });
+  }
+
+  // Where the value at `index` starts.
+  static size_t offset_of(size_t index, unsigned width) {
+    return index / kLanes * width / kBits * kWordBytes + index % kLanes * sizeof(U);
+  }
+
+  static U at(const char* in, U base, unsigned width, size_t index) {
+    if (width == 0) return base;
+    const unsigned shift = index / kLanes * width % kBits;
+    U low;
+    U high = 0;
+    std::memcpy(&low, in + offset_of(index, width), sizeof(U));
+    if (shift + width > kBits) std::memcpy(&high, in + offset_of(index, width) + kWordBytes, sizeof(U));
+    return ((low >> shift | high << 1 << (kBits - 1 - shift)) & mask_of(width)) + base;
   }
 
   // Sets at least `count` values, and up to a word more.
@@ -82,7 +131,7 @@ class BitPacking {
   using Word = U __attribute__((ext_vector_type(kLanes)));
 
   static size_t steps(size_t count) { return (count + kLanes - 1) / kLanes; }
-  static U mask_of(unsigned width) { return ~U{0} >> (kBits - width); }
+  static U mask_of(unsigned width) { return static_cast<U>(-1) >> (kBits - width); }
 };
 
 }  // namespace millrace

@@ -10,6 +10,13 @@
 namespace millrace {
 namespace {
 
+constexpr size_t kFewEntries = 16;
+constexpr size_t kFewChars = 256;
+
+bool are_few(const Strings& strings) {
+  return strings.size() <= kFewEntries && strings.chars.size() <= kFewChars;
+}
+
 // Consecutive rows, standing in for a RowSpan.
 struct RowRange {
   size_t first;
@@ -157,13 +164,12 @@ void ColumnBuilder::add_nulls(size_t rows) {
 template <class Selection>
 void ColumnBuilder::append_codes(const Column& from, Selection rows, uint32_t* codes) {
   constexpr uint32_t kUntranslated = std::numeric_limits<uint32_t>::max();
-  constexpr size_t kFewEntries = 16;
-  constexpr size_t kFewChars = 256;
+
   const size_t count = rows.size();
   const size_t entries = from.strings.size();
   copy_selected(from.as<uint32_t>().data(), rows, codes);
 
-  if (entries <= kFewEntries && from.strings.chars.size() <= kFewChars && count >= entries) {
+  if (are_few(from.strings) && count >= entries) {
     uint32_t ours[kFewEntries] = {};
     bool same = true;
     for (size_t code = 0; code < entries; ++code) {
@@ -232,6 +238,13 @@ Column ColumnBuilder::borrow() const {
 
 size_t ColumnBuilder::memory_bytes() const {
   return values_.capacity() + nulls_.capacity() + (dictionary_ ? dictionary_->memory_bytes() : 0);
+}
+
+Column without_unused_strings(const Column& column) {
+  if (are_few(column.strings)) return column;
+  ColumnBuilder builder(column.type);
+  builder.append(column, 0, column.size());
+  return builder.view();
 }
 
 BatchBuilder::BatchBuilder(std::span<const Type> types) : columns_(types.begin(), types.end()) {}

@@ -64,6 +64,9 @@ class ColumnBuilder {
   std::unique_ptr<Dictionary> dictionary_;
 };
 
+// A string column may share a far larger dictionary than it uses. A small one is left alone.
+Column without_unused_strings(const Column& column);
+
 class BatchBuilder {
  public:
   explicit BatchBuilder(std::span<const Type> types);

@@ -2,17 +2,15 @@
 
 #include <zstd.h>
 
-#include <cmath>
 #include <limits>
 
 #include "column/builder.h"
+#include "column/decimals.h"
 #include "column/flags.h"
 
 namespace millrace {
 namespace {
 
-constexpr double kPowersOfTen[] = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
-constexpr uint8_t kNotDecimal = std::size(kPowersOfTen);
 constexpr size_t kCompressedCharsMin = 512;
 constexpr size_t kCharsRatioMax = 1 << 16;  // More than zstd can achieve.
 
@@ -47,56 +45,17 @@ Bytes with_nulls_filled(const Bytes& values, RowSpan nulls) {
   return copy.share();
 }
 
-// Measurements are mostly short decimals, which are stored as integers if every one comes back bit for bit.
-struct Decimals {
-  double power;
-  bool single;  // The column holds floats.
-
-  double value_of(int64_t digits) const {
-    const double value = static_cast<double>(digits) / power;
-    return single ? static_cast<float>(value) : value;
-  }
-  int64_t digits_of(double value) const {
-    const double scaled = std::nearbyint(value * power);
-    return static_cast<int64_t>(std::abs(scaled) < 0x1p52 ? scaled : 0);
-  }
-  bool restores(int64_t digits, double value) const {
-    return std::bit_cast<uint64_t>(value_of(digits)) == std::bit_cast<uint64_t>(value);
-  }
-};
-
-void encode_doubles(const Bytes& slots, bool single, Effort effort, Buffer& out) {
-  const auto values = slots.as<double>();
-  Buffer buffer;
-  int64_t* digits = buffer.extend<int64_t>(values.size());
-  const auto fits = [&](uint8_t places, size_t count) {
-    return vectorized([=, decimals = Decimals{kPowersOfTen[places], single}] {
-      uint64_t misses = 0;
-      for (size_t i = 0; i < count; ++i) {
-        const double value = values[i];
-        const int64_t scaled = decimals.digits_of(value);
-        digits[i] = scaled;
-        misses |= !decimals.restores(scaled, value);
-      }
-      return misses == 0;
-    });
-  };
-  uint8_t places = 0;
-  const size_t sample = std::min<size_t>(values.size(), 8);
-  while (places < kNotDecimal && !(fits(places, sample) && fits(places, values.size()))) ++places;
-  out.put(places);
-  encode_integers<int64_t>(places == kNotDecimal ? slots.as<int64_t>() : elements<int64_t>(buffer), effort,
-                           out);
+void encode_doubles(std::span<const double> values, bool single, Effort effort, Buffer& out) {
+  Buffer integers;
+  out.put(Decimals::convert(values, single, integers.extend<int64_t>(values.size())).places);
+  encode_integers<int64_t>(elements<int64_t>(integers), effort, out);
 }
 
 Buffer decode_doubles(size_t rows, bool single, Reader& in) {
-  const auto places = in.get<uint8_t>();
-  check_encoding(places <= kNotDecimal);
+  const Decimals decimals{in.get<uint8_t>(), single};
+  check_encoding(decimals.places <= Decimals::kNone);
   Buffer buffer = decode_integers<int64_t>(rows, in);
-  if (places == kNotDecimal) return buffer;
-  vectorized([slots = elements<int64_t>(buffer), decimals = Decimals{kPowersOfTen[places], single}] {
-    for (int64_t& slot : slots) slot = std::bit_cast<int64_t>(decimals.value_of(slot));
-  });
+  decimals.restore(elements<int64_t>(buffer));
   return buffer;
 }
 
@@ -142,14 +101,6 @@ Bytes decode_chars(size_t size, Reader& in) {
   check_encoding(ZSTD_decompressDCtx(context.get(), chars.extend(size), size, stored.data(), stored.size()) ==
                  size);
   return chars.share();
-}
-
-// A column may share a far larger dictionary than it uses.
-Column without_unused_entries(const Column& column) {
-  if (column.strings.size() <= 16 && column.strings.chars.size() <= 256) return column;
-  ColumnBuilder builder(column.type);
-  builder.append(column, 0, column.size());
-  return builder.view();
 }
 
 void encode_strings(const Column& column, Effort effort, Buffer& out) {
@@ -215,9 +166,9 @@ void encode_values(const Column& column, Effort effort, Buffer& out) {
     case Layout::kInt128:
       return encode_halves(filled.as<Int128>(), effort, out);
     case Layout::kDouble:
-      return encode_doubles(filled.values, column.type.id == TypeId::kReal, effort, out);
+      return encode_doubles(filled.as<double>(), column.type.id == TypeId::kReal, effort, out);
     case Layout::kString:
-      return encode_strings(without_unused_entries(filled), effort, out);
+      return encode_strings(without_unused_strings(filled), effort, out);
   }
 }
 

@@ -31,33 +31,6 @@ std::span<Unsigned<T>> as_unsigned(const Buffer& buffer) {
   return elements<Unsigned<T>>(buffer);
 }
 
-template <class T>
-struct Frame {
-  T low;
-  T high;
-
-  unsigned width() const { return std::bit_width(static_cast<Unsigned<T>>(minus(high, low))); }
-};
-
-template <class T, class ValueAt>
-Frame<T> frame_of(size_t count, ValueAt value_at) {
-  return vectorized([=] {
-    T low = value_at(0);
-    T high = low;
-    for (size_t i = 0; i < count; ++i) {
-      const T value = value_at(i);
-      low = value < low ? value : low;
-      high = value > high ? value : high;
-    }
-    return Frame<T>{low, high};
-  });
-}
-
-template <class T>
-Frame<T> frame_of(std::span<const T> values) {
-  return frame_of<T>(values.size(), [values](size_t i) { return values[i]; });
-}
-
 // Values outside the frame come back wrong.
 template <class T>
 void put_packed(std::span<const T> values, Frame<T> frame, Buffer& out) {
@@ -266,11 +239,7 @@ Buffer get_packed(size_t count, Reader& in) {
   check_encoding(width <= Packing::kBits);
   const char* packed = in.view(Packing::bytes(count, width)).data();
   Buffer values = uninitialised<T>(count);
-  if (width == 0) {
-    vectorized([=, to = as_unsigned<T>(values).data()] { Packing::fill(to, count, base); });
-  } else {
-    Packing::unpack(packed, base, width, as_unsigned<T>(values));
-  }
+  Packing::unpack(packed, base, width, as_unsigned<T>(values));
   return values;
 }
 

@@ -9,7 +9,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr std::string_view kMagic = "Millrace";
-constexpr size_t kWarmedRowsMax = 512 << 10;
+
 constexpr size_t kWriteBytesMin = 256 << 10;
 constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
 
@@ -26,17 +26,14 @@ struct EncodedColumn {
 };
 
 // Reading in order first lets the processor stream what a gather would miss on line by line.
-void warm(const Bytes& bytes) {
+void warm(const Column& column) {
   constexpr size_t kLineBytes = 64;
-  const volatile char* data = bytes.data();
-  for (size_t at = 0; at < bytes.size(); at += kLineBytes) std::ignore = char{data[at]};
+  const volatile char* data = column.values.data();
+  for (size_t at = 0; at < column.values.size(); at += kLineBytes) std::ignore = char{data[at]};
 }
 
 EncodedColumn encode_blocks(const Column& column, std::span<const RowSpan> blocks, bool sorted) {
-  if (column.size() <= kWarmedRowsMax) {
-    warm(column.values);
-    warm(column.nulls);
-  }
+  warm(column);
   EncodedColumn encoded;
   ColumnBuilder zones(column.type);
   for (const RowSpan rows : blocks) {
@@ -73,12 +70,14 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
   pending_.put(kFormatVersion);
 }
 
-std::vector<RowSpan> ComponentWriter::cut_blocks(const Batch& batch, RowSpan rows) const {
+std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<Column>> columns,
+                                                 RowSpan rows) const {
   size_t fixed_bytes = 0;
   std::vector<const Column*> long_texts;
-  for (const Column& column : batch.columns) {
-    fixed_bytes += column.type.width();
-    if (column.strings.chars.size() > kBlockBytesMax / 4) long_texts.push_back(&column);
+  for (size_t i = 0; i < columns.size(); ++i) {
+    fixed_bytes += shape_.types[i].width();
+    if (columns[i] && columns[i]->strings.chars.size() > kBlockBytesMax / 4)
+      long_texts.push_back(&*columns[i]);
   }
   const size_t rows_max =
       std::min(component_->folder->storage().tuning.block_rows, kBlockBytesMax / fixed_bytes + 1);
@@ -97,15 +96,24 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(const Batch& batch, RowSpan row
   return blocks;
 }
 
-void ComponentWriter::add(const Batch& batch, RowSpan rows) {
-  if (rows.empty()) return;
-  const std::vector<RowSpan> blocks = cut_blocks(batch, rows);
-  // Column by column, so that the one being gathered from stays in cache.
-  std::vector<EncodedColumn> columns;
-  for (uint32_t i = 0; i < shape_.types.size(); ++i)
-    columns.push_back(encode_blocks(batch.columns[i], blocks, i == order_[0]));
+void ComponentWriter::add(const RowSource& source) {
+  if (source.rows == 0) return;
+  // Sorting needs the keys, and cutting blocks needs the lengths of strings.
+  std::vector<std::optional<Column>> made(shape_.types.size());
+  for (uint32_t i = 0; i < made.size(); ++i) {
+    if (shape_.types[i].layout() == Layout::kString) made[i] = source.column(i);
+  }
+  Batch keys{.rows = source.rows};
+  for (const uint32_t i : order_)
+    keys.columns.push_back(made[i] ? *made[i] : made[i].emplace(source.column(i)));
+  const Rows rows = sorted_by(keys, consecutive(order_.size()));
+  const std::vector<RowSpan> blocks = cut_blocks(made, rows);
 
-  const Batch keys = project(batch, order_);
+  std::vector<EncodedColumn> columns;
+  columns.reserve(made.size());
+  for (uint32_t i = 0; i < made.size(); ++i)
+    columns.push_back(encode_blocks(made[i] ? *made[i] : source.column(i), blocks, i == order_[0]));
+
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(keys, blocks[block].first(1));
@@ -116,7 +124,7 @@ void ComponentWriter::add(const Batch& batch, RowSpan rows) {
     if (page_.rows.size() == component_->folder->storage().tuning.page_blocks) end_page();
     if (pending_.size() >= kWriteBytesMin) write_pending();
   }
-  last_key_ = keys.take(rows.last(1));
+  last_key_ = keys.take(Rows{rows.back()});
   component_->info.rows += rows.size();
   component_->info.extent = hull(component_->info.extent, extent_of(columns[shape_.time].zones));
 }

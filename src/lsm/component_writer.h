@@ -1,9 +1,19 @@
-// Writing a component, in steps that a worker takes one at a time.
+// Writing a component, on a worker.
 #pragma once
 
 #include "lsm/component.h"
 
 namespace millrace::lsm {
+
+// Rows whose columns are made only when they are needed, so that each is still in cache when it is gathered.
+struct RowSource {
+  size_t rows;
+  std::function<Column(uint32_t column)> column;
+
+  static RowSource of(Batch batch) {
+    return {batch.rows, [batch](uint32_t column) { return batch.columns[column]; }};
+  }
+};
 
 // The file is deleted unless the component that finish() returns gets into the manifest. Throws kIo.
 class ComponentWriter {
@@ -11,8 +21,8 @@ class ComponentWriter {
   // `component` has its file number and origins. The writer fills in the rest.
   ComponentWriter(std::shared_ptr<Component> component, Shape shape);
 
-  // Adds `rows` of `batch`, which continue the sort order.
-  void add(const Batch& batch, RowSpan rows);
+  // Sorts and adds rows. None of their keys is before one that was added earlier.
+  void add(const RowSource& source);
   // Syncs the file. Nothing if no row was added.
   ComponentPtr finish();
 
@@ -28,7 +38,7 @@ class ComponentWriter {
     BatchBuilder zones;
   };
 
-  std::vector<RowSpan> cut_blocks(const Batch& batch, RowSpan rows) const;
+  std::vector<RowSpan> cut_blocks(std::span<const std::optional<Column>> columns, RowSpan rows) const;
   Location put(std::string_view bytes);
   void end_page();
   void write_pending();

@@ -5,30 +5,22 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kStepRows = 384 << 10;
 constexpr size_t kCarriedBytesMax = 2 << 20;
 
 }  // namespace
 
-bool SliceFlush::step() {
-  if (order_.empty()) {
-    order_ = sorted_by(rows_, order_columns_);
-  } else {
-    const size_t count = std::min(kStepRows, order_.size() - written_);
-    writer_.add(rows_, RowSpan(order_).subspan(written_, count));
-    written_ += count;
-  }
-  return written_ < rows_.rows;
+RowSource source_of(const SliceView& slice, size_t begin, size_t end) {
+  return {end - begin,
+          [rows = slice.rows, begin, end](uint32_t column) { return rows.read(column, begin, end); }};
 }
 
 StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp cutoff,
                         size_t carried_rows_max) {
   StraySplit split;
-  const Batch all = strays.batch();
-  if (all.rows == 0) return split;
-  const Column& times = all.columns[shape.time];
-  const size_t row_bytes = all.memory_bytes() / all.rows;
-  carried_rows_max = std::min(carried_rows_max, kCarriedBytesMax / row_bytes);
+  if (strays.size() == 0) return split;
+  const Column times = strays.rows.read(shape.time, 0, strays.size());
+  if (strays.memory_bytes > kCarriedBytesMax)
+    carried_rows_max = std::min(carried_rows_max, strays.size() * kCarriedBytesMax / strays.memory_bytes);
 
   split.carried = rows_within(times, {cutoff});
   if (split.carried.size() > carried_rows_max) {
@@ -37,11 +29,11 @@ StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp c
     std::ranges::nth_element(latest, last_written, std::greater());
     const Timestamp boundary = timestamp(*last_written + 1);
     const Rows written = rows_within(times, {cutoff, boundary});
-    split.written = all.take(written);
+    split.written = strays.rows.take(written);
     split.last_written = strays.position_of(written.back());
     split.carried = rows_within(times, {boundary});
   }
-  split.carried_bytes = to_bytes(all.take(split.carried));
+  split.carried_bytes = to_bytes(strays.rows.take(split.carried));
   return split;
 }
 

@@ -1,4 +1,4 @@
-// Writing rows from memory to components, in steps on a worker.
+// Writing rows from memory to components, on a worker.
 #pragma once
 
 #include "lsm/component_writer.h"
@@ -6,23 +6,11 @@
 
 namespace millrace::lsm {
 
-// Writes some rows of one slice as one component.
-class SliceFlush {
- public:
-  SliceFlush(Batch rows, std::shared_ptr<Component> output, const Shape& shape)
-      : rows_(std::move(rows)), order_columns_(shape.order()), writer_(std::move(output), shape) {}
+// Bounds the time and the memory that one step of a flush takes. A larger slice makes several components.
+inline constexpr size_t kFlushRowsMax = 1 << 20;
 
-  // False when there is nothing more to do but finish().
-  bool step();
-  ComponentPtr finish() { return writer_.finish(); }
-
- private:
-  Batch rows_;
-  std::vector<uint32_t> order_columns_;
-  ComponentWriter writer_;
-  Rows order_;
-  size_t written_ = 0;
-};
+// The slice's rows from `begin` to `end`.
+RowSource source_of(const SliceView& slice, size_t begin, size_t end);
 
 // What a flush does with the strays. Those in neither set have expired.
 struct StraySplit {

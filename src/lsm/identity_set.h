@@ -2,71 +2,65 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
-#include <utility>
+#include <cstdlib>
 #include <vector>
 
 namespace millrace::lsm {
 
-// Open addressing over slots that hold part of a hash and a row number. The caller compares the keys, and
-// prefetches for a whole batch first, since nearly every probe misses the processor's caches.
+// Open addressing over 32-bit slots: a row's number, and as much of its hash as fits beside that. The caller
+// compares the keys, and prefetches, since nearly every probe misses the processor's caches. The top bits of
+// a hash are not used, as they may have chosen the partition.
 class IdentitySet {
  public:
-  // The part of a hash that is kept: the low half, since the high one may have chosen the partition. Never
-  // zero.
-  using Tag = uint32_t;
+  using Slot = uint32_t;
+  static constexpr Slot kFree = 0;
 
-  struct Slot {
-    Tag tag = 0;
-    uint32_t row = 0;
-
-    bool taken() const { return tag != 0; }
-  };
-
-  static Tag tag_of(uint64_t hash) { return static_cast<Tag>(hash) | 1; }
+  IdentitySet() = default;
+  // Has room for a fifth more than `rows`.
+  explicit IdentitySet(size_t rows) : slots_(rows + rows / 2 + 8), row_bits_(std::bit_width(slots_.size())) {}
 
   size_t memory_bytes() const { return slots_.size() * sizeof(Slot); }
+  bool has_room_for(size_t rows) const { return rows + rows / 4 < slots_.size(); }
 
-  // Makes room for this many rows in all. It must come before any probe.
-  void reserve(size_t rows) {
-    if (rows + rows / 4 < slots_.size()) return;
-    const size_t size = std::max(rows + rows / 2 + 8, 2 * slots_.size());
-    for (const Slot slot : std::exchange(slots_, std::vector<Slot>(size))) {
-      if (slot.taken()) insert(slot);
-    }
-  }
-
-  void prefetch(Tag tag) const { __builtin_prefetch(&slots_[home(tag)], 1); }
+  void prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[home(hash)], 1); }
 
   // The slot of a row for which `has_key(row)` holds, or else the free slot where that key belongs.
   template <class HasKey>
-  Slot& probe(Tag tag, HasKey has_key) {
-    for (size_t at = home(tag);; at = at + 1 == slots_.size() ? 0 : at + 1) {
+  Slot& probe(uint64_t hash, HasKey has_key) {
+    const Slot tag = tag_of(hash);
+    const Slot row_limit = Slot{1} << row_bits_;
+    for (size_t at = home(hash);; at = at + 1 == slots_.size() ? 0 : at + 1) {
       Slot& slot = slots_[at];
-      if (!slot.taken() || (slot.tag == tag && has_key(slot.row))) return slot;
+      if (slot == kFree || ((slot ^ tag) < row_limit && has_key((slot ^ tag) - 1))) return slot;
     }
   }
 
+  Slot entry(uint64_t hash, size_t row) const { return tag_of(hash) | (row + 1); }
   // For a key that is known to be new.
-  void insert(Slot slot) {
-    probe(slot.tag, [](uint32_t) { return false; }) = slot;
+  void insert(uint64_t hash, size_t row) {
+    probe(hash, [](uint32_t) { return false; }) = entry(hash, row);
   }
 
  private:
-  size_t home(Tag tag) const { return uint64_t{tag} * slots_.size() >> 32; }
+  size_t home(uint64_t hash) const { return (hash & 0xffffffff) * slots_.size() >> 32; }
+  Slot tag_of(uint64_t hash) const { return static_cast<Slot>(hash >> 32) << row_bits_; }
 
   std::vector<Slot> slots_;
+  int row_bits_ = 0;
 };
 
-// A Bloom filter for a few hundred tags.
-class TagFilter {
+// A Bloom filter for a few hundred hashes.
+class HashFilter {
  public:
-  void add(IdentitySet::Tag tag) { words_[tag >> 26] |= bits_of(tag); }
-  bool may_hold(IdentitySet::Tag tag) const { return (words_[tag >> 26] & bits_of(tag)) == bits_of(tag); }
+  void add(uint64_t hash) { words_[hash % 64] |= bits_of(hash); }
+  bool may_hold(uint64_t hash) const { return (words_[hash % 64] & bits_of(hash)) == bits_of(hash); }
 
  private:
-  static uint64_t bits_of(IdentitySet::Tag tag) {
-    return uint64_t{1} << (tag >> 1 & 63) | uint64_t{1} << (tag >> 7 & 63) | uint64_t{1} << (tag >> 13 & 63);
+  static uint64_t bits_of(uint64_t hash) {
+    return uint64_t{1} << (hash >> 6 & 63) | uint64_t{1} << (hash >> 12 & 63) |
+           uint64_t{1} << (hash >> 18 & 63);
   }
 
   std::array<uint64_t, 64> words_{};

@@ -12,7 +12,7 @@ Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().b
 }  // namespace
 
 MemoryTable::MemoryTable(Shape shape, const Tuning& tuning)
-    : shape_(std::move(shape)), tuning_(tuning), strays_({}, shape_.types) {}
+    : shape_(std::move(shape)), tuning_(tuning), strays_({}, shape_.types, tuning.block_rows, 0) {}
 
 void MemoryTable::widen(std::span<const Type> types) {
   for (size_t i = shape_.types.size(); i < types.size(); ++i) {
@@ -50,7 +50,7 @@ Slice* MemoryTable::slice_at(Timestamp time) const {
 }
 
 // The strays' route comes first, even if it has no rows.
-std::vector<MemoryTable::Route> MemoryTable::split(std::span<const int64_t> times, RowSpan rows) {
+std::vector<Route> MemoryTable::split(std::span<const int64_t> times, RowSpan rows) {
   std::vector<Route> routes;
   routes.reserve(8);
   routes.push_back({&strays_});
@@ -95,16 +95,17 @@ void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows,
 bool MemoryTable::open_ripe_slices() {
   for (const Timestamp period : ripe_) {
     if (slice_at(period) != nullptr) continue;
-    if (const Slice* before = slice_at(period - kSliceWidth))
-      expected_rows_ = before->size() + before->size() / 8;
+    size_t expected_rows = 0;
+    for (const auto& slice : slices_) expected_rows = std::max(expected_rows, slice->size());
     slices_.insert(std::ranges::upper_bound(slices_, period, {}, begin_of),
-                   std::make_unique<Slice>(TimeRange{period, period + kSliceWidth}, shape_.types));
+                   std::make_unique<Slice>(TimeRange{period, period + kSliceWidth}, shape_.types,
+                                           tuning_.block_rows, expected_rows));
   }
   return !std::exchange(ripe_, {}).empty();
 }
 
-std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batch& batch, RowSpan rows,
-                                                   std::span<const Verdict> verdicts) {
+std::vector<Route> MemoryTable::route(Position position, const Batch& batch, RowSpan rows,
+                                      std::span<const Verdict> verdicts) {
   const auto times = batch.columns[shape_.time].as<int64_t>();
   std::vector<Route> routes = split(times, rows);
   count_strays(times, routes.front().rows, verdicts);
@@ -113,122 +114,21 @@ std::vector<MemoryTable::Route> MemoryTable::route(Position position, const Batc
   return routes;
 }
 
-// Decides the rows of one batch. Rows with one key have one time and so one route, where they are in order.
-class MemoryTable::Admission {
- public:
-  Admission(MemoryTable& table, const Batch& batch, std::span<Verdict> verdicts)
-      : table_(table),
-        key_(table.shape_.key),
-        batch_(batch),
-        hashes_(hash_rows(batch, key_)),
-        verdicts_(verdicts) {}
-
-  void prepare(const Route& route) {
-    IdentitySet& set = route.slice->identity(key_, route.rows.size(), table_.expected_rows(*route.slice));
-    for (size_t i = 0; i < std::min(kPrefetchRows, route.rows.size()); ++i)
-      set.prefetch(tag_of(route.rows[i]));
-  }
-
-  // Leaves only the new rows in the route.
-  void decide(Route& route) {
-    IdentitySet& set = route.slice->identity(key_, 0, 0);
-    Held held{*route.slice, route.rows};
-    const TagFilter* filter = route.slice == &table_.strays_ ? nullptr : &stray_filter(*route.slice);
-    const size_t size = route.slice->size();
-    const std::span<uint32_t> rows = route.rows;
-    size_t inserted = 0;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      if (i + kPrefetchRows < rows.size()) set.prefetch(tag_of(rows[i + kPrefetchRows]));
-      const uint32_t row = rows[i];
-      const IdentitySet::Tag tag = tag_of(row);
-      IdentitySet::Slot& slot = set.probe(tag, [&](uint32_t other) { return judge(row, held, other); });
-      if (slot.taken() || (filter != nullptr && filter->may_hold(tag) && judge_by_strays(row))) continue;
-      if (verdicts_[row] != Verdict::kInserted) continue;
-      slot = {tag, static_cast<uint32_t>(size + inserted)};
-      rows[inserted++] = row;
-    }
-    route.rows.resize(inserted);
-    route.slice->note_entered(inserted);
-  }
-
- private:
-  static constexpr size_t kPrefetchRows = 32;
-
-  // A slice's rows, followed by those of this batch that are about to join them.
-  struct Held {
-    const Slice& slice;
-    RowSpan joining;
-    std::optional<Batch> rows;
-  };
-
-  IdentitySet::Tag tag_of(uint32_t row) const { return IdentitySet::tag_of(hashes_[row]); }
-
-  // If `row` has the key of the held row `other`, gives it its verdict.
-  [[gnu::noinline]] bool judge(uint32_t row, Held& held, size_t other) {
-    const bool stored = other < held.slice.size();
-    if (stored && !held.rows) held.rows = held.slice.all_rows();
-    const Batch& rows = stored ? *held.rows : batch_;
-    if (!stored) other = held.joining[other - held.slice.size()];
-    for (const Column& column : rows.columns) {
-      __builtin_prefetch(column.values.data() + other * column.type.width());
-      if (!column.nulls.empty()) __builtin_prefetch(column.nulls.data() + other);
-    }
-    for (const uint32_t column : key_) {
-      if (compare_values(batch_.columns[column], row, rows.columns[column], other) != 0) return false;
-    }
-    verdicts_[row] = compare_records(batch_, row, rows, other);
-    return true;
-  }
-
-  [[gnu::noinline]] bool judge_by_strays(uint32_t row) {
-    Held held{table_.strays_};
-    return table_.strays_.identity(key_, 0, 0)
-        .probe(tag_of(row), [&](uint32_t other) { return judge(row, held, other); })
-        .taken();
-  }
-
-  // No stray joins a period that has a slice, so this is worked out once.
-  const TagFilter& stray_filter(Slice& slice) const {
-    if (slice.stray_filter) return *slice.stray_filter;
-    const Batch strays = table_.strays_.all_rows();
-    TagFilter& filter = slice.stray_filter.emplace();
-    for (const uint64_t hash :
-         hash_rows(strays.take(rows_within(strays.columns[table_.shape_.time], slice.time())), key_)) {
-      filter.add(IdentitySet::tag_of(hash));
-    }
-    return filter;
-  }
-
-  MemoryTable& table_;
-  std::span<const uint32_t> key_;
-  const Batch& batch_;
-
-  std::vector<uint64_t> hashes_;
-
-  std::span<Verdict> verdicts_;
-};
-
 void MemoryTable::admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
   std::vector<Route> routes = route(position, batch, consecutive(batch.rows), verdicts);
   std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
-  // The strays come last, since the other routes search them.
-  std::ranges::reverse(routes);
-  Admission admission(*this, batch, verdicts);
-  for (const Route& route : routes) admission.prepare(route);
+  check_identity(batch, shape_, routes, strays_, verdicts);
   Rows inserted;
   inserted.reserve(batch.rows);
-  for (Route& route : routes) {
-    admission.decide(route);
-    inserted.insert(inserted.end(), route.rows.begin(), route.rows.end());
-  }
+  for (const Route& route : routes) inserted.insert(inserted.end(), route.rows.begin(), route.rows.end());
 
   // Gathered once, while in cache, so that each slice gets one range.
   const Batch& grouped = admitted_.emplace_back(position, batch.take(inserted)).second;
   size_t done = 0;
   for (const Route& route : routes) {
     if (route.rows.empty()) continue;
-    route.slice->append(position, grouped, consecutive(route.rows.size(), done), expected_rows(*route.slice));
+    route.slice->append(position, grouped, consecutive(route.rows.size(), done));
     route.slice->touched = now;
     done += route.rows.size();
   }
@@ -236,7 +136,7 @@ void MemoryTable::admit(Position position, const Batch& batch, std::span<Verdict
 
 void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, Instant now) {
   for (const Route& route : route(position, batch, rows, {})) {
-    route.slice->append(position, batch, route.rows, expected_rows(*route.slice));
+    route.slice->append(position, batch, route.rows);
     route.slice->touched = now;
   }
 }
@@ -265,7 +165,7 @@ void MemoryTable::discard_staged() {
 }
 
 void MemoryTable::restore_strays(const Batch& batch) {
-  strays_.append(0, batch, consecutive(batch.rows), 0);
+  strays_.append(0, batch, consecutive(batch.rows));
   strays_.commit(0, {});
 }
 
@@ -274,14 +174,14 @@ void MemoryTable::release(TimeRange time, size_t rows, const Commit& flushed_at)
   if ((*slice)->size() == rows) {
     slices_.erase(slice);
   } else {
-    (*slice)->retain({}, rows, shape_.types, flushed_at);
+    (*slice)->retain({}, rows, flushed_at);
   }
   stray_counts_.clear();
 }
 
 void MemoryTable::release_strays(size_t rows, Rows carried) {
   if (carried.size() == rows) return;
-  strays_.retain(std::move(carried), rows, shape_.types, {});
+  strays_.retain(std::move(carried), rows, {});
   stray_counts_.clear();
 }
 

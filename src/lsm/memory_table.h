@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "lsm/slice.h"
+#include "lsm/admission.h"
 #include "lsm/tuning.h"
 
 namespace millrace::lsm {
@@ -45,14 +45,6 @@ class MemoryTable {
   void release_strays(size_t rows, Rows carried);
 
  private:
-  // The rows of one call that belong to one slice.
-  struct Route {
-    Slice* slice;
-    Rows rows;
-  };
-
-  class Admission;
-
   Slice* slice_at(Timestamp time) const;
   // `verdicts` is empty if every row is to be inserted.
   std::vector<Route> route(Position position, const Batch& batch, RowSpan rows,
@@ -60,7 +52,6 @@ class MemoryTable {
   std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
   void count_strays(std::span<const int64_t> times, RowSpan rows, std::span<const Verdict> verdicts);
   bool open_ripe_slices();
-  size_t expected_rows(const Slice& slice) const { return &slice == &strays_ ? 0 : expected_rows_; }
 
   Shape shape_;
   const Tuning& tuning_;
@@ -69,7 +60,6 @@ class MemoryTable {
   std::vector<std::pair<Position, Batch>> admitted_;           // Until taken or committed.
   boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
   std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
-  size_t expected_rows_ = 0;                                   // In a slice, going by the last ones.
 };
 
 }  // namespace millrace::lsm

@@ -22,15 +22,16 @@ void Merge::Input::read_block(const Merge& merge) {
   Batch rows = reader_.read(*page_, block_++, merge.all_columns_, merge.shape_.types);
   if (merge.trims_) rows = rows.take(rows_within(rows.columns[merge.shape_.time], merge.kept_));
   Batch keys = project(rows, merge.order_);
-  blocks_.push_back({std::move(rows), std::move(keys)});
+  blocks_.push_back(std::make_shared<Block>(Block{std::move(rows), std::move(keys)}));
 }
 
-void Merge::Input::drain(const Input* limit, BatchBuilder& out) {
+void Merge::Input::drain(const Input* limit, std::vector<Piece>& out) {
   for (; !blocks_.empty(); blocks_.pop_front()) {
-    Block& block = blocks_.front();
+    const Block& block = *blocks_.front();
     const size_t end = limit == nullptr ? block.rows.rows
                                         : count_through(block.keys, limit->next_keys(), limit->next_block());
-    out.append(block.rows, std::exchange(block.drained, end), end);
+    if (end > drained_) out.push_back({blocks_.front(), drained_, end});
+    drained_ = end < block.rows.rows ? end : 0;
     if (end < block.rows.rows) return;
   }
 }
@@ -40,7 +41,7 @@ Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape 
       order_(shape_.order()),
       all_columns_(consecutive(shape_.types.size())),
       kept_{cutoff},
-      block_rows_(output->folder->storage().tuning.block_rows),
+
       inputs_(inputs.begin(), inputs.end()),
       writer_(std::move(output), shape_) {
   for (const ComponentPtr& input : inputs) trims_ |= input->info.extent.begin < cutoff;
@@ -63,11 +64,17 @@ bool Merge::step() {
   Input* next = next_input();
   for (size_t blocks = 0; next != nullptr && blocks < kStepBlocks; ++blocks, next = next_input())
     next->read_block(*this);
-  BatchBuilder ready(shape_.types);
-  ready.reserve(2 * kStepBlocks * block_rows_);
-  for (Input& input : inputs_) input.drain(next, ready);
-  const Batch rows = ready.view();
-  writer_.add(rows, sorted_by(rows, order_));
+  std::vector<Piece> pieces;
+  for (Input& input : inputs_) input.drain(next, pieces);
+  size_t rows = 0;
+  for (const Piece& piece : pieces) rows += piece.end - piece.begin;
+  writer_.add({rows, [&](uint32_t column) {
+                 ColumnBuilder all(shape_.types[column]);
+                 all.reserve(rows);
+                 for (const Piece& piece : pieces)
+                   all.append(piece.block->rows.columns[column], piece.begin, piece.end);
+                 return all.view();
+               }});
   return next != nullptr;
 }
 

@@ -19,6 +19,17 @@ class Merge {
   ComponentPtr finish() { return writer_.finish(); }
 
  private:
+  struct Block {
+    Batch rows;
+    Batch keys;
+  };
+
+  struct Piece {
+    std::shared_ptr<const Block> block;
+    size_t begin;
+    size_t end;
+  };
+
   class Input {
    public:
     explicit Input(ComponentPtr component) : reader_(std::move(component)) {}
@@ -28,22 +39,17 @@ class Merge {
     const Batch& next_keys() const { return page_->first_keys; }
     size_t next_block() const { return block_; }
     void read_block(const Merge& merge);
-    // Moves the rows that have been read to `out`: those up to the next key of `limit`, if there is one.
-    void drain(const Input* limit, BatchBuilder& out);
+    // Hands over the rows that have been read: those up to the next key of `limit`, if there is one.
+    void drain(const Input* limit, std::vector<Piece>& out);
 
    private:
-    struct Block {
-      Batch rows;
-      Batch keys;
-      size_t drained = 0;
-    };
-
     ComponentReader reader_;
     std::shared_ptr<const Index> root_;
     std::shared_ptr<const Index> page_;
     size_t pages_read_ = 0;
     size_t block_ = 0;
-    std::deque<Block> blocks_;
+    std::deque<std::shared_ptr<const Block>> blocks_;
+    size_t drained_ = 0;  // Of the first.
   };
 
   Input* next_input();
@@ -53,7 +59,7 @@ class Merge {
   std::vector<uint32_t> all_columns_;
   TimeRange kept_;
   bool trims_ = false;
-  size_t block_rows_;
+
   std::vector<Input> inputs_;
   ComponentWriter writer_;
 };

@@ -12,34 +12,42 @@ struct Scan {
   ScanSpec spec;
 };
 
-TimeRange extent_within(const SliceView& slice, const Column& times, TimeRange within) {
-  return slice.stray ? extent_of(times, within) : intersection(slice.time, within);
+// Covers the times in `within` of the slice's rows from `first` on.
+TimeRange extent_within(const SliceView& slice, size_t first, uint32_t time_column, TimeRange within) {
+  if (!slice.has_strays()) return intersection(slice.time, within);
+  TimeRange extent = kNoTime;
+  for (size_t end; first < slice.size(); first = end) {
+    end = slice.rows.chunk_end(first);
+    extent = hull(extent, extent_of(slice.rows.read(time_column, first, end), within));
+  }
+  return extent;
 }
 
 class SliceCursor final : public Cursor {
  public:
-  // `exact` says that `extent` covers all of `rows`, not just the wanted ones.
-  SliceCursor(Batch rows, Column times, TimeRange extent, bool exact)
-      : rows_(std::move(rows)), times_(std::move(times)), extent_(extent), exact_(exact) {}
+  SliceCursor(std::shared_ptr<const Scan> scan, SliceView slice, size_t first, TimeRange extent)
+      : scan_(std::move(scan)), slice_(std::move(slice)), done_(first), extent_(extent) {}
 
   TimeRange extent() const override { return extent_; }
 
   std::optional<Batch> next() override {
-    if (done_ == rows_.rows) return std::nullopt;
-    const size_t end = std::min(rows_.rows, done_ + kBatchRowsMax);
-    const size_t begin = std::exchange(done_, end);
-    Batch batch = rows_.slice(begin, end);
-    if (exact_) return batch;
-    const Rows selected = rows_within(times_.slice(begin, end), extent_);
-    return selected.size() == batch.rows ? batch : batch.take(selected);
+    const PackedRows::View& rows = slice_.rows;
+    while (done_ < rows.size()) {
+      const size_t begin = std::exchange(done_, rows.chunk_end(done_));
+      if (covers(scan_->spec.time, slice_.time)) return rows.read(scan_->spec.columns, begin, done_);
+      const Rows selected = rows_within(rows.read(scan_->shape.time, begin, done_), extent_);
+      if (selected.empty()) continue;
+      Batch batch = rows.read(scan_->spec.columns, begin, done_);
+      return selected.size() == batch.rows ? batch : batch.take(selected);
+    }
+    return std::nullopt;
   }
 
  private:
-  Batch rows_;
-  Column times_;
+  std::shared_ptr<const Scan> scan_;
+  SliceView slice_;
+  size_t done_;
   TimeRange extent_;
-  bool exact_;
-  size_t done_ = 0;
 };
 
 class ComponentCursor final : public Cursor {
@@ -121,8 +129,7 @@ std::optional<TimeRange> Snapshot::extent(TimeRange within) const {
   within.begin = std::max(within.begin, state_->cutoff);
   TimeRange all = kNoTime;
   const auto include = [&all](TimeRange part) { all = is_empty(part) ? all : hull(all, part); };
-  for (const SliceView& slice : state_->slices)
-    include(extent_within(slice, slice.borrowed.columns[state_->shape.time], within));
+  for (const SliceView& slice : state_->slices) include(extent_within(slice, 0, state_->shape.time, within));
   for (const ComponentPtr& component : *state_->components)
     include(intersection(component->info.extent, within));
   return is_empty(all) ? std::nullopt : std::optional(all);
@@ -144,21 +151,18 @@ std::vector<std::unique_ptr<Cursor>> Snapshot::scan(const ScanSpec& spec) const 
   }
   invariant(!spec.after || can_scan_after(*spec.after, spec.time), "the rows after a position are in memory");
   const TimeRange time = intersection(spec.time, {state_->cutoff});
+  const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec});
+  scan->spec.time = time;
 
   for (const SliceView& slice : state_->slices) {
     const size_t first = spec.after ? slice.first_after(*spec.after) : 0;
     if (first == slice.size() || !slice.time.overlaps(time)) continue;
-    Column times = slice.column(state_->shape.time, first);
-    const TimeRange extent = extent_within(slice, times, time);
+    const TimeRange extent = extent_within(slice, first, state_->shape.time, time);
     if (is_empty(extent)) continue;
-    Batch rows{.rows = slice.size() - first};
-    for (const uint32_t column : spec.columns) rows.columns.push_back(slice.column(column, first));
-    cursors.push_back(
-        std::make_unique<SliceCursor>(std::move(rows), std::move(times), extent, covers(time, slice.time)));
+
+    cursors.push_back(std::make_unique<SliceCursor>(scan, slice, first, extent));
   }
   if (!spec.after) {
-    const auto scan = std::make_shared<Scan>(Scan{state_->shape, spec});
-    scan->spec.time = time;
     for (const ComponentPtr& component : *state_->components) {
       if (!is_empty(intersection(component->info.extent, time)))
         cursors.push_back(std::make_unique<ComponentCursor>(scan, component));

@@ -22,14 +22,6 @@ constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column
 constexpr size_t kStrayBytesMax = size_t{64} << 20;
 constexpr size_t kFlushSlicesMax = 16;
 
-// Job is a SliceFlush or a Merge.
-template <class Job>
-Task<ComponentPtr> run_steps(Runtime& runtime, Priority priority, std::shared_ptr<Job> job) {
-  while (co_await offload(runtime, priority, [job] { return job->step(); })) {
-  }
-  co_return co_await offload(runtime, priority, [job] { return job->finish(); });
-}
-
 }  // namespace
 
 struct Upkeep::FlushPlan {
@@ -152,10 +144,13 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   FlushPlan plan = plan_flush(to_free_memory);
   Store& store = contents_.store();
   Store::Edit edit{.cutoff = contents_.cutoff()};
-  const auto write = [&](Batch rows, Position last_position) -> Task<> {
-    auto job = std::make_shared<SliceFlush>(
-        std::move(rows), store.new_component(store.generation() + 1, last_position, false), plan.shape);
-    edit.added.push_back(co_await run_steps(runtime_, Priority::kFlush, std::move(job)));
+  const auto write = [&](RowSource rows, Position last_position) -> Task<> {
+    const auto writer = std::make_shared<ComponentWriter>(
+        store.new_component(store.generation() + 1, last_position, false), plan.shape);
+    edit.added.push_back(co_await offload(runtime_, Priority::kFlush, [writer, rows = std::move(rows)] {
+      writer->add(rows);
+      return writer->finish();
+    }));
   };
 
   StraySplit strays = co_await offload(
@@ -165,11 +160,13 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
       });
   // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
   if (strays.written.rows > 0)
-    co_await write(std::move(strays.written),
+    co_await write(RowSource::of(std::move(strays.written)),
                    strays.last_written > 0 ? strays.last_written : plan.at.position);
   for (const SliceView& slice : plan.slices) {
-    if (slice.size() > 0 && slice.time.end > edit.cutoff)
-      co_await write(slice.batch(), slice.position_of(slice.size() - 1));
+    for (size_t begin = 0; begin < slice.size() && slice.time.end > edit.cutoff; begin += kFlushRowsMax) {
+      const size_t end = std::min(slice.size(), begin + kFlushRowsMax);
+      co_await write(source_of(slice, begin, end), slice.position_of(end - 1));
+    }
   }
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
@@ -247,7 +244,9 @@ Task<> Upkeep::run_merge(Components inputs) {
   Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
   auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
                                      contents_.memory().shape(), edit.cutoff);
-  if (ComponentPtr output = co_await run_steps(runtime_, Priority::kMerge, std::move(job)))
+  while (co_await offload(runtime_, Priority::kMerge, [job] { return job->step(); })) {
+  }
+  if (ComponentPtr output = co_await offload(runtime_, Priority::kMerge, [job] { return job->finish(); }))
     edit.added.push_back(std::move(output));
   co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];

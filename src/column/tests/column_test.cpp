@@ -5,6 +5,7 @@
 
 #include "column/encoding.h"
 #include "column/kernels.h"
+#include "column/packed.h"
 #include "column/tests/random_column.h"
 
 namespace millrace {
@@ -85,6 +86,19 @@ TEST(Encoding, SteadyReadingsTakeFewBits) {
   EXPECT_LT(bits_per_row(meters), 1.3);
   EXPECT_LT(bits_per_row(times), 9);
   EXPECT_LT(bits_per_row(volts), 6.5);
+}
+
+TEST(PackedColumn, ReturnsAllRowsOrAnyOne) {
+  for (uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const Column column = random_column(random, random_type(random), 1 + random() % 700);
+    const PackedColumn packed(column);
+    expect_identical(column, packed.unpack());
+    PackedColumn::Cell cell;
+    for (size_t row = 0; row < column.size(); ++row)
+      ASSERT_TRUE(identical_values(column, row, packed.at(row, cell), 0));
+  }
 }
 
 TEST(Batch, SurvivesTheWire) {

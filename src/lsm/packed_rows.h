@@ -1,0 +1,83 @@
+// Append-only rows that are packed, a chunk at a time, once they can no longer be taken back.
+//
+// Packing makes rows a third of the size, in pieces small enough for the allocator to reuse. It also makes
+// them no dearer to scan, since unpacking into cache costs less than reading the difference from memory.
+#pragma once
+
+#include <deque>
+
+#include "column/builder.h"
+#include "column/packed.h"
+
+namespace millrace::lsm {
+
+class PackedRows {
+ public:
+  using Chunk = std::vector<PackedColumn>;
+
+  // The first so many rows. Immutable, and safe on any thread.
+  class View {
+   public:
+    size_t size() const { return packed_rows() + tail_.rows; }
+    size_t column_count() const { return tail_.columns.size(); }
+    // The end of the chunk that holds `row`. A read within one chunk copies nothing more than it unpacks.
+    size_t chunk_end(size_t row) const { return std::min(size(), (row / chunk_rows_ + 1) * chunk_rows_); }
+    Column read(uint32_t column, size_t begin, size_t end) const;
+    Batch read(std::span<const uint32_t> columns, size_t begin, size_t end) const;
+    // `rows` ascend.
+    Batch take(RowSpan rows) const;
+
+   private:
+    friend class PackedRows;
+
+    size_t packed_rows() const { return chunks_.size() * chunk_rows_; }
+    Column read_within_chunk(uint32_t column, size_t begin, size_t end) const;
+
+    size_t chunk_rows_ = 1;
+    // Borrowed from `storage_`, since sharing each buffer would make a snapshot dear.
+    std::span<const Chunk* const> chunks_;
+    Batch tail_;
+    std::shared_ptr<const void> storage_;
+  };
+
+  // Holds one row at a time, for comparing.
+  struct Record {
+    std::vector<PackedColumn::Cell> cells;
+    Batch batch;
+    size_t row = 0;
+  };
+
+  PackedRows(std::span<const Type> types, size_t chunk_rows);
+
+  size_t size() const { return size_; }
+  size_t memory_bytes() const { return packed_bytes_ + tail_bytes_; }
+  const std::vector<Type>& types() const { return types_; }
+  size_t chunk_rows() const { return chunk_rows_; }
+
+  // `rows` ascend.
+  void append(const Batch& batch, RowSpan rows);
+  // Says that the first `rows` will never be truncated.
+  void settle(size_t rows);
+  void truncate(size_t rows);
+  void add_column(Type type);
+
+  View view(size_t rows) const;
+  // Valid until the next change.
+  void load(size_t row, Record& record) const;
+
+ private:
+  void after_change();
+
+  std::vector<Type> types_;
+  size_t chunk_rows_;
+  size_t size_ = 0;
+  size_t packed_rows_ = 0;
+  size_t packed_bytes_ = 0;
+  size_t tail_bytes_ = 0;
+  BatchBuilder tail_;
+  std::shared_ptr<std::deque<Chunk>> chunks_;
+  Buffer chunk_addresses_;                       // Other threads may not walk the deque while it grows.
+  mutable std::shared_ptr<const void> storage_;  // For views. Dropped when a buffer moves.
+};
+
+}  // namespace millrace::lsm
