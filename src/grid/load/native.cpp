@@ -172,6 +172,7 @@ void send_native(const Target& target, const std::vector<int>& feeds, const std:
     std::deque<feed::Client> clients;
     std::deque<NativeFeed> senders;
     std::vector<Task<>> tasks;
+    tasks.reserve(feeds.size());
     for (const int feed : feeds) {
       tasks.push_back(senders.emplace_back(target, native, clients.emplace_back(native.router), feed).run());
     }
