@@ -40,7 +40,7 @@ class PosixFile final : public File {
       : path_(std::move(path)), cached_(path_, mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT) {
     if (mode != OpenMode::kDirect) return;
     // A file system without O_DIRECT refuses the flag, and then writes simply go through the cache.
-    fcntl(direct_.emplace(path_, O_WRONLY).number(), F_SETFL, O_DIRECT);
+    fcntl(direct_.emplace(path_, O_RDWR).number(), F_SETFL, O_DIRECT);
   }
 
   uint64_t size() const override {
@@ -50,17 +50,20 @@ class PosixFile final : public File {
   }
 
   Bytes read(uint64_t offset, size_t size) const override {
+    // Replaying a log through the page cache would fill gigabytes of it with what is never read again.
+    const bool direct = direct_ && (offset | size) % kDirectAlignment == 0;
     Buffer buffer;
-    char* bytes = buffer.extend(size);
+    buffer.extend(size + (direct ? kDirectAlignment : 0));
+    const size_t start = direct ? -reinterpret_cast<uintptr_t>(buffer.data()) % kDirectAlignment : 0;
     size_t done = 0;
     while (done < size) {
-      const ssize_t count = pread(cached_.number(), bytes + done, size - done, offset + done);
+      const int file = (direct && done % kDirectAlignment == 0 ? *direct_ : cached_).number();
+      const ssize_t count = pread(file, buffer.data() + start + done, size - done, offset + done);
       if (count == 0) break;
       if (count < 0 && errno != EINTR) throw_io_error("read", path_);
       done += std::max<ssize_t>(count, 0);
     }
-    buffer.truncate(done);
-    return buffer.share();
+    return buffer.share().slice(start, done);
   }
 
   void write(uint64_t offset, std::string_view bytes) override {
