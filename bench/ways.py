@@ -71,6 +71,10 @@ class Ways:
             rows = (b"('" + line.replace(b",", b"','") + b"')" for line in lines[first:first + 1000])
             self.sql.execute(b"INSERT INTO readings VALUES " + b",".join(rows).replace(b"''", b"NULL"))
 
+    def insert_many(self, body: bytes) -> None:
+        rows = [[value or None for value in line.split(",")] for line in body.decode().splitlines()[1:]]
+        self.sql.cursor().executemany(f"INSERT INTO readings VALUES ({', '.join(['%s'] * len(rows[0]))})", rows)
+
     def psql(self, statement: str) -> None:
         subprocess.run(["psql", "-XAt", self.node.dsn, "-c", statement], check=True,
                        stdout=subprocess.DEVNULL)
@@ -104,6 +108,7 @@ class Ways:
             ("`COPY`, CSV", lambda body: self.copy_in("CSV HEADER", body), new_csv, csv),
             ("`COPY`, binary", lambda body: self.copy_in("BINARY", body), None, self.as_binary(csv)),
             ("`INSERT`, 1,000 rows each", self.insert, new_csv, csv),
+            ("`INSERT`, psycopg's `executemany`", self.insert_many, new_csv, csv),
         ]
         for name, send, new_record, everything in ways:
             self.sql.execute(b"DROP TABLE readings; " + self.create.encode())

@@ -77,6 +77,49 @@ def test_psycopg_goes_on_after_errors_and_resets(node: Node) -> None:
         node.connect(dbname="other")
 
 
+def test_a_batch_of_inserts_is_answered_one_by_one(node: Node) -> None:
+    meters = Meters(node, view=False)
+    insert = f"INSERT INTO {meters.table} VALUES (%s, %s, 6 / %s)"
+    with node.connect() as connection:
+        cursor = connection.cursor()
+        cursor.executemany(insert, [(meter, START, meter % 3 + 1) for meter in range(6000)])
+        assert cursor.rowcount == 6000
+        assert node.sql(f"SELECT count(*), sum(kw) FROM {meters.table}") == [(6000, 22_000)]
+        for wrong, error in [((-1, START, 0), "division by zero"), ((0, START, 2), "1 conflict"),
+                             (("x", START, 1), "bigint")]:
+            with pytest.raises(psycopg.Error, match=error):
+                cursor.executemany(insert, [(1, START, 2)] * 20 + [wrong] + [(1, START, 2)] * 20)
+        with connection.pipeline():
+            cursors = [connection.execute(*statement, prepare=True)  # type: ignore
+                       for meter in range(-3, 0)
+                       for statement in [(insert, (meter, START, 1)), (f"SELECT count(*) FROM {meters.table}",)]]
+        assert [cursor.fetchone() for cursor in cursors[1::2]] == [(6001,), (6002,), (6003,)]
+
+
+@pytest.mark.parametrize("type_name, literals", [
+    ("int", ["-7", "+7", "1.5", "1e2", "'8'", "'8'::int4", "1-2", "3000000000", "true", "NULL", "nullif(1, 2)"]),
+    ("float8", ["-0", "-0.0e1", "0.1", "1e400", "'NaN'", "'0.1'::float4", "--1\n2", "-.5e-1"]),
+    ("numeric(4,2)", ["1.005", "-0.001", "100", "1.", "'1'"]),
+    ("text", ["'it''s, ) \\'", "''", "1e2", "true", "'a'\n'b'", "E'\\n'"]),
+    ("timestamptz", ["'2020-01-01 10:00'", "'2020-01-01'::timestamp", "'2020-01-01Z'::timestamptz", "5"]),
+    ("boolean", ["TRUE", "false", "'yes'", "1"]),
+])
+def test_a_long_insert_means_what_a_short_one_does(node: Node, type_name: str, literals: list[str]) -> None:
+    node.sql(f"DROP TABLE IF EXISTS literals; CREATE TABLE literals (id int, value {type_name})")
+
+    def outcome(literal: str, padding: int) -> object:
+        with node.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+            try:
+                tag = connection.execute(f"INSERT INTO literals VALUES {' ' * padding}(1, {literal})".encode())
+            except psycopg.Error as error:
+                return str(error)
+            stored = connection.execute("SELECT value::text FROM literals; DELETE FROM literals")
+            return tag.statusmessage, stored.fetchall()
+
+    for literal in literals:
+        assert outcome(literal, 10_000) == outcome(literal, 0), literal
+
+
 def test_a_failed_copy_names_its_line_and_leaves_the_connection_usable(node: Node) -> None:
     meters = Meters(node, view=False)
     data = "".join(f"{meter},{at(0)}\n" for meter in [1, "x", *range(2, 100_000)])

@@ -14,6 +14,8 @@ constexpr size_t kShortStatementBytes = 8192;
 constexpr int kRetriesMax = 50;
 
 using ParameterTypes = std::vector<std::optional<Type>>;
+// More than one only for a batch.
+using ParameterSets = std::vector<std::vector<Column>>;
 
 // A command, with all that it refers to.
 struct Bound {
@@ -36,7 +38,8 @@ Task<Binder> make_binder(SessionState& session) {
 Task<std::shared_ptr<Bound>> bind(Runtime& runtime, Binder binder, Statement statement) {
   const auto bound = std::make_shared<Bound>(std::move(statement), std::move(binder));
   const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
-  if (bound->statement.text().size() > kShortStatementBytes) {
+  const size_t runs = 1 + bound->binder.environment.further_parameters.size();
+  if (bound->statement.text().size() * runs > kShortStatementBytes) {
     co_await offload(runtime, Priority::kIntake, work);
   } else {
     work();
@@ -90,11 +93,12 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
     if (binder.environment.parameter_types != types)
       bound = co_await bind(session.engine.runtime(), binder, statement);
     prepared.columns = std::move(bound->command.columns);
+    prepared.rows_per_execution = bound->command.rows_per_execution;
   }
   co_return prepared;
 }
 
-Task<ExecutionPtr> run(SessionState& session, Prepared prepared, std::vector<Column> parameters);
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets);
 
 Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
   const PgQuery__PrepareStmt& prepare = *statement.tree().prepare_stmt;
@@ -121,13 +125,14 @@ Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt
     parameters.push_back(
         expr::repeat(*binder.constant(*node, prepared.parameter_types[parameters.size()], "EXECUTE")));
   }
-  co_return co_await run(session, prepared, std::move(parameters));
+  co_return co_await run(session, prepared, {std::move(parameters)});
 }
 
-Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
-                                const std::vector<Column>& parameters) {
+Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, const ParameterSets& sets) {
   Binder binder = co_await make_binder(session);
-  binder.environment.parameters = as_constants(parameters);
+  binder.environment.parameters = as_constants(sets.front());
+  std::ranges::transform(std::span(sets).subspan(1),
+                         std::back_inserter(binder.environment.further_parameters), as_constants);
   const std::shared_ptr<Bound> bound =
       co_await bind(session.engine.runtime(), std::move(binder), prepared.statement);
   if (prepared.columns && !same_types(*prepared.columns, bound->command.columns.value_or(Schema()))) {
@@ -136,7 +141,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   co_return co_await bound->command.run(session);
 }
 
-Task<ExecutionPtr> run(SessionState& session, Prepared prepared, std::vector<Column> parameters) {
+Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets) {
   const Node& node = prepared.statement.tree();
   if (std::optional<Command> command = session_command(session, node))
     co_return co_await command->run(session);
@@ -146,11 +151,17 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, std::vector<Col
     co_return co_await run_execute(session, *node.execute_stmt);
   for (int retries = 0;; ++retries) {
     try {
-      co_return co_await bind_and_run(session, prepared, parameters);
+      co_return co_await bind_and_run(session, prepared, sets);
     } catch (const Error& error) {
       if (!error.is(sqlstate::kChangedMeanwhile) || retries == kRetriesMax) throw;
     }
   }
+}
+
+Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
+  Runtime& runtime = session.engine.runtime();
+  runtime.metrics()["sql_statements_total"] += std::ssize(sets);
+  return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)));
 }
 
 }  // namespace
@@ -165,9 +176,12 @@ Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_ty
 }
 
 Task<ExecutionPtr> Session::execute(Prepared prepared, std::vector<Column> parameters) {
-  Runtime& runtime = state_->engine.runtime();
-  ++runtime.metrics()["sql_statements_total"];
-  return within(runtime, state_->deadline(), run(*state_, std::move(prepared), std::move(parameters)));
+  return start(*state_, std::move(prepared), {std::move(parameters)});
+}
+
+Task<> Session::execute_batch(Prepared prepared, ParameterSets parameter_sets) {
+  invariant(prepared.rows_per_execution.has_value(), "only a plain INSERT runs as a batch");
+  co_await start(*state_, std::move(prepared), std::move(parameter_sets));
 }
 
 Task<ExecutionPtr> Session::execute(Statement statement) {

@@ -16,7 +16,9 @@ class Service;
 struct Prepared {
   Statement statement;
   std::vector<Type> parameter_types;
-  std::optional<Schema> columns;        // Only if running it gives Execution::Kind::kRows.
+  std::optional<Schema> columns;  // Only if running it gives Execution::Kind::kRows.
+  // Only for an INSERT of VALUES that reads no table, which Session::execute_batch() can run.
+  std::optional<size_t> rows_per_execution;
   std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
 };
 
@@ -37,6 +39,8 @@ class Session {
   // Each parameter is a column of one row, of the prepared type. Fails if the result's columns have changed
   // since it was prepared.
   Task<std::unique_ptr<Execution>> execute(Prepared prepared, std::vector<Column> parameters);
+  // Runs an INSERT once for each set of parameters, as one write, and so with one wait for its commit.
+  Task<> execute_batch(Prepared prepared, std::vector<std::vector<Column>> parameter_sets);
   // Without parameters.
   Task<std::unique_ptr<Execution>> execute(Statement statement);
 

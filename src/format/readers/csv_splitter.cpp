@@ -10,15 +10,15 @@ namespace {
 
 bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_space); }
 
-// The candidate that the header has most of, outside quotes.
+// The candidate that the first line has most of, outside quotes.
 char detect_delimiter(std::string_view text) {
   constexpr std::string_view kCandidates = ",;\t|";
   std::array<size_t, kCandidates.size()> counts{};
   bool quoted = false;
   for (const char c : text) {
     if (c == '"') quoted = !quoted;
-    if (quoted) continue;
     if (c == '\n' || c == '\r') break;
+    if (quoted) continue;
     if (const size_t which = kCandidates.find(c); which != std::string_view::npos) ++counts[which];
   }
   return kCandidates[std::ranges::max_element(counts) - counts.begin()];

@@ -85,10 +85,13 @@ class RecordReader::Impl {
     const bool sure = last_ || rest().size() > kRecordBytesMax;
     if (rest().size() < 4 && !sure) return false;
     refuse_other_encodings(rest());
-    if (rest().starts_with(kByteOrderMark)) taken_ += kByteOrderMark.size();
-    const auto syntax = options_.syntax == Syntax::kDetect ? detect_syntax(rest(), sure) : options_.syntax;
-    if (syntax) splitter_ = make_splitter(*syntax);
-    return syntax.has_value();
+    const size_t mark = rest().starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+    const auto syntax =
+        options_.syntax == Syntax::kDetect ? detect_syntax(rest().substr(mark), sure) : options_.syntax;
+    if (!syntax) return false;
+    taken_ += mark;
+    splitter_ = make_splitter(*syntax);
+    return true;
   }
 
   std::unique_ptr<Splitter> make_splitter(Syntax syntax) {

@@ -128,6 +128,11 @@ TEST(RecordReader, QuotesHoldDelimitersAndLineBreaks) {
             R"(1:[1,null,"a,\"b\"\nc"] 2:[2,null,""] 3:[3,null,"5\" disk"])");
 }
 
+TEST(RecordReader, OnlyTheHeaderChoosesTheDelimiter) {
+  EXPECT_EQ(read(open_options(Syntax::kCsv), "meter_id;5\" disk\n1;a\",b,c\n"),
+            R"(1:[1,null,null,{"5\" disk": "a\",b,c"}])");
+}
+
 TEST(RecordReader, ErrorsNameTheLineAndTheCause) {
   const std::pair<std::string, std::string_view> cases[] = {
       {"meter_id,note\n1,\"a\nb\"\n\nx,c\n",

@@ -21,6 +21,8 @@ struct Environment {
   expr::Context context;
   // The values of $1 and so on; or none, while the statement is only being described.
   std::optional<std::vector<Expr>> parameters;
+  // For an INSERT that is run as a batch: the values for each further run.
+  std::vector<std::vector<Expr>> further_parameters;
   // While it is described: their types, as far as they are known.
   std::vector<std::optional<Type>> parameter_types;
 

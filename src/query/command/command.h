@@ -47,6 +47,7 @@ struct Command {
   std::optional<Schema> columns;
   // Called at most once, while the statement's tree and the Binder live.
   std::move_only_function<Task<ExecutionPtr>(SessionState&)> run;
+  std::optional<size_t> rows_per_execution;  // See Prepared.
 };
 
 // A command that has ended.

@@ -16,6 +16,14 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
 
+// Nothing unless all that varies with the parameters is in the plan's list of VALUES.
+std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, const Plan& plan) {
+  const size_t rows = insert.select_stmt->select_stmt->n_values_lists;
+  const auto projects = [](const Op& op) { return std::holds_alternative<Project>(op); };
+  if (rows == 0 || !plan.scalars.empty() || !std::ranges::all_of(plan.ops, projects)) return std::nullopt;
+  return rows;
+}
+
 Task<ExecutionPtr> change_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
                                bool deletes) {
   session.check_writable();
@@ -109,9 +117,19 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   refuse_if(insert.n_returning_list > 0, "RETURNING");
   const Target target(binder, *insert.relation);
   Plan plan = bind_insert(binder, insert, target.columns());
-  return {{}, [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
+  const std::optional<size_t> rows = count_plain_values(insert, plan);
+  for (std::vector<Expr>& parameters : binder.environment.further_parameters) {
+    binder.environment.parameters = std::move(parameters);
+    binder.copied_nodes = 0;
+    Plan more = bind_insert(binder, insert, target.columns());
+    std::ranges::move(std::get<Values>(more.source).rows,
+                      std::back_inserter(std::get<Values>(plan.source).rows));
+  }
+  return {{},
+          [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
             return insert_rows(session, target, std::move(plan), traits);
-          }};
+          },
+          rows};
 }
 
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {

@@ -9,6 +9,7 @@
 #include "server/http/call.h"
 #include "server/input_charge.h"
 #include "server/parse_sql.h"
+#include "server/plain_insert.h"
 #include "server/running.h"
 
 namespace millrace::server::http {
@@ -38,14 +39,11 @@ class SqlCall {
   explicit SqlCall(const Call& call)
       : call_(call), session_(call.services.queries, call.user), body_(call.connection, {}) {}
 
-  Task<> run(std::vector<query::Statement> statements) {
-    if (statements.empty()) throw Error("42601", "the body has no SQL statement");
-    for (const query::Statement& statement : std::span(statements).first(statements.size() - 1)) {
-      const auto execution = co_await start(statement);
-      while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {
-      }
-    }
-    const auto execution = co_await start(statements.back());
+  Task<> run(std::string sql) {
+    std::unique_ptr<Execution> execution =
+        co_await watched(try_plain_insert(call_.services.runtime, session_, sql));
+    if (!execution)
+      execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql)));
     const std::optional<Error> error = co_await failure_of(write_result(*execution));
     if (!error) co_return co_await body_.finish();
     if (!call_.connection.has_responded()) throw Error(*error);
@@ -64,6 +62,17 @@ class SqlCall {
       if (!co_await wake.wait_for(1s) && call_.connection.socket().hung_up()) throw Disconnected();
     }
     co_return running.take();
+  }
+
+  // Runs the others to their ends first.
+  Task<std::unique_ptr<Execution>> start_last(std::vector<query::Statement> statements) {
+    if (statements.empty()) throw Error("42601", "the body has no SQL statement");
+    for (const query::Statement& statement : std::span(statements).first(statements.size() - 1)) {
+      const auto execution = co_await start(statement);
+      while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {
+      }
+    }
+    co_return co_await start(statements.back());
   }
 
   Task<std::unique_ptr<Execution>> start(query::Statement statement) {
@@ -118,7 +127,7 @@ Task<> post_sql(const Call& call) {
   InputCharge charge(call.services.runtime);
   std::string sql = co_await read_sql(call.connection, charge);
   SqlCall statements(call);
-  co_await statements.run(co_await parse_sql(call.services.runtime, std::move(sql)));
+  co_await statements.run(std::move(sql));
 }
 
 }  // namespace millrace::server::http

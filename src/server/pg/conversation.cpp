@@ -3,6 +3,7 @@
 #include "server/parse_sql.h"
 #include "server/pg/catalog_dialect.h"
 #include "server/pg/types.h"
+#include "server/plain_insert.h"
 
 namespace millrace::server::pg {
 namespace {
@@ -18,6 +19,7 @@ constexpr char kFlush = 'H';
 constexpr char kSync = 'S';
 constexpr char kFunctionCall = 'F';
 constexpr char kTerminate = 'X';
+constexpr std::string_view kOfBatch = "BDE";
 constexpr std::string_view kOfCopy = "dcf";
 constexpr std::string_view kKnown = "QPBDECHSFXdcf";
 }  // namespace from_client
@@ -55,7 +57,7 @@ Task<> Conversation::run() {
   co_await wire_.flush();
   bool skipping = false;  // After an error in the extended protocol, everything up to Sync is dropped.
   while (true) {
-    const Message message = co_await wire_.read();
+    const Message message = co_await next_message();
     const char type = message.type();
     if (type == kTerminate) co_return;
     if (!kKnown.contains(type))
@@ -64,19 +66,30 @@ Task<> Conversation::run() {
     if (kOfCopy.contains(type) || (skipping && type != kSync)) continue;
 
     runner_.forget_cancel();
-    const std::optional<Error> error = co_await failure_of(handle(message));
+    std::optional<Error> error = co_await failure_of(handle(message));
+    if (error && !inserts_.empty()) error = (co_await failure_of(inserts_.run())).value_or(*error);
     if (error && wire_.broken()) throw Error(*error);
     runner_.send_warnings();
     if (error) wire_.send_error(*error, "ERROR");
     const bool ends_turn = type == kQuery || type == kSync || type == kFunctionCall;
     skipping = error && !ends_turn;
     if (ends_turn) report_ready();
-    if (ends_turn || error || type == kFlush || wire_.should_flush()) co_await wire_.flush();
+    if (ends_turn || error || type == kFlush || (wire_.should_flush() && inserts_.empty()))
+      co_await wire_.flush();
   }
+}
+
+// INSERTs are put off only while more messages are at hand. Then it is as if the client had asked for its
+// answers.
+Task<Message> Conversation::next_message() {
+  if (inserts_.empty()) co_return co_await wire_.read();
+  const Message flush(from_client::kFlush, "");
+  co_return inserts_.full() ? flush : wire_.take_buffered().value_or(flush);
 }
 
 Task<> Conversation::handle(Message message) {
   using namespace from_client;
+  if (!inserts_.empty() && !kOfBatch.contains(message.type())) co_await inserts_.run();
   switch (message.type()) {
     case kQuery:
       co_return co_await run_simple(message.text());
@@ -102,6 +115,10 @@ Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {
+  if (auto inserted = co_await runner_.guarded(try_plain_insert(runtime_, session_, sql))) {
+    Portal portal{.execution = std::move(inserted)};
+    co_return co_await runner_.run(portal, 0);
+  }
   const std::vector<query::Statement> statements = co_await statements_of(sql);
   if (statements.empty()) wire_.send('I');
   for (const query::Statement& statement : statements) {
@@ -187,6 +204,12 @@ Task<> Conversation::execute(Message message) {
   const std::string name(message.text());
   const auto rows_max = message.number<int32_t>();
   Portal& running = portal(name);
+  if (!inserts_.empty() && !inserts_.accepts(running)) co_await inserts_.run();
+  if (inserts_.accepts(running)) {
+    inserts_.add(running);
+    portals_.erase(name);
+    co_return;
+  }
   if (running.prepared.statement.text().empty()) {
     wire_.send('I');
     co_return;

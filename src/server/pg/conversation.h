@@ -1,7 +1,7 @@
 // One client that has logged in: the simple and the extended query protocols.
 #pragma once
 
-#include "server/pg/runner.h"
+#include "server/pg/insert_batch.h"
 
 namespace millrace::server::pg {
 
@@ -20,6 +20,7 @@ class Conversation {
  private:
   static constexpr size_t kNamesMax = 10'000;  // Of statements, and of portals.
 
+  Task<Message> next_message();
   Task<> handle(Message message);
   Task<std::vector<query::Statement>> statements_of(std::string_view sql);
   Task<> run_simple(std::string_view sql);
@@ -37,6 +38,7 @@ class Conversation {
   Wire& wire_;
   query::Session session_;
   Runner runner_;
+  InsertBatch inserts_{wire_, session_, runner_};
   std::optional<query::Prepared> unnamed_;
   std::map<std::string, Portal> portals_;
 };

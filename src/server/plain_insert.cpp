@@ -1,0 +1,142 @@
+#include "server/plain_insert.h"
+
+#include <absl/strings/match.h>
+#include <re2/re2.h>
+
+#include "base/async.h"
+#include "format/parse.h"
+#include "format/scan.h"
+#include "server/pg/types.h"
+
+namespace millrace::server {
+namespace {
+
+constexpr size_t kBytesMin = 2048;
+
+class Inserted final : public query::Execution {
+ public:
+  explicit Inserted(std::string tag) : tag_(std::move(tag)) {}
+
+  Kind kind() const override { return Kind::kCommand; }
+  std::string tag() const override { return tag_; }
+
+ private:
+  std::string tag_;
+};
+
+// Reads "(1, 'a'), (2, NULL);". It takes only literals that mean for their column what the same text means in
+// a COPY, and throws at anything else.
+class TupleReader {
+ public:
+  TupleReader(std::string_view text, const Schema& columns, const format::Options& options)
+      : rest_(text), columns_(columns), rows_(types_of(columns)) {
+    for (const Field& column : columns) parsers_.emplace_back(column.type, options);
+  }
+
+  Batch read() {
+    do {
+      for (size_t column = 0; column < columns_.size(); ++column) {
+        require(take(column == 0 ? "(" : ","));
+        read_value(column);
+      }
+      require(take(")"));
+    } while (take(","));
+    take(";");
+    require(format::trim(rest_).empty());
+    return rows_.view();
+  }
+
+ private:
+  static void require(bool holds) {
+    if (!holds) throw Error(sqlstate::kUnsupported, "not a plain INSERT");
+  }
+
+  // Whatever follows a value must be punctuation, so a longer word is never taken for this one.
+  bool take(std::string_view word) {
+    while (!rest_.empty() && rest_.front() != '\v' && format::is_space(rest_.front())) rest_.remove_prefix(1);
+    const bool found = absl::StartsWithIgnoreCase(format::to_absl(rest_), format::to_absl(word));
+    if (found) rest_.remove_prefix(word.size());
+    return found;
+  }
+
+  void read_value(size_t column) {
+    const Type type = columns_[column].type;
+    ColumnBuilder& out = rows_[column];
+    if (take("'")) {
+      parsers_[column].append(take_string(), out);
+      require(!take("::") || take(pg::wire_type_of(type).name));
+    } else if (take("null")) {
+      require(!columns_[column].not_null);
+      out.add_null();
+    } else if (type.id == TypeId::kBoolean) {
+      const bool truth = take("true");
+      require(truth || take("false"));
+      out.add<uint8_t>(truth);
+    } else {
+      require(type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble);
+      parsers_[column].append(take_number(), out);
+    }
+  }
+
+  std::string_view take_string() {
+    string_.clear();
+    while (true) {
+      const size_t quote = rest_.find('\'');
+      require(quote != std::string_view::npos);
+      const bool doubled = rest_.substr(quote).starts_with("''");
+      string_ += rest_.substr(0, doubled ? quote + 1 : quote);
+      rest_.remove_prefix(doubled ? quote + 2 : quote + 1);
+      if (!doubled) return string_;
+    }
+  }
+
+  std::string_view take_number() {
+    size_t size = 0;
+    const auto in_number = [](char c) {
+      return format::is_digit(c) || c == '.' || c == '-' || c == '+' || c == 'e';
+    };
+    while (size < rest_.size() && in_number(rest_[size])) ++size;
+    const std::string_view number = std::exchange(rest_, rest_.substr(size)).substr(0, size);
+    // SQL's literals have no negative zero.
+    const bool zero = number.starts_with('-') && number.find_first_of("123456789") >= number.find('e');
+    require(!number.starts_with("--") && !number.starts_with("-+"));
+    return zero ? number.substr(1) : number;
+  }
+
+  std::string_view rest_;
+  const Schema& columns_;
+  std::vector<format::ValueParser> parsers_;
+  BatchBuilder rows_;
+  std::string string_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query::Session& session,
+                                                         std::string_view sql) {
+  static const RE2 kHead(R"((?i)\s*insert\s+into\s+([\w."]+(?:\s*\([\w\s,"]+\)|\s))\s*values)");
+  re2::StringPiece tuples(sql.data(), sql.size());
+  std::string target;
+  if (sql.size() < kBytesMin || sql.size() > query::Statement::kTextBytesMax ||
+      !RE2::Consume(&tuples, kHead, &target)) {
+    co_return nullptr;
+  }
+
+  std::unique_ptr<query::Execution> copy;
+  Batch rows;
+  try {
+    copy = co_await session.execute(query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0));
+    rows = co_await offload(runtime, Priority::kIntake,
+                            [text = std::string(tuples), columns = copy->columns(),
+                             options = format::Options{format::find_zone(session.show("TimeZone"))}] {
+                              return TupleReader(text, columns, options).read();
+                            });
+  } catch (const Error&) {
+    co_return nullptr;
+  }
+  co_await copy->write(std::move(rows));
+  co_await copy->finish();
+  co_return std::make_unique<Inserted>("INSERT 0" + copy->tag().substr(std::strlen("COPY")));
+}
+
+}  // namespace millrace::server
