@@ -24,6 +24,12 @@ void for_each_input(Plan& plan, Visit visit) {
   }
 }
 
+bool can_fail(const ViewPlan& plan) {
+  bool can_fail = false;
+  for_each_input(plan, [&](const Expr& input) { can_fail |= expr::can_fail(input); });
+  return can_fail;
+}
+
 // Cheap enough to keep for records that only other views want.
 bool is_light(const expr::State& state) { return !state.distinct && state.kind <= expr::State::Kind::kMax; }
 
@@ -36,10 +42,26 @@ bool groups_by_identity(const ViewPlan& plan, const partition::TableDef& table) 
   });
 }
 
+// If a view wants only each group's maximum, and only if that is above a threshold, then the records below the
+// threshold do not matter. Likewise for a minimum. Alarms then keep only the few groups that trip them.
+std::optional<Expr> term_implied_by_having(const ViewPlan& plan) {
+  using enum expr::Bound::Relation;
+  if (!plan.having || plan.states.size() != 1 || can_fail(plan) || expr::can_fail(*plan.having)) return {};
+  const expr::State& state = plan.states[0];
+  for (const Expr& term : expr::conjuncts(*plan.having)) {
+    const std::optional<expr::Bound> bound = expr::as_bound(term);
+    if (!bound || bound->column != ViewPlan::kFirstKey + plan.keys.size() || bound->relation == kEqual) continue;
+    const bool is_floor = bound->relation == kGreater || bound->relation == kGreaterOrEqual;
+    if (state.kind != (is_floor ? expr::State::Kind::kMax : expr::State::Kind::kMin)) continue;
+    if (state.type() != state.inputs[0].type) continue;
+    return expr::rewrite(term, [&](const Expr& node) { return node.is_column() ? std::optional(state.inputs[0]) : std::nullopt; });
+  }
+  return {};
+}
+
 FamilyId family_of(const View& view, const partition::TableDef& table) {
   const ViewPlan& plan = view.plan;
-  bool can_fail = false;
-  for_each_input(plan, [&](const Expr& input) { can_fail |= expr::can_fail(input); });
+  const bool is_fragile = can_fail(plan);
 
   Buffer traits;
   encode(traits, table.id);
@@ -52,11 +74,11 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   // A record's error must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {
-    if (can_fail || !is_light(state)) costly.insert(state);
+    if (is_fragile || !is_light(state)) costly.insert(state);
   }
   encode(traits, costly);
   // Huge groupings gain more from being spread over mergers than from sharing a scan.
-  if (can_fail || groups_by_identity(plan, table)) encode(traits, view.terms);
+  if (is_fragile || (groups_by_identity(plan, table) && !term_implied_by_having(plan))) encode(traits, view.terms);
   if (view.depends_on_window) encode(traits, view.id());
   return XXH3_64bits(traits.data(), traits.size());
 }
@@ -83,6 +105,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
   if (plan.filter) {
     terms = expr::can_fail(*plan.filter) ? std::vector{*plan.filter} : expr::conjuncts(*plan.filter);
   }
+  if (std::optional<Expr> implied = term_implied_by_having(plan)) terms.push_back(std::move(*implied));
   if (plan.having) {
     having.emplace(*plan.having);
     having_columns = columns_of({&*plan.having, 1});

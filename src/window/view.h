@@ -31,7 +31,8 @@ struct View {
   Windows windows;
   // Whether its filter, keys or states use window_start or window_end. Such a view has no panes.
   bool depends_on_window = false;
-  // The filter as terms that may be tested in any order. One that can fail stays whole.
+  // The filter as terms that may be tested in any order. One that can fail stays whole. Terms
+  // may be added that exclude only records which cannot affect the results.
   std::vector<expr::Expr> terms;
   FamilyId family = 0;
 

@@ -16,7 +16,7 @@ class Channel {
   Signal& changed() { return changed_; }
 
   void apply(News news);
-  // Call a few times a second.
+  // Call every second or two.
   void tick();
 
   // Subscribers that are at the same place share one rendering.

@@ -55,7 +55,6 @@ Task<> Relay::run() {
     if (is_woken_) co_await sleep(context_.runtime, 5ms);
     is_woken_ = false;
     std::erase_if(followed_, [](const auto& followed) { return followed.second.channel->subscribers == 0; });
-    for (const auto& [id, followed] : followed_) followed.channel->tick();
     route();
   }
 }
@@ -64,6 +63,7 @@ Task<> Relay::beat() {
   while (true) {
     co_await sleep(context_.runtime, kHeartbeat);
     heartbeat_.notify();
+    for (const auto& [id, followed] : followed_) followed.channel->tick();
   }
 }
 

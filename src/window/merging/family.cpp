@@ -54,21 +54,23 @@ void Family::set_duty(bool acts, std::vector<Address> peers) {
 }
 
 void Family::tick() {
+  if (std::ranges::any_of(sets_, [](const Kept& kept) { return kept.was_warm != kept.live->is_warm(); })) assign();
   const Instant now = context_.runtime.now();
+  if (now - trimmed_at_ < kWaitMax) return;
+  trimmed_at_ = now;
   for (auto& [id, member] : members_) {
     Outlet& outlet = *member.outlet;
     if (outlet.revised_until <= now) outlet.bulletin.drop_provisional();
     if (outlet.followed_until <= now) outlet.bulletin.skip_to(kBeginningOfTime, outlet.bulletin.restated());
     outlet.bulletin.trim(now);
   }
-  if (std::ranges::any_of(sets_, [](const Kept& kept) { return kept.was_warm != kept.live->is_warm(); })) assign();
 }
 
 Task<> Family::follow_clock() {
   while (true) {
     co_await clock_->changed().wait();
     if (!duty_.acts) continue;
-    for (const Kept& kept : sets_) kept.live->wake();
+    for (const Kept& kept : sets_) kept.live->on_clock_changed();
     pass_over_unshared();
   }
 }
@@ -195,7 +197,7 @@ void Family::assign() {
   }
 }
 
-std::optional<News> Family::follow(const Seen& seen, Instant until) {
+std::shared_ptr<const Outlet> Family::follow(const Seen& seen, Instant until) {
   const auto found = members_.find(seen.view);
   if (found == members_.end()) return {};
   const Member& member = found->second;
@@ -212,7 +214,7 @@ std::optional<News> Family::follow(const Seen& seen, Instant until) {
   outlet.followed_until = until;
   if (seen.provisional) outlet.revised_until = until;
   if ((is_new || is_newly_revised) && member.served_by) member.served_by->wake();
-  return outlet.bulletin.news_for(seen);
+  return member.outlet;
 }
 
 Task<ReadWindows::Reply> Family::read(ReadWindows request) {

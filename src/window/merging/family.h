@@ -23,8 +23,8 @@ class Family {
   // Call a few times a second.
   void tick();
 
-  // Keeps the view's results coming for a while, and returns what the follower lacks.
-  std::optional<News> follow(const Seen& seen, Instant until);
+  // Keeps the view's results coming for a while. Null if it is not a member.
+  std::shared_ptr<const Outlet> follow(const Seen& seen, Instant until);
   ListPaneSets::Reply list() const;
   // These two may outlast the family, once they have started.
   Task<ReadWindows::Reply> read(ReadWindows request);
@@ -66,6 +66,7 @@ class Family {
   std::shared_ptr<partition::ClockFollower> clock_;
   std::map<ViewId, Member> members_;
   std::vector<Kept> sets_;  // Oldest first.
+  Instant trimmed_at_;
   bool is_changed_ = false;
   Signal changed_;
   TaskScope tasks_;

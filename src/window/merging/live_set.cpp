@@ -46,6 +46,15 @@ void LiveSet::wake() {
   woken_.notify();
 }
 
+// The clock changes many times a second, and seldom in a way that matters.
+void LiveSet::on_clock_changed() {
+  const partition::ClockReading& reading = clock_->reading();
+  const bool is_steady = is_warm_ && keeper_.sealable(watermark()) == target_ &&
+                         reading.marks.restatements.size() == keeper_.holding().restated &&
+                         reading.unavailable.empty() && !publisher_.is_incomplete();
+  if (!is_steady || should_prefetch()) wake();
+}
+
 void LiveSet::stop() {
   tasks_.cancel();
   is_started_ = false;
@@ -155,7 +164,7 @@ Task<Instant> LiveSet::act() {
   }
   // A window that is still open when a restatement begins has no final to replace, so its first must wait.
   const bool is_restating = holding.restated != marks.restatements.size();
-  const Timestamp target = keeper_.sealable(marks.seal());
+  const Timestamp target = target_ = keeper_.sealable(marks.seal());
   bool is_stuck = is_restating;
   if (holding.sealed.end < target && !is_restating) {
     const bool is_backlog = target - holding.sealed.end > kLiveLagMax;

@@ -18,12 +18,13 @@ struct Duty {
 
 class LiveSet {
  public:
-  // `duty` and `news` last until stop(). Call wake() when the duty, the clock or an outlet's followers change.
+  // `duty` and `news` last until stop(). Call wake() when the duty or an outlet's followers change.
   LiveSet(const Context& context, SharedPaneSet set, const Duty& duty, Signal& news);
 
   const SharedPaneSet& set() const { return set_; }
   void serve(std::vector<Served> views);
   void wake();
+  void on_clock_changed();
   // Ends its work. Waiting readers get nothing.
   void stop();
 
@@ -62,6 +63,7 @@ class LiveSet {
   bool is_warm_ = false;
   Instant suspended_until_;    // While it has outgrown its memory.
   Instant unrefreshed_until_;  // While its open panes have.
+  Timestamp target_ = kBeginningOfTime;  // Where sealing could go at the last step.
   Instant sealed_at_;
   Instant refreshed_at_;
   Timestamp refreshed_event_time_ = kBeginningOfTime;

@@ -7,6 +7,8 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kLease = 2 * kWaitMax + 1s;
 // A node that is no longer needed keeps its panes this long, for the merger that comes back to copy.
 constexpr Duration kLinger = 15s;
+// Results come in bursts, and one answer can carry many.
+constexpr Duration kNewsLinger = 10ms;
 constexpr size_t kPeersAsked = 3;
 constexpr size_t kReplyRowsMax = 1 << 20;
 
@@ -100,24 +102,29 @@ std::optional<Family::Standing> Merger::standing(const View& view) const {
 
 Task<Follow::Reply> Merger::answer(Follow request) {
   const Instant deadline = context_.runtime.now() + kWaitMax;
+  std::vector<std::shared_ptr<const Outlet>> outlets(request.views.size());
+  std::set<FamilyId> families;
   std::vector<News> all_news;
-  std::set<partition::TableId> cut_off;
   while (true) {
     const Instant now = context_.runtime.now();
-    std::set<FamilyId> checked;
     size_t rows = 0;
-    cut_off.clear();
-    for (const Seen& seen : request.views) {
-      Family* family = enlist(seen.view);
-      if (family == nullptr) continue;
-      if (checked.insert(family->id()).second && family->is_cut_off()) cut_off.insert(family->table());
-      std::optional<News> news = family->follow(seen, now + kLease);
-      if (news && rows < kReplyRowsMax) rows += rows_in(all_news.emplace_back(std::move(*news)));
+    for (size_t i = 0; i < outlets.size() && rows < kReplyRowsMax; ++i) {
+      const Seen& seen = request.views[i];
+      if (Family* family = outlets[i] ? nullptr : enlist(seen.view)) {
+        outlets[i] = family->follow(seen, now + kLease);
+        families.insert(family->id());
+      }
+      std::optional<News> news = outlets[i] ? outlets[i]->bulletin.news_for(seen) : std::nullopt;
+      if (news) rows += rows_in(all_news.emplace_back(std::move(*news)));
     }
     if (!all_news.empty() || now >= deadline) break;
-    co_await news_.wait_until(deadline);
+    if (co_await news_.wait_until(deadline)) co_await sleep(context_.runtime, kNewsLinger);
   }
-  Follow::Reply reply{.cut_off = {cut_off.begin(), cut_off.end()}};
+
+  Follow::Reply reply;
+  for (const FamilyId id : families) {
+    if (const Family* family = find(id); family != nullptr && family->is_cut_off()) reply.cut_off.push_back(family->table());
+  }
   if (all_news.empty()) co_return reply;
   reply.news = co_await offload(context_.runtime, Priority::kPane, [all_news = std::move(all_news)] { return to_bytes(all_news); });
   co_return reply;

@@ -10,8 +10,8 @@ using Sharers = std::vector<SharedView>;
 
 // Each class repeats the set's groups, whereas each further set repeats the scan. Views that split the records
 // between them need a class each either way; unrelated filters multiply, and soon cost more than they save.
-constexpr double kCombinationsPerView = 4;
-constexpr double kCombinationsMax = 1 << 16;
+constexpr double kClassesPerView = 4;
+constexpr double kCombinationsMax = 1 << 13;
 
 Terms common_terms(std::span<const SharedView> views) {
   Terms common = views[0]->terms;
@@ -33,11 +33,11 @@ std::vector<Terms> other_terms(std::span<const SharedView> views, const Terms& c
 }
 
 bool is_worth_sharing(std::span<const SharedView> views) {
+  const std::vector<Terms> filters = other_terms(views, common_terms(views));
   double combinations = 1;
-  for (const Dimension& dimension : dimensions_for(other_terms(views, common_terms(views)))) {
-    combinations *= dimension.code_count;
-  }
-  return combinations <= std::min(kCombinationsPerView * (views.size() + 1), kCombinationsMax);
+  for (const Dimension& dimension : dimensions_for(filters)) combinations *= dimension.code_count;
+  const double classes_max = kClassesPerView * (views.size() + 1);
+  return combinations <= classes_max || (combinations <= kCombinationsMax && classes_for(filters).count <= classes_max);
 }
 
 SharedPaneSet set_for(std::span<const SharedView> views) {

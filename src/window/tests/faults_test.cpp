@@ -71,18 +71,13 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
 
 TEST_F(Faults, FinalsGetAroundACutBetweenTheMergerAndAnyOtherNode) {
   form(6);
-  const auto leads_clock = [&](size_t node) { return nodes[node].machine->address() == table->clock[0]; };
-  size_t merger = 0;
-  do {
-    create({.window = {(views.size() + 1) * 1s, 10s}, .keys = {"district"}});
-    world->run_for(1s);
-    merger = merger_of(views.back().def);
-  } while (leads_clock(merger));
-  const TestView& view = views.back();
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  world->run_for(1s);
+  const size_t merger = merger_of(view.def);
   subscribe((merger + 1) % 6, all_views());
   feed_for(20s);
   for (size_t other = 0; other < 6; ++other) {
-    if (other == merger || leads_clock(other)) continue;
+    if (other == merger) continue;
     SCOPED_TRACE(other);
     world->cut(nodes[merger].machine->address(), nodes[other].machine->address());
     feed_for(20s);
