@@ -31,7 +31,7 @@ class Assembler::Grouping {
   void catch_up(const Panes& panes) {
     const size_t first = std::exchange(groups_seen_, panes.keys.rows);
     Rows added(groups_seen_ - first);
-    if (added.empty()) return;
+    if (added.empty() || std::ranges::count(classes_, 1) == 0) return;
     if (panes.set->def.has_class_key()) {
       const int32_t* classes = panes.keys.columns.back().as<int32_t>().data() + first;
       added = rows_where(added.size(), [classes, mask = classes_.data()](size_t i) { return mask[classes[i]] != 0; });

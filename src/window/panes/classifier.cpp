@@ -6,6 +6,8 @@
 namespace millrace::window {
 namespace {
 
+// Up to this many vector comparisons take less time than a search.
+constexpr size_t kStepsMax = 16;
 constexpr uint64_t kLookupValuesMax = 4096;
 
 // A NaN compares false with every constant, and so comes out above them all, as SQL has it.
@@ -31,14 +33,10 @@ std::vector<uint32_t> digits_by_value(std::span<const T> constants, std::span<co
 }
 
 template <class DigitOf>
-void add_each(const Column& values, uint32_t null_digit, std::span<uint32_t> sums, DigitOf digit_of) {
-  const char* nulls = values.nulls.empty() ? nullptr : values.nulls.data();
-  vectorized([=, count = sums.size(), sums = sums.data()] {
-    if (nulls == nullptr) {
-      for (size_t row = 0; row < count; ++row) sums[row] += digit_of(row);
-    } else {
-      for (size_t row = 0; row < count; ++row) sums[row] += nulls[row] != 0 ? null_digit : digit_of(row);
-    }
+void add_each(std::span<uint32_t> sums, DigitOf digit_of) {
+  vectorized([digit_of, count = sums.size(), out = sums.data()] {
+    uint32_t* __restrict const sums = out;
+    for (size_t row = 0; row < count; ++row) sums[row] += digit_of(row);
   });
 }
 
@@ -66,85 +64,117 @@ Classifier::Classifier(const Classes& classes) : table_(classes.table) {
   size_t weight = table_.size();
   for (const Dimension& dimension : classes.dimensions) {
     weight /= dimension.code_count;
-    ColumnBuilder constants(dimension.operand.type);
-    for (const expr::Expr& constant : dimension.constants) constants.append(expr::repeat(constant), 0, 1);
-    Search search{expr::Evaluator(dimension.operand), constants.view()};
-    for (const uint32_t code : dimension.codes) search.digits.push_back(code * weight);
-    with_slot_type(dimension.operand.type.layout(), [&]<class T>(T) {
-      if constexpr (std::is_same_v<T, int32_t> || std::is_same_v<T, int64_t>) {
-        search.digits_by_value = digits_by_value<T>(search.constants.as<T>(), search.digits);
-      }
-    });
-    searches_.push_back(std::move(search));
-
+    searches_.push_back(search_for(dimension, weight));
     std::vector<bool> wanted_codes(dimension.code_count);
-    for (size_t i = 0; i < table_.size(); ++i) {
-      if (table_[i] != Classes::kUnwanted) wanted_codes[i / weight % dimension.code_count] = true;
+    for (size_t first = 0; first < table_.size(); first += weight) {
+      const auto is_wanted = [](int32_t id) { return id != Classes::kUnwanted; };
+      if (std::ranges::any_of(std::span(table_).subspan(first, weight), is_wanted)) {
+        wanted_codes[first / weight % dimension.code_count] = true;
+      }
     }
     add_screen(dimension, wanted_codes, screen_);
   }
 }
 
-void Classifier::add_digits(const Search& search, const Column& values, std::span<uint32_t> sums) {
-  const uint32_t* digits = search.digits.data();
-  const uint32_t null_digit = search.digits.back();
-  if (values.type.layout() == Layout::kString) {
-    std::vector<std::string_view> constants;
-    for (size_t i = 0; i < search.constants.size(); ++i) constants.push_back(search.constants.string(i));
-    const auto digit_of = [&](std::string_view text) {
-      return digits[place_of<std::string_view>(constants, text)];
-    };
-    if (values.strings.size() > sums.size()) {
-      return add_each(values, null_digit, sums, [&](size_t row) { return digit_of(values.string(row)); });
-    }
-    std::vector<uint32_t> by_entry(values.strings.size());
-    for (size_t entry = 0; entry < by_entry.size(); ++entry)
-      by_entry[entry] = digit_of(values.strings[entry]);
-    return add_each(values, null_digit, sums,
-                    [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) {
-                      return lookup[entries[row]];
-                    });
+Classifier::Search Classifier::search_for(const Dimension& dimension, uint32_t weight) {
+  ColumnBuilder constants(dimension.operand.type);
+  for (const expr::Expr& constant : dimension.constants) constants.append(expr::repeat(constant), 0, 1);
+  Search search{expr::Evaluator(dimension.operand), constants.view()};
+  for (const uint32_t code : dimension.codes) search.digits.push_back(code * weight);
+  for (uint32_t place = 1; place + 1 < search.digits.size(); ++place) {
+    const uint32_t rise = search.digits[place] - search.digits[place - 1];
+    if (rise != 0) search.steps.push_back({(place - 1) / 2, place % 2 == 0, rise});
   }
-  with_slot_type(values.type.layout(), [&]<class T>(T) {
+  with_slot_type(dimension.operand.type.layout(), [&]<class T>(T) {
+    if constexpr (std::is_same_v<T, int32_t> || std::is_same_v<T, int64_t>) {
+      if (search.steps.size() > kStepsMax) search.digits_by_value = digits_by_value<T>(search.constants.as<T>(), search.digits);
+    }
+  });
+  return search;
+}
+
+void Classifier::add_string_digits(const Search& search, const Column& values, std::span<uint32_t> sums) {
+  std::vector<std::string_view> constants;
+  for (size_t i = 0; i < search.constants.size(); ++i) constants.push_back(search.constants.string(i));
+  const auto digit_of = [&](std::string_view text) { return search.digits[place_of<std::string_view>(constants, text)]; };
+  if (values.strings.size() > sums.size()) {
+    for (size_t row = 0; row < sums.size(); ++row) sums[row] += digit_of(values.string(row));
+    return;
+  }
+  std::vector<uint32_t> by_entry(values.strings.size());
+  for (size_t entry = 0; entry < by_entry.size(); ++entry) by_entry[entry] = digit_of(values.strings[entry]);
+  add_each(sums, [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) { return lookup[entries[row]]; });
+}
+
+template <class T>
+void Classifier::add_steps(const Search& search, const Column& values, std::span<uint32_t> sums) {
+  const T* slots = values.as<T>().data();
+  uint32_t base = search.digits[0];
+  if (search.steps.empty()) add_each(sums, [base](size_t) { return base; });
+  for (const auto [index, is_above, rise] : search.steps) {
+    const T constant = search.constants.as<T>()[index];
+    if (is_above) {
+      add_each(sums, [=](size_t row) { return base + (slots[row] <= constant ? 0 : rise); });
+    } else {
+      add_each(sums, [=](size_t row) { return base + (slots[row] < constant ? 0 : rise); });
+    }
+    base = 0;
+  }
+}
+
+void Classifier::add_digits(const Search& search, const Column& values, std::span<uint32_t> sums) {
+  const auto add_slot_digits = [&]<class T>(T) {
+    if (search.steps.size() <= kStepsMax) return add_steps<T>(search, values, sums);
     const std::span<const T> constants = search.constants.as<T>();
     const T* slots = values.as<T>().data();
-    if constexpr (std::is_integral_v<T> && sizeof(T) <= sizeof(int64_t)) {
+    if constexpr (std::is_same_v<T, int32_t> || std::is_same_v<T, int64_t>) {
       if (!search.digits_by_value.empty()) {
         const T low = constants.front() - 1;
         const T high = constants.back() + 1;
-        return add_each(values, null_digit, sums, [=, lookup = search.digits_by_value.data()](size_t row) {
+        return add_each(sums, [=, lookup = search.digits_by_value.data()](size_t row) {
           return lookup[__builtin_elementwise_min(__builtin_elementwise_max(slots[row], low), high) - low];
         });
       }
     }
-    add_each(values, null_digit, sums, [=](size_t row) { return digits[place_of(constants, slots[row])]; });
-  });
+    add_each(sums, [=, digits = search.digits.data()](size_t row) { return digits[place_of(constants, slots[row])]; });
+  };
+
+  const Rows nulls = flagged_rows(values.nulls);
+  Rows null_sums(nulls.size());
+  for (size_t i = 0; i < nulls.size(); ++i) null_sums[i] = sums[nulls[i]] + search.digits.back();
+  if (values.type.layout() == Layout::kString) {
+    add_string_digits(search, values, sums);
+  } else {
+    with_slot_type(values.type.layout(), add_slot_digits);
+  }
+  for (size_t i = 0; i < nulls.size(); ++i) sums[nulls[i]] = null_sums[i];
 }
 
 Column Classifier::classify(const Batch& batch, std::optional<Rows>& rows) const {
-  std::vector<uint32_t> indexes(rows ? rows->size() : batch.rows);
-  for (const Search& search : searches_) add_digits(search, search.operand.evaluate(batch, rows), indexes);
-
+  const size_t count = rows ? rows->size() : batch.rows;
   ColumnBuilder column(expr::kInteger);
-  int32_t* classes = column.extend<int32_t>(batch.rows);
-  if (rows) {
-    std::fill_n(classes, batch.rows, 0);
-    size_t kept = 0;
-    for (size_t i = 0; i < indexes.size(); ++i) {
-      const uint32_t row = (*rows)[i];
-      classes[row] = table_[indexes[i]];
-      (*rows)[kept] = row;
-      kept += classes[row] != Classes::kUnwanted;
+  auto* classes = column.extend<uint32_t>(count);
+  std::fill_n(classes, count, 0);
+  for (const Search& search : searches_) add_digits(search, search.operand.evaluate(batch, rows), {classes, count});
+  const int32_t least = vectorized([count, out = classes, lookup = table_.data()] {
+    uint32_t* __restrict const classes = out;
+    int32_t least = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const int32_t id = lookup[static_cast<int32_t>(classes[i])];
+      least = __builtin_elementwise_min(least, id);
+      classes[i] = id;
     }
-    rows->resize(kept);
-    return column.view();
+    return least;
+  });
+  if (least != Classes::kUnwanted) return column.view();
+
+  Rows wanted = rows_where(count, [classes](size_t i) { return static_cast<int32_t>(classes[i]) != Classes::kUnwanted; });
+  const Column wanted_classes = column.view().take(wanted);
+  if (rows) {
+    for (uint32_t& row : wanted) row = (*rows)[row];
   }
-  int32_t least = 0;
-  for (size_t row = 0; row < batch.rows; ++row) least = std::min(least, classes[row] = table_[indexes[row]]);
-  if (least == Classes::kUnwanted) {
-    rows = rows_where(batch.rows, [classes](size_t row) { return classes[row] != Classes::kUnwanted; });
-  }
-  return column.view();
+  rows = std::move(wanted);
+  return wanted_classes;
 }
 
 }  // namespace millrace::window

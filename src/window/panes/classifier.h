@@ -14,20 +14,31 @@ class Classifier {
   // Terms that every wanted record satisfies, and that are quicker to test than a class is to find.
   const Terms& screen() const { return screen_; }
 
-  // Narrows `rows` (all of them if empty) to the wanted ones. Returns an integer column as long as the batch,
-  // which holds their classes.
+  // Narrows `rows` (all of them if empty) to the wanted ones, and returns the class of each of those.
   Column classify(const Batch& batch, std::optional<Rows>& rows) const;
 
  private:
+  // Where a dimension's digit changes: at a constant, or just above it.
+  struct Step {
+    uint32_t constant;
+    bool is_above;
+    uint32_t rise;  // Modulo 2^32.
+  };
+
   struct Search {
     expr::Evaluator operand;
     Column constants;
     std::vector<uint32_t> digits;  // By place: the code times its weight in the table's index.
-    // If the constants are integers close together: digits by value, from just below the least to just above
-    // the greatest.
+    std::vector<Step> steps;
+    // If there are many steps, and the constants are integers close together: digits by value, from just below
+    // the least to just above the greatest.
     std::vector<uint32_t> digits_by_value;
   };
 
+  static Search search_for(const Dimension& dimension, uint32_t weight);
+  static void add_string_digits(const Search& search, const Column& values, std::span<uint32_t> sums);
+  template <class T>
+  static void add_steps(const Search& search, const Column& values, std::span<uint32_t> sums);
   static void add_digits(const Search& search, const Column& values, std::span<uint32_t> sums);
 
   std::vector<Search> searches_;

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "column/flags.h"
 #include "expr/rewrite.h"
 
 namespace millrace::window {
@@ -11,12 +12,10 @@ using expr::Expr;
 
 constexpr size_t kStepRows = 256 * 1024;
 constexpr size_t kStepBatches = 512;
-constexpr size_t kRecentPanes = 4096;
+constexpr size_t kRecentPanes = 1024;
 
-std::set<uint32_t> columns_used(const PaneSetDef& def) {
+std::set<uint32_t> columns_aggregated(const PaneSetDef& def) {
   std::set<uint32_t> columns;
-  for (const Expr& term : def.filter) expr::add_columns_used(term, columns);
-  for (const Dimension& dimension : def.classes.dimensions) expr::add_columns_used(dimension.operand, columns);
   for (const Expr& key : def.keys) expr::add_columns_used(key, columns);
   for (const expr::State& state : def.states) {
     if (state.filter) expr::add_columns_used(*state.filter, columns);
@@ -43,7 +42,10 @@ std::optional<lsm::Bound> as_hint(const Expr& term) {
 ScanPlan::ScanPlan(SharedPaneSet set, uint32_t event_time, TimeRange range, TimeRange live)
     : set_(std::move(set)), event_time_(event_time), live_(live), spec_{.time = range}, keys_(set_->def.keys) {
   const PaneSetDef& def = set_->def;
-  std::set<uint32_t> columns = columns_used(def);
+  std::set<uint32_t> columns = columns_aggregated(def);
+  aggregated_columns_.assign(columns.begin(), columns.end());
+  for (const Expr& term : def.filter) expr::add_columns_used(term, columns);
+  for (const Dimension& dimension : def.classes.dimensions) expr::add_columns_used(dimension.operand, columns);
   if (pane_at(range.begin) != range) columns.insert(event_time);
   spec_.columns.assign(columns.begin(), columns.end());
   class_column_ = columns.empty() ? 0 : *columns.rbegin() + 1;
@@ -94,44 +96,58 @@ void Scan::add(Batch scanned, TimeRange extent) {
   // A filter that can fail is left to each pane, so that the error stays with the record's own windows.
   if (plan.filter_ && !plan.filter_can_fail_) rows = plan.filter_->filter(batch);
   if (rows && rows->empty()) return;
-  if (plan.classifier_) batch.columns.back() = plan.classifier_->classify(batch, rows);
+  const Column classes = plan.classifier_ ? plan.classifier_->classify(batch, rows) : Column();
   if (rows && rows->empty()) return;
   if (rows && rows->size() == batch.rows) rows.reset();
 
   Filling& first = pane_at(extent.begin);
-  if (extent.end <= first.range.end) return add_to(first, batch, rows);
-  distribute(batch, rows);
+  if (extent.end <= first.range.end) return add_to(first, batch, rows, classes);
+  const Column times = rows ? batch.columns[plan.event_time_].take(*rows) : batch.columns[plan.event_time_];
+  std::vector<Filling*> touched;
+  distribute(times.as<int64_t>(), touched);
+  for (Filling* pane : touched) {
+    Rows some = std::exchange(pane->rows, {});
+    if (touched.size() == 1) return add_to(*pane, batch, rows, classes);
+    const Column their_classes = plan.classifier_ ? classes.take(some) : Column();
+    if (rows) {
+      for (uint32_t& row : some) row = (*rows)[row];
+    }
+    add_to(*pane, batch, some, their_classes);
+  }
 }
 
-void Scan::distribute(const Batch& batch, const std::optional<Rows>& rows) {
+void Scan::distribute(std::span<const int64_t> times, std::vector<Filling*>& touched) {
+  // Records that are still in the order of their arrival are mostly in one pane.
+  Filling* usual = &pane_at(timestamp(times[times.size() / 2]));
+  const auto is_usual = [times = times.data(), begin = micros(usual->range.begin), end = micros(usual->range.end)](size_t row) {
+    return (times[row] >= begin) && (times[row] < end);
+  };
+  usual->rows = rows_where(times.size(), is_usual);
+  touched.push_back(usual);
   if (recent_.empty()) {
-    Filling& any = panes_.begin()->second;
-    const TimeRange usual = plan_->pane_at(any.range.end);
-    const auto width = static_cast<uint64_t>(std::max(usual.end - usual.begin, any.range.end - any.range.begin).count());
-    recent_shift_ = std::bit_width(width / 32);
-    recent_.assign(kRecentPanes, &any);
+    recent_shift_ = std::bit_width(static_cast<uint64_t>((usual->range.end - usual->range.begin).count()) / 32);
+    recent_.assign(kRecentPanes, usual);
   }
-  const std::span<const int64_t> times = batch.columns[plan_->event_time_].as<int64_t>();
-  std::vector<Filling*> touched;
-  for (size_t i = 0, count = rows ? rows->size() : batch.rows; i < count; ++i) {
-    const uint32_t row = rows ? (*rows)[i] : i;
+  for (const uint32_t row : rows_where(times.size(), [is_usual](size_t row) { return !is_usual(row); })) {
     Filling*& pane = recent_[static_cast<uint64_t>(times[row] >> recent_shift_) % kRecentPanes];
     if (!pane->range.contains(timestamp(times[row]))) pane = &pane_at(timestamp(times[row]));
     if (pane->rows.empty()) touched.push_back(pane);
     pane->rows.push_back(row);
   }
-  for (Filling* pane : touched) {
-    add_to(*pane, batch, pane->rows.size() == batch.rows ? expr::Selection() : pane->rows);
-    pane->rows.clear();
-  }
 }
 
-void Scan::add_to(Filling& pane, const Batch& batch, expr::Selection rows) const {
+void Scan::add_to(Filling& pane, const Batch& batch, expr::Selection rows, Column classes) const {
   try {
     Rows passed;
     if (plan_->filter_can_fail_) rows = passed = plan_->filter_->filter(batch, rows);
-    pane.records += rows ? rows->size() : batch.rows;
-    if (!pane.error) pane.cells.add(batch, rows);
+    // Several states tend to read the same column, so it is gathered once for all.
+    Batch selected{std::vector<Column>(batch.columns.size()), rows ? rows->size() : batch.rows};
+    for (const uint32_t column : plan_->aggregated_columns_) {
+      selected.columns[column] = rows ? batch.columns[column].take(*rows) : batch.columns[column];
+    }
+    selected.columns.back() = std::move(classes);
+    pane.records += selected.rows;
+    if (!pane.error) pane.cells.add(selected);
   } catch (const Error& error) {
     ++pane.records;
     // The least message wins, so that it seldom matters in which order the records are met.
@@ -162,7 +178,7 @@ size_t Scan::memory_bytes() const {
   constexpr size_t kPaneOverheadBytes = 2048;
   size_t bytes = 0;
   for (const auto& [end, pane] : panes_) {
-    bytes += kPaneOverheadBytes + pane.cells.memory_bytes() + pane.rows.capacity() * sizeof(uint32_t);
+    bytes += kPaneOverheadBytes + pane.cells.memory_bytes();
   }
   return bytes;
 }

@@ -29,6 +29,7 @@ class ScanPlan {
   lsm::ScanSpec spec_;
   uint32_t class_column_ = 0;  // Just past the columns that the set uses.
   std::vector<expr::Expr> keys_;
+  std::vector<uint32_t> aggregated_columns_;  // Those that are needed once a record has passed.
   std::optional<expr::Evaluator> filter_;
   bool filter_can_fail_ = false;
   std::optional<Classifier> classifier_;
@@ -53,12 +54,12 @@ class Scan {
     expr::Aggregation cells;
     uint64_t records = 0;
     std::optional<Error> error;
-    Rows rows;  // Of the batch in hand.
+    Rows rows;  // Among those that have passed, of the batch in hand.
   };
 
   void add(Batch scanned, TimeRange extent);
-  void distribute(const Batch& batch, const std::optional<Rows>& rows);
-  void add_to(Filling& pane, const Batch& batch, expr::Selection rows) const;
+  void distribute(std::span<const int64_t> times, std::vector<Filling*>& touched);
+  void add_to(Filling& pane, const Batch& batch, expr::Selection rows, Column classes) const;
   Filling& pane_at(Timestamp time);
 
   std::shared_ptr<const ScanPlan> plan_;
