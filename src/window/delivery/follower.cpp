@@ -14,7 +14,8 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock) {
   if (!clock.in_touch()) return {"table clock"};
   std::vector<std::string> causes;
   for (const std::string& feed : clock.reading().holding_feeds) causes.push_back("feed " + feed);
-  for (const partition::PartitionId id : clock.reading().unavailable) causes.push_back(fmt::format("partition {}", id));
+  for (const partition::PartitionId id : clock.reading().unavailable)
+    causes.push_back(fmt::format("partition {}", id));
   return causes;
 }
 
@@ -48,8 +49,14 @@ Task<std::vector<EventPtr>> Outbox::take() {
   co_return std::exchange(events_, {});
 }
 
-Follower::Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view, Options options)
-    : context_(context), roster_(roster), relay_(relay), outbox_(outbox), view_(std::move(view)), options_(options) {}
+Follower::Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view,
+                   Options options)
+    : context_(context),
+      roster_(roster),
+      relay_(relay),
+      outbox_(outbox),
+      view_(std::move(view)),
+      options_(options) {}
 
 Task<> Follower::run() {
   while (true) {
@@ -79,7 +86,8 @@ Task<> Follower::start() {
     if (cursor_.through == kBeginningOfTime) retained_from_ = marks.cutoff;
   } else {
     const Timestamp through = options_.from ? *options_.from : co_await before_newest_final(marks.seal());
-    cursor_ = {view_->id(), std::clamp(through, kBeginningOfTime, kEndOfTime - 1us), restatements_done(marks)};
+    cursor_ = {view_->id(), std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
+               restatements_done(marks)};
     retained_from_ = marks.cutoff;
   }
   channel_ = relay_.join(view_, !options_.finals_only, marks);
@@ -92,7 +100,8 @@ Task<Timestamp> Follower::before_newest_final(Timestamp watermark) {
   Timestamp newest = closed_through(windows, watermark);
   const partition::TablePtr table = context_.router.table(view_->table());
   const Survey found = co_await survey(context_, table->id, table->partition_ids(), {.end = newest}, {}, 1s);
-  if (found.extent && found.missing.empty()) newest = std::min(newest, windows.last_starting_by(found.extent->end - 1us).end);
+  if (found.extent && found.missing.empty())
+    newest = std::min(newest, windows.last_starting_by(found.extent->end - 1us).end);
   co_return closed_through(windows, newest - 1us);
 }
 
@@ -101,7 +110,8 @@ Task<bool> Follower::step() {
   const Bulletin& bulletin = channel_->bulletin();
   if (cursor_.restated < bulletin.restated()) {
     const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
-    if (restatements_done(marks) <= cursor_.restated) throw Error(sqlstate::kUnavailable, "the table's clock is behind");
+    if (restatements_done(marks) <= cursor_.restated)
+      throw Error(sqlstate::kUnavailable, "the table's clock is behind");
     co_await send_restated(marks.restatements[cursor_.restated]);
     co_return true;
   }
@@ -151,7 +161,9 @@ Task<> Follower::send_closed(SharedEdition edition, Cursor next, Priority priori
   const WindowResult& result = edition->result;
   const auto sent = provisional_.find(result.window.end);
   const bool is_restated = result.window.end <= cursor_.through;
-  const uint32_t last_revision = is_restated ? std::max(revision_max_, 1U) : sent == provisional_.end() ? 0 : sent->second.revision;
+  const uint32_t last_revision = is_restated                  ? std::max(revision_max_, 1U)
+                                 : sent == provisional_.end() ? 0
+                                                              : sent->second.revision;
   // An empty window needs a message only to replace one that had rows.
   if (result.rows.rows > 0 || result.error || last_revision > 0) {
     const Delivery delivery{edition, nullptr, last_revision + 1, next, options_.json};
@@ -176,7 +188,7 @@ Task<bool> Follower::send_revision() {
     if (sent.edition == edition) continue;
     const Delivery delivery{edition, sent.edition, sent.revision + 1, cursor_, options_.json};
     if (sent.edition || edition->result.rows.rows > 0) {
-      std::vector<EventPtr> events = co_await channel_->events_for(delivery, Priority::kPane);
+      std::vector<EventPtr> events = co_await channel_->events_for(delivery, Priority::kRevision);
       if (!events.empty()) sent.revision = delivery.revision;
       for (EventPtr& event : events) outbox_.add(std::move(event));
     }
@@ -185,7 +197,8 @@ Task<bool> Follower::send_revision() {
   }
   // Windows that the bulletin has given up revising need only their revision numbers.
   for (auto& [end, sent] : provisional_) {
-    if (channel_->bulletin().provisional().size() == Bulletin::kProvisionalMax && end < channel_->bulletin().provisional().begin()->first) {
+    if (channel_->bulletin().provisional().size() == Bulletin::kProvisionalMax &&
+        end < channel_->bulletin().provisional().begin()->first) {
       sent.edition = nullptr;
     }
   }
@@ -210,7 +223,8 @@ void Follower::report_progress() {
     const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
     if (through != kBeginningOfTime) progress.final_through = through;
     // This node may hear from the merger before it does from the clock.
-    if (closed != kBeginningOfTime) progress.watermark = std::max(progress.watermark.value_or(closed), closed);
+    if (closed != kBeginningOfTime)
+      progress.watermark = std::max(progress.watermark.value_or(closed), closed);
   }
   outbox_.add(render_progress(std::move(progress), options_.json));
 }

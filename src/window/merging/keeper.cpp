@@ -77,16 +77,15 @@ void Keeper::charge_also(size_t bytes) {
 }
 
 Task<> Keeper::start_at(Timestamp time, uint32_t restated) {
-  positions_.clear();
   missing_.clear();
   co_await update({time, time}, restated, [](PaneStore& store) {
     store.erase({});
     store.start_new_generation();
   });
+  forget_positions();
 }
 
 Task<> Keeper::drop_from(Timestamp time, uint32_t restated) {
-  positions_.clear();
   const TimeRange sealed = holding_.sealed;
   time = std::min(time, sealed.end);
   while (const std::optional<Timestamp> start = holding_.panes->across(time)) time = *start;
@@ -95,6 +94,7 @@ Task<> Keeper::drop_from(Timestamp time, uint32_t restated) {
     store.erase({.begin = time});
     if (time < sealed.end) store.start_new_generation();
   });
+  forget_positions();
 }
 
 Task<> Keeper::follow_restatements(const partition::Marks& marks) {
@@ -114,21 +114,23 @@ Timestamp Keeper::sealable(Timestamp watermark) const {
   return std::max(set_->between_edges(watermark).begin, floor_to(watermark, kLivePaneMax));
 }
 
-// The records that the open panes lack. Nothing if they are too much.
-Task<std::optional<Pulled>> Keeper::pull_new(Pull request) {
+void Keeper::forget_positions() {
+  positions_.clear();
+  ++epoch_;
+}
+
+// The records that the open panes lack. Fails with kTooMuch or kPositionLost.
+Task<Result<Pulled>> Keeper::pull_new(Pull request) {
   request.set = set_;
-  while (true) {
-    request.after = positions_;
-    try {
-      Pulled pulled = co_await pull(context_, request);
-      missing_ = pulled.missing;
-      co_return pulled;
-    } catch (const Error& error) {
-      if (error.is(kTooMuch)) co_return std::nullopt;
-      if (!error.is(kPositionLost)) throw;
-    }
-    ++context_.runtime.metrics()["window_panes_pulled_again_total"];
-    co_await drop_open_panes();
+  request.after = positions_;
+  try {
+    Pulled pulled = co_await pull(context_, std::move(request));
+    missing_ = pulled.missing;
+    co_return pulled;
+  } catch (const Error& error) {
+    if (!error.is(kTooMuch) && !error.is(kPositionLost)) throw;
+    if (error.is(kPositionLost)) ++context_.runtime.metrics()["window_panes_pulled_again_total"];
+    co_return std::unexpected(error);
   }
 }
 
@@ -153,10 +155,14 @@ Task<bool> Keeper::seal(Timestamp target, Priority priority) {
   const TimeRange range{from, std::min(target, from + seal_span_)};
   if (holding_.panes->across(range.end)) co_await drop_open_panes();
 
-  std::optional<Pulled> pulled =
+  Result<Pulled> pulled =
       co_await pull_new({.range = range,
                          .level = {.sealed_through = range.end, .restated = holding_.restated},
                          .priority = priority});
+  if (!pulled && pulled.error().is(kPositionLost)) {
+    co_await drop_open_panes();
+    co_return true;
+  }
   if (!pulled) {
     seal_span_ = (range.end - range.begin) / 4;
     if (seal_span_ >= kSealSpanMin) co_return true;
@@ -187,27 +193,42 @@ Task<> Keeper::add_sealed(std::vector<PackedPane> panes, TimeRange sealed) {
   if (charge_.is_excessive()) throw outgrown();
 }
 
-Task<bool> Keeper::refresh() {
+Task<Keeper::Refresh> Keeper::pull_open_panes() {
   co_await check_missing();
+  const uint64_t epoch = epoch_;
   const Timestamp from = holding_.sealed.end;
   // Confirmed even for revisions: a leader that has lost its majority must not pass for a whole partition.
-  std::optional<Pulled> pulled = co_await pull_new({.range = {.begin = from},
-                                                    .live = {from, floor_to(from + kLiveSpan, kLivePaneMax)},
-                                                    .level = {.confirmed = true},
-                                                    .left_out = missing_});
-  if (pulled && !pulled->panes.empty()) {
+  co_return {epoch, co_await pull_new({.range = {.begin = from},
+                                       .live = {from, floor_to(from + kLiveSpan, kLivePaneMax)},
+                                       .level = {.confirmed = true},
+                                       .left_out = missing_,
+                                       .priority = Priority::kRevision})};
+}
+
+Task<Keeper::Outcome> Keeper::absorb(Refresh refresh) {
+  if (refresh.epoch != epoch_) co_return Outcome::kOutdated;
+  Result<Pulled>& pulled = refresh.pulled;
+  if (!pulled) {
+    co_await drop_open_panes();
+    co_return pulled.error().is(kTooMuch) ? Outcome::kTooLarge : Outcome::kOutdated;
+  }
+  // Panes that have been sealed meanwhile pulled their own records, from the same positions.
+  const Timestamp from = holding_.sealed.end;
+  std::erase_if(pulled->panes, [&](const PackedPane& pane) { return pane.range.end <= from; });
+  if (std::ranges::any_of(pulled->panes, [&](const PackedPane& pane) { return pane.range.begin < from; })) {
+    co_return Outcome::kOutdated;
+  }
+  if (!pulled->panes.empty()) {
     co_await update(holding_.sealed, holding_.restated,
                     [panes = std::move(pulled->panes), from](PaneStore& store) {
                       store.add(panes);
                       store.compact({.begin = from}, {.only_like_sizes = true, .only_overlapping = true});
                     });
   }
-  if (!pulled || charge_.is_excessive()) {
-    co_await drop_open_panes();
-    co_return false;
-  }
   positions_ = std::move(pulled->positions);
-  co_return true;
+  if (!charge_.is_excessive()) co_return Outcome::kRefreshed;
+  co_await drop_open_panes();
+  co_return Outcome::kTooLarge;
 }
 
 Task<> Keeper::absorb(PaneCopy copy) {

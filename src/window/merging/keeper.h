@@ -50,8 +50,17 @@ class Keeper {
   Timestamp sealable(Timestamp watermark) const;
   // Seals some or all of the panes before `target`. False if it must wait for a partition.
   Task<bool> seal(Timestamp target, Priority priority);
-  // Brings the open panes up to date, apart from missing partitions. False if they are too large to keep.
-  Task<bool> refresh();
+
+  // Records for the open panes, from all partitions but the missing ones.
+  struct Refresh {
+    uint64_t epoch = 0;
+    Result<Pulled> pulled;
+  };
+  // This one alone may run beside the other tasks, so that it never holds up a seal.
+  Task<Refresh> pull_open_panes();
+  enum class Outcome : uint8_t { kRefreshed, kOutdated, kTooLarge };
+  Task<Outcome> absorb(Refresh refresh);
+
   Task<> absorb(PaneCopy copy);
 
   // Counts memory that others hold for this set.
@@ -62,7 +71,8 @@ class Keeper {
   Task<> update(TimeRange sealed, uint32_t restated, Change change);
   Task<> drop_from(Timestamp time, uint32_t restated);
   Task<> drop_open_panes() { return drop_from(kEndOfTime, holding_.restated); }
-  Task<std::optional<Pulled>> pull_new(Pull request);
+  Task<Result<Pulled>> pull_new(Pull request);
+  void forget_positions();
   Task<> add_sealed(std::vector<PackedPane> panes, TimeRange sealed);
   Task<> check_missing();
 
@@ -71,6 +81,7 @@ class Keeper {
   std::shared_ptr<PaneStore> store_;
   Holding holding_;
   Positions positions_;  // What the open panes cover. Empty if there are none.
+  uint64_t epoch_ = 0;   // Rises when they are forgotten.
   std::vector<partition::PartitionId> missing_;
   Duration seal_span_ = WindowSpec::kSizeMax;
   size_t other_bytes_ = 0;

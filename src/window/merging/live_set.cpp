@@ -16,11 +16,6 @@ constexpr Duration kLookBack = 20s;
 constexpr Duration kLagMax = 10min;
 // Larger pulls than this are a backlog, and give way to other sets' finals.
 constexpr Duration kLiveLagMax = 1min;
-// Refreshes are kept this far from a seal, so that the finals have the workers to themselves.
-constexpr Duration kQuietBeforeSeal = 1s;
-constexpr Duration kQuietAfterSeal = 500ms;
-// Those that aggregate fewer records than this are too brief to matter.
-constexpr uint64_t kQuietRecordsMin = 10'000;
 
 }  // namespace
 
@@ -52,7 +47,7 @@ void LiveSet::on_clock_changed() {
   const bool is_steady = is_warm_ && keeper_.sealable(watermark()) == target_ &&
                          reading.marks.restatements.size() == keeper_.holding().restated &&
                          reading.unavailable.empty() && !publisher_.is_incomplete();
-  if (!is_steady || should_prefetch()) wake();
+  if (!is_steady || (!round_ && should_prefetch())) wake();
 }
 
 void LiveSet::stop() {
@@ -75,7 +70,8 @@ Task<> LiveSet::run() {
       next = co_await step();
     } catch (const Error& error) {
       if (!error.is(sqlstate::kUnavailable) && !error.is(sqlstate::kUndefinedTable)) {
-        spdlog::warn("pane set {} is suspended, and its views are computed one by one: {}", set_->name(), error.message());
+        spdlog::warn("pane set {} is suspended, and its views are computed one by one: {}", set_->name(),
+                     error.message());
         ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
         suspended_until_ = now() + kSuspension;
       }
@@ -133,13 +129,14 @@ Task<bool> LiveSet::copy_from(Address peer, bool waits) {
 Task<CopyPanes::Reply> LiveSet::copy(CopyPanes request) {
   const Holding& holding = keeper_.holding();
   const auto has_news = [&] {
-    return is_started_ && std::pair(holding.restated, holding.sealed.end) > std::pair(request.restated, request.through);
+    return is_started_ &&
+           std::pair(holding.restated, holding.sealed.end) > std::pair(request.restated, request.through);
   };
   const Instant deadline = now() + kWaitMax;
   while (!has_news()) {
     if (!request.waits || !co_await progressed_.wait_until(deadline)) co_return std::nullopt;
   }
-  co_return co_await offload(context_.runtime, Priority::kPane, [holding, request] {
+  co_return co_await offload(context_.runtime, Priority::kRevision, [holding, request] {
     return copy_panes(holding, request.through, request.restated);
   });
 }
@@ -169,29 +166,25 @@ Task<Instant> LiveSet::act() {
   if (holding.sealed.end < target && !is_restating) {
     const bool is_backlog = target - holding.sealed.end > kLiveLagMax;
     is_stuck = !co_await keeper_.seal(target, is_backlog ? Priority::kScan : Priority::kPane);
-    if (!is_stuck) sealed_at_ = now();
   }
   if (!is_restating) co_await publisher_.publish_finals(holding, marks);
   keeper_.charge_also(publisher_.memory_bytes());
   if (holding.sealed.end >= target) is_warm_ = true;
   progressed_.notify();
 
-  // Finals come first, but not to the point of starving the rest when the watermark keeps running ahead.
+  if (round_ && round_->refresh) co_await finish_round();
   const bool is_behind = !is_stuck && holding.sealed.end < keeper_.sealable(watermark());
-  const bool may_refresh = !is_behind || (is_warm_ && now() - refreshed_at_ > kWaitMax);
-  if (may_refresh && refresh_due() <= now()) {
-    co_await refresh();
-    co_return now();
-  }
-  co_return is_behind ? now() : std::min(refresh_due(), is_stuck ? now() + kRetryDelay : kNever);
+  if (!round_ && (is_warm_ || !is_behind) && refresh_due() <= now()) tasks_.spawn(start_round());
+  co_return is_behind ? now()
+                      : std::min(round_ ? kNever : refresh_due(), is_stuck ? now() + kRetryDelay : kNever);
 }
 
 Instant LiveSet::refresh_due() const {
   if (now() < unrefreshed_until_) return unrefreshed_until_;
   if (refreshes_done_ < refreshes_asked_) return {};
-  Instant due = should_prefetch() ? std::min(quiet_moment(sealed_at_), sealed_at_ + kQuietAfterSeal) : kNever;
+  Instant due = should_prefetch() ? Instant() : kNever;
   if (const std::optional<Instant> revisions = publisher_.revisions_due()) {
-    due = std::min(due, quiet_moment(*revisions));
+    due = std::min(due, *revisions);
     // A partition that is lost or back changes the status of every window, which should not wait its turn.
     const bool seems_incomplete = !keeper_.missing().empty() || !clock_->reading().unavailable.empty();
     if (seems_incomplete != publisher_.is_incomplete()) due = std::min(due, refreshed_at_ + 1s);
@@ -199,53 +192,60 @@ Instant LiveSet::refresh_due() const {
   return std::max(due, refreshed_at_ + 50ms);
 }
 
-// Most of a pane's records are pulled once the feeds have passed it, which leaves only stragglers for the seal.
+// Most of a pane's records are pulled once the feeds have passed it, which leaves only stragglers for the
+// seal.
 bool LiveSet::should_prefetch() const {
   const Timestamp sealed = keeper_.holding().sealed.end;
   if (sealed == kBeginningOfTime) return false;
-  const Timestamp pane_end = std::min(set_->between_edges(sealed).end, floor_to(sealed, kLivePaneMax) + kLivePaneMax);
+  const Timestamp pane_end =
+      std::min(set_->between_edges(sealed).end, floor_to(sealed, kLivePaneMax) + kLivePaneMax);
   const Timestamp nearly_full = pane_end - (pane_end - sealed) / 8;
   return refreshed_event_time_ < nearly_full && clock_->reading().event_time >= nearly_full;
 }
 
-// `due`, or a little later if that would be close to a seal.
-Instant LiveSet::quiet_moment(Instant due) const {
-  const Holding& holding = keeper_.holding();
-  const TimeRange edges = set_->between_edges(holding.sealed.end);
-  if (edges.end - edges.begin < 4 * kQuietBeforeSeal) return due;
-  if (holding.panes->records_within({.begin = holding.sealed.end - kLivePaneMax}) < kQuietRecordsMin) return due;
-  const bool is_seal_near = keeper_.sealable(watermark() + kQuietBeforeSeal) > holding.sealed.end;
-  return std::max(is_seal_near ? due + kQuietBeforeSeal + kQuietAfterSeal : due, sealed_at_ + kQuietAfterSeal);
+Task<> LiveSet::start_round() {
+  round_ = {now(), refreshes_asked_, clock_->reading().event_time.value_or(kBeginningOfTime)};
+  try {
+    Keeper::Refresh refresh = co_await keeper_.pull_open_panes();
+    round_->refresh = std::move(refresh);
+  } catch (const Error& error) {
+    spdlog::debug("pane set {} could not be refreshed: {}", set_->name(), error.message());
+    round_.reset();
+    refreshed_at_ = now() + kRetryDelay;
+  }
+  wake();
 }
 
-Task<> LiveSet::refresh() {
-  const Instant round = now();
-  const uint64_t asked = refreshes_asked_;
-  const Timestamp event_time = clock_->reading().event_time.value_or(kBeginningOfTime);
-  const bool fits = co_await keeper_.refresh();
+Task<> LiveSet::finish_round() {
+  Round round = *std::exchange(round_, std::nullopt);
+  const bool is_whole = round.refresh->pulled && round.refresh->pulled->missing.empty();
+  const Keeper::Outcome outcome = co_await keeper_.absorb(std::move(*round.refresh));
   refreshed_at_ = now();
-  refreshed_event_time_ = event_time;
-  refreshes_done_ = asked;
-  is_fresh_ = fits && keeper_.missing().empty();
+  if (outcome == Keeper::Outcome::kOutdated) co_return;
+  refreshed_event_time_ = round.event_time;
+  refreshes_done_ = round.asked;
+  is_fresh_ = outcome == Keeper::Outcome::kRefreshed && is_whole;
   progressed_.notify();
-  if (!fits) {
+  if (outcome == Keeper::Outcome::kTooLarge) {
     ++context_.runtime.metrics()["window_open_panes_dropped_total"];
     unrefreshed_until_ = now() + kSuspension;
     co_return;
   }
-  const Status status = keeper_.missing().empty() ? Status::kProvisional : Status::kIncomplete;
-  co_await publisher_.publish_revisions(keeper_.holding(), std::max(event_time, watermark()), status, round);
+  co_await publisher_.publish_revisions(keeper_.holding(), std::max(round.event_time, watermark()),
+                                        is_whole ? Status::kProvisional : Status::kIncomplete, round.started);
 }
 
 Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows request) {
   const Windows& windows = binding->view->windows;
   const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
-  const Timestamp first = request.descending ? last : windows.first_ending_after(request.ends.begin - 1us).end;
+  const Timestamp first =
+      request.descending ? last : windows.first_ending_after(request.ends.begin - 1us).end;
   const Timestamp closed = std::min(last, closed_through(windows, request.watermark));
   const Holding& holding = keeper_.holding();
   const Instant deadline = now() + kWaitMax;
   const auto is_up_to_date = [&] {
-    return is_started_ && holding.restated >= request.restated && std::min(holding.sealed.end, watermark()) >= closed &&
+    return is_started_ && holding.restated >= request.restated &&
+           std::min(holding.sealed.end, watermark()) >= closed &&
            clock_->reading().marks.restatements.size() == holding.restated;
   };
   while (!is_up_to_date()) {
@@ -256,20 +256,24 @@ Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows reques
   if (first > std::min(holding.sealed.end, watermark()) && now() >= unrefreshed_until_) {
     const uint64_t asked = ++refreshes_asked_;
     wake();
-    while (refreshes_done_ < asked && is_started_ && co_await progressed_.wait_until(deadline + kWaitMax)) continue;
+    while (refreshes_done_ < asked && is_started_ && co_await progressed_.wait_until(deadline + kWaitMax))
+      continue;
     if (!is_up_to_date()) co_return {};
     has_open = refreshes_done_ >= asked && is_fresh_ && keeper_.has_open_panes();
   }
 
   const Timestamp sealed = std::min(holding.sealed.end, watermark());
-  ReadWindows::Reply reply{.held = {holding.unheld_through(windows) + 1us, has_open ? kEndOfTime : sealed + 1us}};
+  ReadWindows::Reply reply{
+      .held = {holding.unheld_through(windows) + 1us, has_open ? kEndOfTime : sealed + 1us}};
   if (!reply.held.contains(first)) co_return reply;
-  const SweepRequest sweep{intersection(request.ends, reply.held), request.descending, request.windows_max, sealed};
-  reply.chunk = co_await offload(context_.runtime, Priority::kScan, [panes = holding.panes, binding, sweep, marks = clock_->reading().marks] {
-    Chunk chunk = Sweeper(*panes->set, binding).sweep(*panes, sweep);
-    for (WindowResult& result : chunk.results) annotate(result, marks);
-    return to_bytes(chunk);
-  });
+  const SweepRequest sweep{intersection(request.ends, reply.held), request.descending, request.windows_max,
+                           sealed};
+  reply.chunk = co_await offload(context_.runtime, Priority::kScan,
+                                 [panes = holding.panes, binding, sweep, marks = clock_->reading().marks] {
+                                   Chunk chunk = Sweeper(*panes->set, binding).sweep(*panes, sweep);
+                                   for (WindowResult& result : chunk.results) annotate(result, marks);
+                                   return to_bytes(chunk);
+                                 });
   co_return reply;
 }
 

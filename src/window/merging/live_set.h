@@ -37,6 +37,14 @@ class LiveSet {
   Task<CopyPanes::Reply> copy(CopyPanes request);
 
  private:
+  // One refresh of the open panes, and the revisions that follow from it.
+  struct Round {
+    Instant started;
+    uint64_t asked = 0;
+    Timestamp event_time;
+    std::optional<Keeper::Refresh> refresh;
+  };
+
   Task<> run();
   // These return when to go on if nothing wakes the set before.
   Task<Instant> step();
@@ -46,9 +54,10 @@ class LiveSet {
   Task<bool> copy_from(Address peer, bool waits);
   Task<> start();
   Instant refresh_due() const;
-  Task<> refresh();
+  Task<> start_round();
+  Task<> finish_round();
   bool should_prefetch() const;
-  Instant quiet_moment(Instant due) const;
+
   Timestamp watermark() const { return clock_->reading().marks.seal(); }
   Instant now() const { return context_.runtime.now(); }
 
@@ -61,10 +70,10 @@ class LiveSet {
 
   bool is_started_ = false;
   bool is_warm_ = false;
-  Instant suspended_until_;    // While it has outgrown its memory.
-  Instant unrefreshed_until_;  // While its open panes have.
+  Instant suspended_until_;              // While it has outgrown its memory.
+  Instant unrefreshed_until_;            // While its open panes have.
   Timestamp target_ = kBeginningOfTime;  // Where sealing could go at the last step.
-  Instant sealed_at_;
+  std::optional<Round> round_;
   Instant refreshed_at_;
   Timestamp refreshed_event_time_ = kBeginningOfTime;
   // Readers count up the first, and wait for a refresh to bring the second that far.

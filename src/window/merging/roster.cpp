@@ -7,7 +7,7 @@ namespace millrace::window {
 namespace {
 
 constexpr size_t kRanked = 8;
-constexpr Duration kAvoidedFor = 10s;
+constexpr Duration kAvoidedFor = 15s;
 
 }  // namespace
 
@@ -20,7 +20,8 @@ void Roster::follow_catalog() {
     Ranking& ranking = rankings[table->id] = std::move(rankings_[table->id]);
     if (ranking.table_version == table->version) continue;
     ranking = {table->version};
-    for (const partition::Replicas& replicas : table->partitions) ranking.nodes.insert(replicas.begin(), replicas.end());
+    for (const partition::Replicas& replicas : table->partitions)
+      ranking.nodes.insert(replicas.begin(), replicas.end());
   }
   rankings_ = std::move(rankings);
 
@@ -69,8 +70,9 @@ const std::vector<Address>& Roster::ranking(partition::TableId table, FamilyId f
   if (!ranked.empty()) return ranked;
   ranked.assign(ranking.nodes.begin(), ranking.nodes.end());
   const size_t count = std::min(kRanked, ranked.size());
-  std::ranges::partial_sort(ranked, ranked.begin() + count, {},
-                            [&](const Address& node) { return XXH3_64bits_withSeed(node.data(), node.size(), family); });
+  std::ranges::partial_sort(ranked, ranked.begin() + count, {}, [&](const Address& node) {
+    return XXH3_64bits_withSeed(node.data(), node.size(), family);
+  });
   ranked.resize(count);
   ranked.shrink_to_fit();
   return ranked;
@@ -80,7 +82,12 @@ std::vector<Address> Roster::mergers(partition::TableId table, FamilyId family, 
   std::vector<Address> up;
   for (const Address& node : ranking(table, family)) {
     if (up.size() == count) break;
-    if (node == rpc_.self() || !rpc_.suspects(node)) up.push_back(node);
+    if (node == rpc_.self() || !rpc_.suspects(node)) {
+      up.push_back(node);
+    } else {
+      // When it comes back, it will need a while to fill its panes.
+      avoid(node);
+    }
   }
   return up;
 }
@@ -88,7 +95,8 @@ std::vector<Address> Roster::mergers(partition::TableId table, FamilyId family, 
 Address Roster::merger_to_ask(const View& view) {
   std::erase_if(avoided_until_, [&](const auto& avoided) { return avoided.second <= rpc_.runtime().now(); });
   const std::vector<Address> up = mergers(view.table(), view.family, 1 + avoided_until_.size());
-  const auto usable = std::ranges::find_if(up, [&](const Address& node) { return !avoided_until_.contains(node); });
+  const auto usable =
+      std::ranges::find_if(up, [&](const Address& node) { return !avoided_until_.contains(node); });
   if (usable != up.end()) return *usable;
   return up.empty() ? rpc_.self() : up.front();
 }

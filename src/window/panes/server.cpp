@@ -20,6 +20,32 @@ uint32_t event_time_of(const Context& context, partition::TableId table) {
   }
 }
 
+// Up to `count` scans, which between them read the records asked for.
+std::vector<std::shared_ptr<Scan>> open_scans(const PullPanes& request, uint32_t event_time,
+                                              std::span<const partition::View> views, size_t count) {
+  std::shared_ptr<const ScanPlan> plan;
+  std::vector<std::vector<std::unique_ptr<lsm::Cursor>>> cursors(count);
+  for (size_t i = 0; i < views.size(); ++i) {
+    const lsm::Snapshot& records = views[i].records;
+    const uint64_t after = request.after.at(views[i].partition);
+    if (after >= views[i].position || !records.extent(request.range)) continue;
+    if (after > 0 && !records.can_scan_after(after, request.range))
+      throw Error(kPositionLost, "the records have been flushed");
+    if (!plan) {
+      const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(request.set));
+      plan = std::make_shared<ScanPlan>(set, event_time, request.range, request.live);
+    }
+    lsm::ScanSpec spec = plan->spec();
+    if (after > 0) spec.after = after;
+    std::ranges::move(records.scan(spec), std::back_inserter(cursors[i % count]));
+  }
+  std::vector<std::shared_ptr<Scan>> scans;
+  for (auto& share : cursors) {
+    if (!share.empty()) scans.push_back(std::make_shared<Scan>(plan, std::move(share)));
+  }
+  return scans;
+}
+
 Task<> run_scan(const Context& context, std::shared_ptr<Scan> scan, Priority priority,
                 std::vector<PackedPane>& panes) {
   struct Progress {
@@ -55,36 +81,24 @@ Task<PullPanes::Reply> answer(const Context& context, PullPanes request) {
   PullPanes::Reply reply{std::move(views.redirected)};
   if (views.served.empty()) co_return reply;
 
-  const auto plan =
-      std::make_shared<ScanPlan>(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(request.set)),
-                                 event_time_of(context, request.table), request.range, request.live);
-  // Each scan returns cells of its own, so only history, which is long, is spread over the workers.
-  const size_t scan_count = request.priority == Priority::kScan ? context.runtime.worker_count() : 1;
-  std::vector<std::vector<std::unique_ptr<lsm::Cursor>>> cursors(
-      std::clamp<size_t>(scan_count, 1, views.served.size()));
   for (const partition::View& view : views.served) {
     const partition::Header& header = view.header;
-    lsm::ScanSpec spec = plan->spec();
-    if (const uint64_t after = request.after[view.partition]; after > 0) {
-      if (!view.records.can_scan_after(after, request.range))
-        throw Error(kPositionLost, "the records have been flushed");
-      spec.after = after;
-    }
-    std::ranges::move(view.records.scan(spec),
-                      std::back_inserter(cursors[reply.sources.size() % cursors.size()]));
     const bool is_restating = header.restating && header.restating->overlaps(request.range);
     reply.sources.push_back({view.partition, view.position, header.cutoff,
                              header.restated == request.level.restated && !is_restating});
   }
-  views.served.clear();
-
-  std::vector<Task<>> scans;
-  for (auto& share : cursors) {
-    if (share.empty()) continue;
-    scans.push_back(
-        run_scan(context, std::make_shared<Scan>(plan, std::move(share)), request.priority, reply.panes));
-  }
-  co_await when_all(context.runtime, std::move(scans));
+  // Each scan returns cells of its own, so only history, which is long, is spread over the workers.
+  const Priority priority = request.priority;
+  const size_t scan_count =
+      priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
+  const std::vector<std::shared_ptr<Scan>> scans = co_await offload(
+      context.runtime, priority,
+      [event_time = event_time_of(context, request.table), request, views = std::move(views.served),
+       scan_count] { return open_scans(request, event_time, views, scan_count); });
+  std::vector<Task<>> running;
+  for (const std::shared_ptr<Scan>& scan : scans)
+    running.push_back(run_scan(context, scan, priority, reply.panes));
+  co_await when_all(context.runtime, std::move(running));
   if (reply.bytes() > kReplyBytesMax) throw too_much();
   co_return reply;
 }

@@ -38,7 +38,8 @@ TEST_F(Results, EachRecordIsScannedOnceForAllViewsOfAPaneSet) {
   form();
   for (int i = 0; i < 50; ++i) {
     create({.window = {(1 + i % 3) * 10s, 10s},
-            .terms = {{compare("load", ">=", std::to_string(i)), [i](const Record& r, TimeRange) { return r.load >= i; }}},
+            .terms = {{compare("load", ">=", std::to_string(i)),
+                       [i](const Record& r, TimeRange) { return r.load >= i; }}},
             .keys = {"district"}});
   }
   world->run_for(2s);
@@ -55,6 +56,38 @@ TEST_F(Results, EachRecordIsScannedOnceForAllViewsOfAPaneSet) {
   EXPECT_THAT(nodes[1].windows->explain(*views[0].def), Contains(HasSubstr("shared with 49 other views")));
 }
 
+TEST_F(Results, AFilterThatNothingSatisfiesGivesNoRows) {
+  form();
+  const auto district_is = [](int district) {
+    return ModelView::Term{compare("district", "=", std::to_string(district)),
+                           [=](const Record& r, TimeRange) { return r.district == district; }};
+  };
+  create({.window = {10s, 10s}, .terms = {district_is(1)}});
+  create({.window = {10s, 10s}, .terms = {district_is(2), district_is(3)}});
+  subscribe(0, all_views());
+  feed_for(30s);
+  for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(Results, AnAlarmOnAMaximumKeepsOnlyTheRecordsThatTripIt) {
+  form();
+  ViewPlan plan = ModelView{.window = {20s, 10s}}.plan();
+  plan.states.clear();
+  plan.outputs = {expr::plan_aggregate({"max", {col("load")}}, plan.states, ViewPlan::kFirstKey)};
+  plan.having = expr::call(">", {plan.outputs[0], expr::number("50")});
+  const ViewPtr alarm = create(
+      {.name = "alarm", .table = table->id, .columns = {{"peak", expr::kBigint}}, .plan = to_bytes(plan)},
+      20s);
+  write(
+      std::vector<Record>{
+          {1, kStart - 55s, 0, {}, 50}, {1, kStart - 35s, 0, {}, 51}, {1, kStart - 25s, 0, {}, 70}},
+      kStart);
+  const std::map<Timestamp, Lines> expected = {
+      {kStart - 30s, {"51|"}}, {kStart - 20s, {"70|"}}, {kStart - 10s, {"70|"}}};
+  EXPECT_EQ(by_end(read(0, {.view = alarm})), expected);
+  EXPECT_THAT(nodes[0].windows->explain(*alarm), Contains(HasSubstr("load > 50")));
+}
+
 TEST_F(Results, AReadSeesEveryAcknowledgedRecordInEitherDirection) {
   form();
   for (int i = 0; i < 8; ++i) create(random_view(world->random()));
@@ -63,10 +96,14 @@ TEST_F(Results, AReadSeesEveryAcknowledgedRecordInEitherDirection) {
     const Timestamp newest = std::ranges::max(records, {}, &Record::time).time;
     for (const TestView& view : views) {
       const auto expected = view.model.results(records, {.end = newest + view.model.window.slide + 1us});
-      const std::vector<WindowResult> results = read(round % 3, {.view = view.def, .descending = round % 2 == 1});
+      const std::vector<WindowResult> results =
+          read(round % 3, {.view = view.def, .descending = round % 2 == 1});
       EXPECT_EQ(by_end(results), expected);
-      EXPECT_TRUE(std::ranges::is_sorted(results, {}, [&](const WindowResult& r) { return micros(r.window.end) * (round % 2 == 1 ? -1 : 1); }));
-      for (const WindowResult& result : results) EXPECT_EQ(result.status == Status::kFinal, result.window.end <= watermark());
+      EXPECT_TRUE(std::ranges::is_sorted(results, {}, [&](const WindowResult& r) {
+        return micros(r.window.end) * (round % 2 == 1 ? -1 : 1);
+      }));
+      for (const WindowResult& result : results)
+        EXPECT_EQ(result.status == Status::kFinal, result.window.end <= watermark());
     }
   }
 }
@@ -74,7 +111,8 @@ TEST_F(Results, AReadSeesEveryAcknowledgedRecordInEitherDirection) {
 TEST_F(Results, AViewCreatedLaterAnswersForSparseYearsOfHistory) {
   form();
   std::vector<Record> old;
-  for (int i = 0; i < 300; ++i) old.push_back(random_record(world->random(), kStart - (i / 10) * 2000h - i * 1700ms));
+  for (int i = 0; i < 300; ++i)
+    old.push_back(random_record(world->random(), kStart - (i / 10) * 2000h - i * 1700ms));
   write(old, kStart);
   for (int i = 0; i < 6; ++i) create(random_view(world->random()));
   SubscribeRequest request = all_views();
@@ -107,13 +145,17 @@ TEST_F(Results, ASubscriptionStartsWithTheNewestFinalThatHasRecords) {
   subscribe(0, request);
   expect_finals(view, kStart - 4h);
   const auto is_window = [](const EventPtr& event) { return event->type == Event::Type::kWindow; };
-  EXPECT_EQ((*std::ranges::find_if(told[view.def->id].events, is_window))->json.view(),
-            R"({"type":"window","view":"v0","window_start":"2025-12-31T21:00:00Z","window_end":"2025-12-31T21:00:10Z",)"
-            R"("status":"final","revision":1,"rows":[{"c0":1,"c1":null,"c2":null}],"removed":[],"missing_feeds":[],)"
-            R"("more":false,"cursor":"2.1767214810000000.0"})" "\n");
-  EXPECT_EQ(told[view.def->id].events.back()->json.view(),
-            R"({"type":"progress","view":"v0","watermark":"2026-01-01T00:00:00Z","final_through":"2026-01-01T00:00:00Z",)"
-            R"("waiting_for":["feed north"]})" "\n");
+  EXPECT_EQ(
+      (*std::ranges::find_if(told[view.def->id].events, is_window))->json.view(),
+      R"({"type":"window","view":"v0","window_start":"2025-12-31T21:00:00Z","window_end":"2025-12-31T21:00:10Z",)"
+      R"("status":"final","revision":1,"rows":[{"c0":1,"c1":null,"c2":null}],"removed":[],"missing_feeds":[],)"
+      R"("more":false,"cursor":"2.1767214810000000.0"})"
+      "\n");
+  EXPECT_EQ(
+      told[view.def->id].events.back()->json.view(),
+      R"({"type":"progress","view":"v0","watermark":"2026-01-01T00:00:00Z","final_through":"2026-01-01T00:00:00Z",)"
+      R"("waiting_for":["feed north"]})"
+      "\n");
 }
 
 TEST_F(Results, ASlowSubscriberSkipsRevisionsAndMissesNoFinal) {
@@ -137,7 +179,9 @@ TEST_F(Results, ALargeWindowComesInSeveralMessages) {
   for (int64_t meter = 0; meter < 20'000; ++meter) many.push_back({meter, kStart - 5s});
   write(many, kStart);
   expect_finals(view, kStart - 10s);
-  EXPECT_EQ(std::ranges::count_if(told[view.def->id].events, [](const EventPtr& e) { return e->more && is_closed(e->status); }), 2);
+  EXPECT_EQ(std::ranges::count_if(told[view.def->id].events,
+                                  [](const EventPtr& e) { return e->more && is_closed(e->status); }),
+            2);
 }
 
 TEST_F(Results, ARestatementRepublishesJustTheWindowsThatItChanges) {
@@ -153,14 +197,16 @@ TEST_F(Results, ARestatementRepublishesJustTheWindowsThatItChanges) {
   write({&late, 1}, {});
   world->run(partition::restate(*router, table->id, {kStart, kStart + 1min}));
   records.push_back(late);
-  EXPECT_EQ(by_end(read(1, {.view = view.def, .finals_only = true})), view.model.results(records, {.end = watermark() + 1us}));
+  EXPECT_EQ(by_end(read(1, {.view = view.def, .finals_only = true})),
+            view.model.results(records, {.end = watermark() + 1us}));
   feed_for(20s);
   expect_finals(view);
 
   const auto restated_ends = [&] {
     std::vector<Timestamp> ends;
     for (const EventPtr& event : std::exchange(told[view.def->id].events, {})) {
-      if (event->type == Event::Type::kWindow && event->status == Status::kRestated) ends.push_back(event->window.end);
+      if (event->type == Event::Type::kWindow && event->status == Status::kRestated)
+        ends.push_back(event->window.end);
     }
     return ends;
   };
@@ -177,10 +223,15 @@ TEST_F(Results, ARestatementRepublishesJustTheWindowsThatItChanges) {
 TEST_F(Results, AnErrorFailsOnlyItsOwnWindowsOfItsOwnView) {
   form();
   const TestView& sound = create({.window = {20s, 10s}});
-  const ModelView::Term divides{expr::call(">", {expr::call("/", {expr::number("100"), col("load")}), expr::number("0")})};
-  const ViewPtr fragile = create(ModelView{.window = {20s, 10s}, .terms = {divides}}.def("fragile", table->id), 20s);
+  const ModelView::Term divides{
+      expr::call(">", {expr::call("/", {expr::number("100"), col("load")}), expr::number("0")})};
+  const ViewPtr fragile =
+      create(ModelView{.window = {20s, 10s}, .terms = {divides}}.def("fragile", table->id), 20s);
   subscribe(0, {.views = {sound.def, fragile}, .from = kBeginningOfTime});
-  write(std::vector<Record>{{1, kStart - 55s, 0, {}, 5}, {1, kStart - 45s, 0, {}, 0}, {1, kStart - 25s, 0, {}, 5}}, kStart);
+  write(
+      std::vector<Record>{
+          {1, kStart - 55s, 0, {}, 5}, {1, kStart - 45s, 0, {}, 0}, {1, kStart - 25s, 0, {}, 5}},
+      kStart);
   expect_finals(sound);
   world->run_for(2s);
   std::vector<Status> statuses;
@@ -193,8 +244,13 @@ TEST_F(Results, AnErrorFailsOnlyItsOwnWindowsOfItsOwnView) {
 
 TEST_F(Results, AFilterMayUseTheWindowsBounds) {
   form();
-  const expr::Expr recent = expr::call(">=", {col("ts"), expr::call("-", {col("window_end"), expr::cast(expr::literal("7 seconds"), expr::kInterval)})});
-  const TestView& view = create({.window = {30s, 10s}, .terms = {{recent, [](const Record& r, TimeRange w) { return r.time >= w.end - 7s; }}}, .keys = {"tariff"}});
+  const expr::Expr recent = expr::call(
+      ">=", {col("ts"),
+             expr::call("-", {col("window_end"), expr::cast(expr::literal("7 seconds"), expr::kInterval)})});
+  const TestView& view =
+      create({.window = {30s, 10s},
+              .terms = {{recent, [](const Record& r, TimeRange w) { return r.time >= w.end - 7s; }}},
+              .keys = {"tariff"}});
   subscribe(0, all_views());
   feed_for(65s);
   expect_finals(view);
@@ -249,7 +305,8 @@ TEST_F(Results, RetentionHidesWindowsThatItHasCutIntoAndLosesNoFinal) {
   EXPECT_LT(kept.size(), 4);
   for (const auto& [end, lines] : by_end(kept)) EXPECT_EQ(lines, told[view.def->id].closed()[end]);
 
-  const std::unique_ptr<Subscription> late = nodes[1].windows->subscribe({.views = {view.def}, .after = {old_cursor}});
+  const std::unique_ptr<Subscription> late =
+      nodes[1].windows->subscribe({.views = {view.def}, .after = {old_cursor}});
   EXPECT_THROW(for (int i = 0; i < 5; ++i) world->run(late->next()), Error);
 }
 
