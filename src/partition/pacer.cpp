@@ -29,7 +29,12 @@ std::shared_ptr<void> Pacer::admit(size_t rows, size_t bytes) {
 
 void Pacer::at_next_beat(std::weak_ptr<Callback> propose) {
   waiting_.push_back(std::move(propose));
-  if (!timer_) timer_ = runtime_.after(last_beat_ + linger() - runtime_.now(), [this] { beat(); });
+  if (timer_) return;
+  // Busy nodes beat in step, by their wall clocks, so that one sync takes a node's entries and its peers'.
+  const Timestamp wall_time = runtime_.wall_time();
+  const Duration delay = linger() == kLingerMax ? floor_to(wall_time, kLingerMax) + kLingerMax - wall_time
+                                                : last_beat_ + linger() - runtime_.now();
+  timer_ = runtime_.after(delay, [this] { beat(); });
 }
 
 Duration Pacer::linger() const {

@@ -34,6 +34,7 @@ class Replica : private consensus::StateMachine {
   consensus::LogIndex durable_index() const override { return store_.durable_position(); }
   void persist_through(consensus::LogIndex index) override { store_.persist_through(index); }
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
+  bool holds(const std::string& file) const override { return store_.holds(file); }
   Task<> install(consensus::ReceivedSnapshot snapshot) override;
 
   Task<> take_over();

@@ -85,15 +85,10 @@ consensus::Snapshot Store::snapshot() const {
 
 Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   const auto meta = from_bytes<SnapshotMeta>(snapshot.meta);
-  std::vector<std::string> record_paths;
-  std::vector<std::string> aside_paths;
-  for (size_t i = 0; i < snapshot.names.size(); ++i) {
-    (i < meta.record_files ? record_paths : aside_paths)
-        .push_back(snapshot.directory + "/" + snapshot.names[i]);
-  }
+  const auto aside_paths = snapshot.paths.begin() + meta.record_files;
   // A crash between the two leaves each tree whole at its own position, and replay starts from the lower.
-  co_await records_.install(meta.records, std::move(record_paths));
-  co_await aside_.install(meta.aside, std::move(aside_paths));
+  co_await records_.install(meta.records, {snapshot.paths.begin(), aside_paths});
+  co_await aside_.install(meta.aside, {aside_paths, snapshot.paths.end()});
   header_ = {};
   adopt(records_.note());
 }

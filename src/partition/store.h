@@ -38,6 +38,7 @@ class Store {
   lsm::Position durable_position() const;
   void persist_through(lsm::Position position);
   consensus::Snapshot snapshot() const;
+  bool holds(std::string_view file) const { return records_.holds(file) || aside_.holds(file); }
   Task<> install(consensus::ReceivedSnapshot snapshot);
   void destroy();
 
