@@ -73,7 +73,8 @@ class Ways:
 
     def insert_many(self, body: bytes) -> None:
         rows = [[value or None for value in line.split(",")] for line in body.decode().splitlines()[1:]]
-        self.sql.cursor().executemany(f"INSERT INTO readings VALUES ({', '.join(['%s'] * len(rows[0]))})", rows)
+        marks = ", ".join(["%s"] * len(rows[0]))
+        self.sql.cursor().executemany(f"INSERT INTO readings VALUES ({marks})", rows)
 
     def psql(self, statement: str) -> None:
         subprocess.run(["psql", "-XAt", self.node.dsn, "-c", statement], check=True,

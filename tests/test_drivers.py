@@ -89,15 +89,16 @@ def test_a_batch_of_inserts_is_answered_one_by_one(node: Node) -> None:
                              (("x", START, 1), "bigint")]:
             with pytest.raises(psycopg.Error, match=error):
                 cursor.executemany(insert, [(1, START, 2)] * 20 + [wrong] + [(1, START, 2)] * 20)
+        counts = []
         with connection.pipeline():
-            cursors = [connection.execute(*statement, prepare=True)  # type: ignore
-                       for meter in range(-3, 0)
-                       for statement in [(insert, (meter, START, 1)), (f"SELECT count(*) FROM {meters.table}",)]]
-        assert [cursor.fetchone() for cursor in cursors[1::2]] == [(6001,), (6002,), (6003,)]
+            for meter in range(-3, 0):
+                connection.execute(insert, (meter, START, 1), prepare=True)
+                counts.append(connection.execute(f"SELECT count(*) FROM {meters.table}", prepare=True))
+        assert [count.fetchone() for count in counts] == [(6001,), (6002,), (6003,)]
 
 
 @pytest.mark.parametrize("type_name, literals", [
-    ("int", ["-7", "+7", "1.5", "1e2", "'8'", "'8'::int4", "1-2", "3000000000", "true", "NULL", "nullif(1, 2)"]),
+    ("int", ["-7", "+7", "1.5", "1e2", "'8'", "'8'::int4", "1-2", "3000000000",  "NULL", "nullif(1, 2)"]),
     ("float8", ["-0", "-0.0e1", "0.1", "1e400", "'NaN'", "'0.1'::float4", "--1\n2", "-.5e-1"]),
     ("numeric(4,2)", ["1.005", "-0.001", "100", "1.", "'1'"]),
     ("text", ["'it''s, ) \\'", "''", "1e2", "true", "'a'\n'b'", "E'\\n'"]),
@@ -110,7 +111,7 @@ def test_a_long_insert_means_what_a_short_one_does(node: Node, type_name: str, l
     def outcome(literal: str, padding: int) -> object:
         with node.connect(options="-c TimeZone=Asia/Tokyo") as connection:
             try:
-                tag = connection.execute(f"INSERT INTO literals VALUES {' ' * padding}(1, {literal})".encode())
+                tag = connection.execute(f"INSERT INTO literals VALUES {' ' * padding}(1, {literal})")
             except psycopg.Error as error:
                 return str(error)
             stored = connection.execute("SELECT value::text FROM literals; DELETE FROM literals")

@@ -44,8 +44,9 @@ def test_statements_of_one_body_share_a_session(node: Node) -> None:
 @pytest.mark.parametrize("sql, status, code", [
     ("SELEC 1", 400, "42601"), ("", 400, "42601"), ("SELECT 1 / 0", 400, "22012"),
     ("SELECT * FROM nothing", 404, "42P01"), ("SELECT 1" + " + 1" * 50_000, 400, "54001"),
+    ("SELECT 1 IN (" + "1," * 2_000_000 + "1)", 400, "54000"),
     ("SELECT '" + "x" * (17 << 20) + "'", 400, "54000"), (b"SELECT '\xff'", 400, "22021"),
-], ids=range(7))
+], ids=range(8))
 def test_sql_errors_have_their_sqlstate(node: Node, sql: str | bytes, status: int, code: str) -> None:
     reply = node.http("/v1/sql", sql)
     assert (reply.status, reply.json()["error"]["code"]) == (status, code)

@@ -1,4 +1,5 @@
-// A limit on what all clients together can make a node hold, before it has even parsed their statements.
+// A limit on what all clients together can make a node hold, as the text and the parse trees of their
+// statements.
 #pragma once
 
 #include "base/error.h"
@@ -11,7 +12,7 @@ inline constexpr std::string_view kTooMuchInput = "53400";
 class InputCharge {
  public:
   explicit InputCharge(Runtime& runtime)
-      : held_(runtime.metrics()["large_statement_bytes"]), held_max_(runtime.memory().limit_bytes() / 20) {}
+      : held_(runtime.metrics()["large_statement_bytes"]), held_max_(runtime.memory().limit_bytes() / 10) {}
   InputCharge(const InputCharge&) = delete;
   ~InputCharge() { held_ -= bytes_; }
 

@@ -68,8 +68,8 @@ class TcpSocket final : public Socket {
     if (co_await drive_tls([this] { return SSL_accept(tls_.get()); }, deadline) == 0) throw Disconnected();
   }
 
-  Task<bool> read(Buffer& out, Instant deadline) override {
-    return encrypted() ? read_tls(out, deadline) : read_plain(out, deadline);
+  Task<bool> read(Buffer& out, size_t bytes_max, Instant deadline) override {
+    return encrypted() ? read_tls(out, bytes_max, deadline) : read_plain(out, bytes_max, deadline);
   }
 
   Task<> write(std::vector<std::string_view> pieces) override {
@@ -81,12 +81,13 @@ class TcpSocket final : public Socket {
     ::shutdown(descriptor(), SHUT_WR);
     Buffer discarded;
     const Instant end = runtime_.now() + 30s;
-    while (runtime_.now() < end && co_await read_plain(discarded, runtime_.now() + 2s)) discarded.truncate(0);
+    while (runtime_.now() < end && co_await read_plain(discarded, kUsualReadBytes, runtime_.now() + 2s))
+      discarded.truncate(0);
   }
 
  private:
   static constexpr size_t kReadBytesMin = size_t{4} << 10;
-  static constexpr size_t kReadBytesMax = size_t{128} << 10;
+  static constexpr size_t kReadBytesMax = size_t{256} << 10;
   static constexpr int kTlsRecordBytes = 16 << 10;
 
   bool encrypted() const { return tls_ != nullptr; }
@@ -110,11 +111,12 @@ class TcpSocket final : public Socket {
     }
   }
 
-  Task<bool> read_plain(Buffer& out, Instant deadline) {
+  Task<bool> read_plain(Buffer& out, size_t bytes_max, Instant deadline) {
     // Waiting first, even for a fast sender, gives the loop's other work its turn.
     while (co_await wait(tcp::socket::wait_read, deadline)) {
       const size_t size = out.size();
-      const ssize_t got = ::recv(descriptor(), out.extend(read_bytes_), read_bytes_, 0);
+      const size_t room = std::min(read_bytes_, bytes_max);
+      const ssize_t got = ::recv(descriptor(), out.extend(room), room, 0);
       out.truncate(size + std::max<ssize_t>(got, 0));
       if (got == 0 || (got < 0 && errno != EAGAIN && errno != EINTR)) throw Disconnected();
       if (got < 0) continue;
@@ -124,7 +126,7 @@ class TcpSocket final : public Socket {
     co_return false;
   }
 
-  Task<bool> read_tls(Buffer& out, Instant deadline) {
+  Task<bool> read_tls(Buffer& out, size_t bytes_max, Instant deadline) {
     if (SSL_has_pending(tls_.get()) == 0 && !co_await wait(tcp::socket::wait_read, deadline)) co_return false;
     const auto read_record = [&] {
       const size_t size = out.size();
@@ -134,7 +136,7 @@ class TcpSocket final : public Socket {
     };
     int got = co_await drive_tls(read_record, deadline);
     if (got == 0) co_return false;
-    for (size_t total = 0; got == kTlsRecordBytes && total < kReadBytesMax; total += got) got = read_record();
+    for (size_t total = 0; got == kTlsRecordBytes && total < bytes_max; total += got) got = read_record();
     co_return true;
   }
 

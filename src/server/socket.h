@@ -12,6 +12,7 @@ namespace millrace::server {
 // Thrown when the peer has gone or the connection has failed. There is nobody left to tell.
 struct Disconnected : std::exception {};
 
+inline constexpr size_t kUsualReadBytes = size_t{128} << 10;
 inline constexpr Instant kNoDeadline = Instant::max();
 
 struct Channel {
@@ -31,8 +32,8 @@ class Socket {
   virtual Task<bool> starts_with_tls(Instant deadline) = 0;
   virtual Task<> accept_tls(TlsContext context, Instant deadline) = 0;
 
-  // Appends at least one byte to `out`, or returns false at the deadline.
-  virtual Task<bool> read(Buffer& out, Instant deadline) = 0;
+  // Appends at least one byte to `out`, and not much more than `bytes_max`; or returns false at the deadline.
+  virtual Task<bool> read(Buffer& out, size_t bytes_max, Instant deadline) = 0;
   // Sends the pieces in order, with as few system calls as it can.
   virtual Task<> write(std::vector<std::string_view> pieces) = 0;
 

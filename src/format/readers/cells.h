@@ -23,7 +23,9 @@ class Cells {
   explicit Cells(const ReadOptions& options);
 
   // Bounds the memory of a step, however short the records and however wide the table.
-  bool full() const { return (converted_rows_ + rows()) * width_ >= kStepCellsMax; }
+  bool full() const {
+    return (converted_rows_ + rows()) * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax;
+  }
 
   // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null.
   std::span<std::string_view> begin_record() {
@@ -49,6 +51,7 @@ class Cells {
 
  private:
   static constexpr size_t kStepCellsMax = 200'000;
+  static constexpr size_t kStepInvalidMax = 2000;
   // Records are parsed this many at a time, while they are still in the nearest cache.
   static constexpr size_t kBlockRows = 64;
 

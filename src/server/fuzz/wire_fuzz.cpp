@@ -20,7 +20,7 @@ class ScriptedSocket final : public Socket {
   Task<> accept_tls(TlsContext, Instant) override { co_return; }
   Task<> close_gently() override { co_return; }
 
-  Task<bool> read(Buffer& out, Instant) override {
+  Task<bool> read(Buffer& out, size_t, Instant) override {
     if (input_.empty()) throw Disconnected();
     const std::string_view packet = input_.substr(0, packet_bytes_);
     input_.remove_prefix(packet.size());

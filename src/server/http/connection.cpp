@@ -79,13 +79,13 @@ Connection::Connection(Runtime& runtime, Socket& socket) : runtime_(runtime), so
 Connection::~Connection() = default;
 
 // Parses what has come or, if that gets nowhere, waits for more. False at the deadline.
-Task<bool> Connection::receive(Instant deadline) {
+Task<bool> Connection::receive(size_t bytes_max, Instant deadline) {
   const size_t taken = parser_->feed(input_.view().substr(parsed_));
   parsed_ += taken;
   if (taken > 0) co_return true;
   if (parsed_ > 0) std::memmove(input_.data(), input_.data() + parsed_, input_.size() - parsed_);
   input_.truncate(input_.size() - std::exchange(parsed_, 0));
-  co_return co_await socket_.read(input_, deadline);
+  co_return co_await socket_.read(input_, bytes_max, deadline);
 }
 
 Task<Request> Connection::read_request() {
@@ -94,7 +94,7 @@ Task<Request> Connection::read_request() {
   keep_alive_ = false;
   const Instant deadline = runtime_.now() + kIdleTime;
   while (!parser_->is_header_done()) {
-    if (!co_await receive(deadline)) throw Disconnected();
+    if (!co_await receive(kUsualReadBytes, deadline)) throw Disconnected();
   }
   Request request = std::move(parser_->request);
   if (!request.header("transfer-encoding").empty() && !parser_->chunked()) {
@@ -114,7 +114,7 @@ Task<Bytes> Connection::read_body(size_t wanted_bytes) {
     body.reserve(std::min(*left, wanted_bytes + wanted_bytes / 4));
   }
   Instant deadline = kNoDeadline;
-  while (!parser_->is_done() && body.size() < wanted_bytes && co_await receive(deadline)) {
+  while (!parser_->is_done() && body.size() < wanted_bytes && co_await receive(wanted_bytes / 4, deadline)) {
     if (deadline == kNoDeadline && !body.empty()) deadline = runtime_.now() + kGatherTime;
   }
   co_return std::exchange(body, {}).share();

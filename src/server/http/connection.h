@@ -40,7 +40,7 @@ class Connection {
   enum class State : uint8_t { kReading, kStreaming, kDone };
   class Parser;
 
-  Task<bool> receive(Instant deadline);
+  Task<bool> receive(size_t bytes_max, Instant deadline);
   std::string head_of(const Response& response, std::string_view framing);
 
   Runtime& runtime_;

@@ -39,11 +39,12 @@ class SqlCall {
   explicit SqlCall(const Call& call)
       : call_(call), session_(call.services.queries, call.user), body_(call.connection, {}) {}
 
-  Task<> run(std::string sql) {
+  Task<> run() {
+    std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
         co_await watched(try_plain_insert(call_.services.runtime, session_, sql));
     if (!execution)
-      execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql)));
+      execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql), charge_));
     const std::optional<Error> error = co_await failure_of(write_result(*execution));
     if (!error) co_return co_await body_.finish();
     if (!call_.connection.has_responded()) throw Error(*error);
@@ -117,6 +118,7 @@ class SqlCall {
   }
 
   const Call& call_;
+  InputCharge charge_{call_.services.runtime};
   query::Session session_;
   BodyWriter body_;
 };
@@ -124,10 +126,8 @@ class SqlCall {
 }  // namespace
 
 Task<> post_sql(const Call& call) {
-  InputCharge charge(call.services.runtime);
-  std::string sql = co_await read_sql(call.connection, charge);
   SqlCall statements(call);
-  co_await statements.run(std::move(sql));
+  co_await statements.run();
 }
 
 }  // namespace millrace::server::http

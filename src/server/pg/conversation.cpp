@@ -111,7 +111,7 @@ Task<> Conversation::handle(Message message) {
 }
 
 Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view sql) {
-  return parse_sql(runtime_, reword_catalog_query(sql).value_or(std::string(sql)));
+  return parse_sql(runtime_, reword_catalog_query(sql).value_or(std::string(sql)), parsed_);
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {
@@ -240,6 +240,7 @@ void Conversation::close(Message& message) {
 }
 
 void Conversation::report_ready() {
+  parsed_.set(0);
   if (session_.transaction() == query::Session::Transaction::kIdle) portals_.clear();
   for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
   wire_.send('Z').number(static_cast<char>(session_.transaction()));

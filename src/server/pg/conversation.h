@@ -36,6 +36,7 @@ class Conversation {
 
   Runtime& runtime_;
   Wire& wire_;
+  InputCharge parsed_{runtime_};
   query::Session session_;
   Runner runner_;
   InsertBatch inserts_{wire_, session_, runner_};

@@ -107,7 +107,7 @@ Task<Bytes> Runner::gather_copy_data(size_t wanted_bytes, bool& done) {
     std::optional<Message> message = wire_.take_buffered();
     if (!message) {
       if (deadline == kNoDeadline && !data.empty()) deadline = runtime_.now() + kGatherTime;
-      if (!co_await wire_.receive(deadline)) break;
+      if (!co_await wire_.receive(wanted_bytes / 4, deadline)) break;
     } else if (message->type() == 'd') {
       data.append(message->rest());
     } else if (message->type() == 'c') {

@@ -37,20 +37,20 @@ std::optional<Message> Wire::take_buffered(bool typed) {
   return Message(typed ? unread.front() : '\0', unread.substr(length_at + 4, length - 4));
 }
 
-Task<bool> Wire::receive(Instant deadline) {
+Task<bool> Wire::receive(size_t bytes_max, Instant deadline) {
   if (taken_ > 0) std::memmove(input_.data(), input_.data() + taken_, input_.size() - taken_);
   input_.truncate(input_.size() - std::exchange(taken_, 0));
   if (input_.empty() && input_.capacity() > kKeptBytesMax) input_ = {};
   broken_ = true;  // If the charge is refused, the rest of the message is never read.
   charge_.set(input_.capacity());
   broken_ = false;
-  return socket_.read(input_, deadline);
+  return socket_.read(input_, bytes_max, deadline);
 }
 
 Task<Message> Wire::read(Instant deadline, bool typed) {
   while (true) {
     if (const std::optional<Message> message = take_buffered(typed)) co_return *message;
-    if (!co_await receive(deadline)) throw Disconnected();
+    if (!co_await receive(kUsualReadBytes, deadline)) throw Disconnected();
   }
 }
 

@@ -82,7 +82,7 @@ class Wire {
   // read after it. The first of a connection has no type.
   std::optional<Message> take_buffered(bool typed = true);
   // Waits for more input. False at the deadline.
-  Task<bool> receive(Instant deadline);
+  Task<bool> receive(size_t bytes_max, Instant deadline);
   Task<Message> read(Instant deadline = kNoDeadline, bool typed = true);
   bool has_unread_input() const { return taken_ < input_.size(); }
   bool broken() const { return broken_; }
