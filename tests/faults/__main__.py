@@ -1,0 +1,79 @@
+"""The command line. Run it as: PYTHONPATH=tests python3 -m faults COMMAND --help"""
+
+from __future__ import annotations
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+from .actor import Run
+from .check import check
+from .client import Client
+from .history import History, Recorder
+from .record import Clients
+
+
+def record(options: argparse.Namespace) -> None:
+    """Load a running cluster and record the history. The faults must end before the time is up."""
+    login = f"{options.user}:{options.password_file.read_text().strip()}" if options.password_file else ""
+    client = Client(options.http.split(","), options.ca_file, login)
+    clients = Clients(Run(client, Recorder(options.history), options.seed, options.rate))
+    time.sleep(options.seconds)
+    clients.finish()
+
+
+def judge(options: argparse.Namespace) -> None:
+    """Judge the files of a history against the promises."""
+    verdict = check(History.load(options.histories), options.enforce_delay)
+    print(verdict)
+    sys.exit(bool(verdict.violations))
+
+
+def nemesis(options: argparse.Namespace) -> None:
+    """Start a local cluster, break it for a while, and keep it running until Enter is pressed."""
+    from .local import breakable_cluster   # Here, since `record` and `check` need only the standard library.
+    with breakable_cluster(options.directory, options.nodes, options.seed) as (victims, breaker):
+        print("--http", ",".join(victims.client.addresses), flush=True)
+        breaker.run(options.seconds)
+        input("The faults are over. Press Enter to stop the cluster. ")
+
+
+def run(options: argparse.Namespace) -> None:
+    """Do nemesis, record and check in one."""
+    from .local import fault_run
+    options.histories = fault_run(options.directory, options.nodes, options.seed, options.seconds,
+                                  options.rate)
+    judge(options)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="faults", description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+    commands = {}
+    for name, action in {"record": record, "nemesis": nemesis, "check": judge, "run": run}.items():
+        commands[name] = subparsers.add_parser(name, help=action.__doc__, description=action.__doc__)
+        commands[name].set_defaults(action=action)
+    for name in ("record", "nemesis", "run"):
+        commands[name].add_argument("--seconds", type=float, default=120)
+        commands[name].add_argument("--seed", type=int, default=1)
+    for name in ("record", "run"):
+        commands[name].add_argument("--rate", type=int, default=500, help="records a second")
+    for name in ("nemesis", "run"):
+        commands[name].add_argument("directory", type=Path, help="new; for data, logs and the history")
+        commands[name].add_argument("--nodes", type=int, default=3)
+    for name in ("check", "run"):
+        commands[name].add_argument("--enforce-delay", action="store_true",
+                                    help="fail if a final takes over 5 s, rather than only report it")
+    commands["record"].add_argument("history", type=Path)
+    commands["record"].add_argument("--http", required=True, metavar="H:P,...", help="the nodes' HTTP ports")
+    commands["record"].add_argument("--ca-file", type=Path, help="use TLS, and trust this authority")
+    commands["record"].add_argument("--user", default="admin")
+    commands["record"].add_argument("--password-file", type=Path)
+    commands["check"].add_argument("histories", type=Path, nargs="+")
+    options = parser.parse_args()
+    options.action(options)
+
+
+if __name__ == "__main__":
+    main()

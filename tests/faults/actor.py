@@ -1,0 +1,61 @@
+"""What all of a run's clients share."""
+
+from __future__ import annotations
+
+import random
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from .client import Client, Failed
+from .history import Recorder, Refusal
+
+
+def now_ms() -> int:
+    return int(time.time() * 1000)
+
+
+@dataclass
+class Run:
+    client: Client
+    recorder: Recorder
+    seed: int
+    rate: int                                                             # Records a second, of all feeds.
+    began: int = field(default_factory=now_ms)
+    load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
+    given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.
+    sealed: int | None = None                                             # Subscribers stop on reaching it.
+
+
+class Actor:
+    """One client, on a thread of its own."""
+
+    def __init__(self, run: Run, name: str) -> None:
+        self.run = run
+        self.name = name
+        self.random = random.Random(f"{run.seed} {name}")
+
+    def any_node(self) -> int:
+        return self.random.randrange(len(self.run.client.addresses))
+
+    def ticks(self, least_s: float, most_s: float) -> Iterator[None]:
+        while not self.run.load_over.wait(self.random.uniform(least_s, most_s)):
+            yield
+
+    def attempt(self, node: int, statement: str, seconds: float = 15) -> list[list[Any]] | None:
+        """The statement's rows, or None if it failed."""
+        start = time.time()
+        try:
+            return self.run.client.sql(node, statement, seconds)
+        except Failed as error:
+            what = " ".join(statement.split())[:200]
+            self.run.recorder.add(Refusal(start, time.time(), node, what, error.status, str(error)))
+            return None
+
+    def insist(self, statement: str, seconds: float = 15) -> list[list[Any]]:
+        while (rows := self.attempt(self.any_node(), statement, seconds)) is None:
+            if self.run.given_up.wait(0.5):
+                raise TimeoutError(f"{self.name} never got through with: {statement}")
+        return rows

@@ -1,0 +1,33 @@
+"""Judges a history against the promises."""
+
+from __future__ import annotations
+
+from collections import Counter
+
+from . import check_faults, check_records, check_windows
+from .history import Breakdown, Fault, History, Stored
+from .ledger import Ledger
+from .verdict import Verdict
+
+CHECKS = [check_records.check_table, check_records.check_outcomes, check_records.check_lateness,
+          check_records.check_table_reads, check_records.check_counts, check_windows.check_view_reads,
+          check_windows.check_subscriptions, check_windows.check_missing_feeds, check_faults.check_outages,
+          check_faults.check_health]
+
+
+def check(history: History, enforce_delay: bool = False) -> Verdict:
+    verdict = Verdict()
+    verdict.expect("6: the table can be read at the end", history.all(Stored), history.all(Breakdown))
+    if verdict.violations:
+        return verdict
+    ledger = Ledger(history)
+    outcomes = Counter(outcome for write in ledger.writes for outcome in write.outcomes)
+    verdict.notes.append(f"{len(ledger.writes)} writes; rows: {dict(outcomes)}")
+    if faults := history.all(Fault):
+        minutes = (max(fault.end for fault in faults) - min(fault.start for fault in faults)) / 60
+        verdict.notes.append(f"{len(faults)} faults in {minutes:.1f} minutes: "
+                             f"{dict(sorted(Counter(fault.name for fault in faults).items()))}")
+    for each in CHECKS:
+        each(ledger, verdict)
+    check_faults.check_delays(ledger, verdict, enforce_delay)
+    return verdict

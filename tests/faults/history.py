@@ -1,0 +1,220 @@
+"""What clients sent and got back, and what was done to the cluster, as one JSON object a line.
+
+`start`, `end` and `at` are seconds on the recording machine's clock. Event times are milliseconds since the
+epoch. Nodes are numbered in the order in which `record` is given them.
+"""
+
+from __future__ import annotations
+
+import json
+import threading
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+LATENESS_MS = 1000
+FEED_TIMEOUT_S = 10
+MAX_AHEAD_MS = 600_000
+
+
+class Record(NamedTuple):
+    meter: int
+    ts: int
+    site: int
+    value: int
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.meter, self.ts
+
+
+def as_records(rows: Iterable[Iterable[int]]) -> list[Record]:
+    return [Record(*row) for row in rows]
+
+
+@dataclass
+class View:
+    """Groups the records with at least `least_value` by window and by the column `group`."""
+    name: str
+    slide: int
+    size: int
+    group: str
+    least_value: int = 0
+
+
+@dataclass
+class Write:
+    """One request. An outcome is the reply's, or `stored` for saved or duplicate, or `unknown`."""
+    start: float
+    end: float
+    node: int
+    feed: str
+    records: list[Record]
+    outcomes: list[str]
+    saved: int            # How many of those stored the reply called new.
+    least_progress: int   # Where the feed's progress must get to, if every row has its outcome.
+    most_progress: int    # Where it may be at most, by this request and all earlier ones.
+    error: str = ""
+
+    def __post_init__(self) -> None:
+        self.records = as_records(self.records)
+
+
+@dataclass
+class Call:
+    """`seal` up to `until`, or `restate` of the period. One that is not `done` may still take effect."""
+    start: float
+    end: float
+    procedure: str
+    since: int
+    until: int
+    done: bool
+
+
+@dataclass
+class TableRead:
+    """The period's records that have `value` in `column`."""
+    start: float
+    end: float
+    node: int
+    since: int
+    until: int
+    column: str
+    value: int
+    records: list[Record]
+
+    def __post_init__(self) -> None:
+        self.records = as_records(self.records)
+
+
+@dataclass
+class Count:
+    start: float
+    end: float
+    node: int
+    count: int
+
+
+@dataclass
+class ViewRead:
+    """The windows that end in (since, until], each as its end, its status and its rows."""
+    start: float
+    end: float
+    node: int
+    view: str
+    since: int
+    until: int
+    windows: list[tuple[int, str, list[list[Any]]]]
+
+
+@dataclass
+class Subscription:
+    """Follows the windows that end after `since`, and on one node only if that is given."""
+    subscriber: str
+    view: str
+    since: int
+    node: int | None
+    to_the_end: bool
+
+
+@dataclass
+class Window:
+    """A whole window as a subscriber got it. A row is its group, then its aggregates."""
+    at: float
+    node: int
+    subscriber: str
+    view: str
+    end: int
+    status: str
+    rows: list[list[Any]]
+    missing_feeds: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Progress:
+    at: float
+    node: int
+    subscriber: str
+    view: str
+    watermark: int
+    final_through: int
+    waiting_for: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Refusal:
+    """A statement or subscription that failed. The status is 0 if no reply came."""
+    start: float
+    end: float
+    node: int
+    what: str
+    status: int
+    error: str
+
+
+@dataclass
+class Stored:
+    """The table and the records set aside, read when all had healed and the table was sealed."""
+    sealed: int
+    records: list[Record]
+    aside: list[tuple[Record, str]]
+
+    def __post_init__(self) -> None:
+        self.records = as_records(self.records)
+        self.aside = [(Record(*record), reason) for record, reason in self.aside]
+
+
+@dataclass
+class Fault:
+    start: float
+    end: float
+    name: str
+    nodes: list[int]      # Those whose own clients may have to wait.
+    detail: str = ""
+
+
+@dataclass
+class Outage:
+    """A time in which `all` or `some` partitions had no majority, or some `perhaps` had none."""
+    start: float
+    end: float
+    partitions: str
+
+
+@dataclass
+class Breakdown:
+    """A node ended by itself, or the cluster did not heal."""
+    at: float
+    what: str
+
+
+KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
+                                          Progress, Refusal, Stored, Fault, Outage, Breakdown)}
+E = TypeVar("E")
+
+
+class Recorder:
+    """Appends events to a file, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, event: object) -> None:
+        line = json.dumps({"kind": type(event).__name__, **vars(event)}, separators=(",", ":"))
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+class History:
+    def __init__(self, events: Iterable[object]) -> None:
+        self.events = list(events)
+
+    @staticmethod
+    def load(paths: Iterable[Path]) -> History:
+        objects = (json.loads(line) for path in paths for line in path.read_text().splitlines())
+        return History(KINDS[fields.pop("kind")](**fields) for fields in objects)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]

@@ -1,0 +1,118 @@
+"""What a history says about each record: when it was sent, when it was promised, and whether it is stored."""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from .history import Call, History, Record, Stored, View, Write
+from .schema import aggregate
+
+
+@dataclass
+class Fate:
+    sent: float = math.inf
+    acknowledged: float = math.inf
+    late: float = math.inf           # When it was first called late.
+    restating: float = math.inf      # When the first restatement that may have moved it began.
+    restated: float = math.inf       # When the first one that had to move it returned.
+
+    @property
+    def promised(self) -> float:
+        """From when every read must see it."""
+        return min(self.acknowledged, self.restated)
+
+    @property
+    def possible(self) -> float:
+        """From when a read may see it."""
+        return self.sent if self.late == math.inf else max(self.sent, self.restating)
+
+
+@dataclass
+class Bounds:
+    """The records that an answer must count, and those that it may count too."""
+    required: list[Record]
+    optional: list[Record]
+
+    def admits(self, aggregates: list[Any] | None) -> bool:
+        """None stands for a group without a row. Between the bounds, only the count can be judged."""
+        if aggregates is None:
+            return not self.required
+        for records in (self.required, self.required + self.optional):
+            if aggregates[0] == len(records):
+                return bool(records) and aggregates == aggregate(records)
+        return bool(len(self.required) < aggregates[0] < len(self.required) + len(self.optional))
+
+    def __str__(self) -> str:
+        return f"{aggregate(self.required) if self.required else 'no row'} and {len(self.optional)} optional"
+
+
+class Ledger:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        [self.stored] = history.all(Stored)
+        self.table = {record.key: record for record in self.stored.records}
+        self.views = {view.name: view for view in history.all(View)}
+        self.writes = sorted(history.all(Write), key=lambda write: write.start)
+        self.fates: dict[Record, Fate] = defaultdict(Fate)
+        self._by_time = sorted(self.table.values(), key=lambda record: record.ts)
+        self._times = [record.ts for record in self._by_time]
+        self._enter_writes()
+        self._enter_restatements()
+
+    def _enter_writes(self) -> None:
+        for write in self.writes:
+            for record, outcome in zip(write.records, write.outcomes):
+                fate = self.fates[record]
+                fate.sent = min(fate.sent, write.start)
+                if outcome == "stored":
+                    fate.acknowledged = min(fate.acknowledged, write.end)
+                elif outcome == "late":
+                    fate.late = min(fate.late, write.end)
+
+    def _enter_restatements(self) -> None:
+        late = [(record, fate) for record, fate in self.fates.items() if fate.late < math.inf]
+        for call in self.calls("restate"):
+            for record in self.between(call.since, call.until):
+                fate = self.fates[record]
+                if call.start < fate.acknowledged:
+                    fate.restating = min(fate.restating, call.start)
+            for record, fate in late:
+                if call.done and call.since <= record.ts < call.until and fate.late < call.start:
+                    fate.restated = min(fate.restated, call.end)
+
+    def calls(self, procedure: str) -> list[Call]:
+        return [call for call in self.history.all(Call) if call.procedure == procedure]
+
+    def between(self, since: int, until: int) -> list[Record]:
+        """The stored records with times in [since, until)."""
+        return self._by_time[bisect_left(self._times, since):bisect_left(self._times, until)]
+
+    def bounds(self, records: Iterable[Record], start: float, end: float, final: bool = False) -> Bounds:
+        """For an answer asked for at `start` and received at `end`.
+
+        A final must have all that is ever stored, other than by a restatement.
+        """
+        bounds = Bounds([], [])
+        for record in records:
+            fate = self.fates[record]
+            if fate.promised < start or (final and fate.restating == math.inf):
+                bounds.required.append(record)
+            elif fate.possible <= end:
+                bounds.optional.append(record)
+        return bounds
+
+    def groups(self, view: View, window_end: int) -> dict[int, list[Record]]:
+        groups = defaultdict(list)
+        for record in self.between(window_end - view.size, window_end):
+            if record.value >= view.least_value:
+                groups[getattr(record, view.group)].append(record)
+        return groups
+
+
+def window_ends(view: View, after: int, through: int) -> range:
+    return range((after // view.slide + 1) * view.slide, through + 1, view.slide)

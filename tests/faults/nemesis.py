@@ -1,0 +1,236 @@
+"""Seeded faults, alone and combined, that stay within what the promises cover."""
+
+from __future__ import annotations
+
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from itertools import combinations
+from pathlib import Path
+
+from .history import Breakdown, Fault, Outage, Recorder
+from .network import Link
+from .victims import Victims
+
+PROCESS_FAULTS = ["kill", "reboot", "pause", "kill_all", "reboot_all", "kill_two", "pause_two"]
+NETWORK_FAULTS = ["isolate", "mute", "deafen", "cut_link", "cut_one_way", "isolate_all", "delay"]
+CLOCK_FAULTS = ["wrong_clock", "jumping_clock"]
+DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest"]
+KINDS = PROCESS_FAULTS + NETWORK_FAULTS + CLOCK_FAULTS + DISK_FAULTS
+FILES = {"flip_log": "log/*[0-9a-f]", "flip_component": "tables/**/*.component",
+         "flip_manifest": "tables/**/manifest"}
+HEALING_MOST_S = 120
+
+
+class Nemesis:
+    """Works in episodes: up to three faults begin one after another, and end in any order.
+
+    The seed fixes which faults strike which nodes for how long. Faults are dealt from a shuffled deck.
+    """
+
+    def __init__(self, victims: Victims, recorder: Recorder, seed: int) -> None:
+        self.victims, self.recorder = victims, recorder
+        self.random = random.Random(seed)
+        self.damage = random.Random(seed)      # Draws whose number depends on what is on a disk.
+        self.everyone = list(range(len(victims.nodes)))
+        self.placement = {frozenset(nodes) for nodes in combinations(self.everyone, 3)}
+        self.deck: list[str] = []
+        self.undealt = set(KINDS)
+        self.unvouched: set[int] = set()       # Rebooted or given a bad disk since the cluster was healthy.
+        self.flipped: int | None = None        # Damage may lie unnoticed, so this stays the one bad disk.
+        self.outage: tuple[float, str] | None = None
+
+    def run(self, seconds: float) -> None:
+        """Goes on for longer if some kind of fault has not had its turn."""
+        deadline = time.time() + seconds
+        while time.time() < deadline or self.undealt:
+            self.episode()
+        self.heal()
+
+    def episode(self) -> None:
+        time.sleep(self.random.uniform(0.5, 4))
+        names = self.deal(self.random.choice([1, 1, 2, 2, 3]))
+        if names[0] in DISK_FAULTS:
+            self.heal()
+        targets = self.random.sample(self.everyone, len(self.everyone))
+        if names[0] in DISK_FAULTS and self.flipped is not None:
+            targets.sort(key=lambda node: node != self.flipped)
+        active = []
+        for name, node in zip(names, targets):
+            active.append(ExitStack())
+            active[-1].enter_context(self.recorded(name, node))
+            time.sleep(self.random.uniform(0, 2))
+        time.sleep(self.random.choice([0, 1, 2, 4, 8]))
+        for fault in self.random.sample(active, len(active)):
+            fault.close()
+            time.sleep(self.random.choice([0, 0.3, 2]))
+        if self.random.random() < 0.5:
+            self.heal()
+
+    def deal(self, count: int) -> list[str]:
+        """At most one disk fault, which comes first."""
+        if len(self.deck) < count:
+            self.deck += self.random.sample(KINDS, len(KINDS))
+        names: list[str] = []
+        for name in list(self.deck):
+            families = (DISK_FAULTS, CLOCK_FAULTS)
+            if len(names) < count and not any(name in each and set(names) & set(each) for each in families):
+                names.append(name)
+                self.deck.remove(name)
+                self.undealt.discard(name)
+        return sorted(names, key=lambda name: name not in DISK_FAULTS)
+
+    def heal(self) -> None:
+        for node in self.everyone:
+            if self.victims.note_crash(node):
+                self.victims.start(node)
+        status = self.victims.cluster.run("status", "--wait", HEALING_MOST_S, check=False)
+        if status.returncode:
+            self.recorder.add(Breakdown(time.time(), f"not healed: {status.stdout}{status.stderr}"))
+            raise TimeoutError("the cluster does not heal")
+        self.unvouched.clear()
+        self.note_outage()
+
+    # The record of faults and outages.
+
+    @contextmanager
+    def recorded(self, name: str, node: int) -> Iterator[None]:
+        fault = Fault(time.time(), 0, name, [])
+        with self.strike(fault, node):
+            self.note_outage()
+            yield
+            self.note_outage(certain=False)
+        self.note_outage()
+        fault.end = time.time()
+        self.recorder.add(fault)
+
+    def note_outage(self, certain: bool = True) -> None:
+        """An outage is called certain only from after a fault has struck until before one is undone."""
+        lost = [not self.victims.has_pair(replicas, both_ways=False) for replicas in self.placement]
+        in_doubt = any(not self.victims.has_pair(replicas, both_ways=True) or self.may_wait(replicas)
+                       for replicas in self.placement)
+        now = "perhaps" if in_doubt else ""
+        if certain and any(lost):
+            now = "all" if all(lost) else "some"
+        if self.outage:
+            self.recorder.add(Outage(self.outage[0], time.time(), self.outage[1]))
+        self.outage = (time.time(), now) if now else None
+
+    def may_wait(self, replicas: frozenset[int]) -> bool:
+        """A replica without its witness is in no majority until it has heard both others."""
+        return bool(replicas & self.unvouched) and not self.victims.has_pair(replicas - self.unvouched, True)
+
+    # The faults.
+
+    def strike(self, fault: Fault, node: int) -> AbstractContextManager[None]:
+        others = [other for other in self.everyone if other != node]
+        other = self.random.choice(others)
+        outward, inward = {(node, each) for each in others}, {(each, node) for each in others}
+        cuts = {"isolate": outward | inward, "mute": outward, "deafen": inward,
+                "cut_link": {(node, other), (other, node)}, "cut_one_way": {(node, other)},
+                "isolate_all": {(a, b) for a in self.everyone for b in self.everyone if a != b}}
+        fault.nodes = self.everyone if fault.name.endswith("_all") else [node]
+        if fault.name.endswith("_two") or fault.name.startswith("cut_"):
+            fault.nodes = [node, other]
+        if fault.name in cuts:
+            return self.cut(cuts[fault.name])
+        if fault.name in CLOCK_FAULTS:
+            return self.shifted(fault, node)
+        if fault.name in DISK_FAULTS:
+            return self.bad_disk(fault, node)
+        if fault.name == "delay":
+            return self.delayed(node)
+        if fault.name.startswith("pause"):
+            return self.paused(fault.nodes)
+        return self.down(fault.nodes, reboot=fault.name.startswith("reboot"))
+
+    @contextmanager
+    def down(self, nodes: list[int], reboot: bool) -> Iterator[None]:
+        running = [node for node in nodes if self.victims.nodes[node].process]
+        for node in running:
+            self.victims.kill(node)
+            self.victims.paused.discard(node)
+        for node in nodes if reboot else []:
+            self.victims.nodes[node].forget_witness()
+            self.unvouched.add(node)
+        yield
+        for node in running:
+            self.victims.start(node)
+
+    @contextmanager
+    def paused(self, nodes: list[int]) -> Iterator[None]:
+        running = {node for node in nodes if self.victims.nodes[node].process} - self.victims.paused
+        for node in running:
+            self.victims.nodes[node].pause()
+        self.victims.paused |= running
+        yield
+        for node in running & self.victims.paused:
+            self.victims.nodes[node].resume()
+        self.victims.paused -= running
+
+    @contextmanager
+    def cut(self, links: set[Link]) -> Iterator[None]:
+        network = self.victims.network
+        network.cuts = [*network.cuts, links]
+        yield
+        if self.random.random() < 0.5:
+            network.reset(links)
+        rest = list(network.cuts)
+        rest.remove(links)
+        network.cuts = rest
+
+    @contextmanager
+    def delayed(self, node: int) -> Iterator[None]:
+        self.victims.network.delay_s[node] = self.random.choice([0.02, 0.05, 0.15])
+        yield
+        self.victims.network.delay_s[node] = 0
+
+    @contextmanager
+    def shifted(self, fault: Fault, node: int) -> Iterator[None]:
+        shifts = [self.random.choice([-1, 1]) * self.random.choice([3, 60, 3600, 400 * 86400])
+                  for _ in range(1 if fault.name == "wrong_clock" else 6)]
+        fault.nodes, fault.detail = [], f"node {node} by {shifts} s"
+        for shift in shifts:
+            self.victims.shift_clock(node, shift)
+            time.sleep(0.3)
+        yield
+        self.victims.shift_clock(node, 0)
+
+    @contextmanager
+    def bad_disk(self, fault: Fault, node: int) -> Iterator[None]:
+        data = self.victims.nodes[node].data
+        copy = data.with_suffix(".copy")
+        if fault.name.startswith("old_disk"):
+            with self.paused([node]):
+                time.sleep(0.1)
+                shutil.copytree(data, copy)
+            time.sleep(self.random.uniform(1, 8))
+        self.unvouched.add(node)
+        with self.down([node], reboot=fault.name == "old_disk_and_reboot"):
+            if fault.name in FILES:
+                self.flipped = node
+                fault.detail = self.flip_bit(sorted(data.glob(FILES[fault.name])))
+            else:
+                shutil.rmtree(data)
+            if fault.name == "empty_disk":
+                self.flipped = None
+            elif copy.exists():
+                copy.rename(data)
+            yield
+
+    def flip_bit(self, files: list[Path]) -> str:
+        """Flips one bit, outside of padding, in each of up to three of the files."""
+        flipped = []
+        for path in self.damage.sample(files, min(3, len(files))):
+            content = path.read_bytes().rstrip(b"\0")
+            if not content:
+                continue
+            while not content[offset := self.damage.randrange(len(content))]:
+                pass
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1 << self.damage.randrange(8)]))
+            flipped.append(f"{path} at {offset}")
+        return ", ".join(flipped)

@@ -1,0 +1,145 @@
+"""Ad-hoc readers, and subscribers that resume by cursor."""
+
+from __future__ import annotations
+
+import time
+from itertools import groupby
+from typing import Any
+
+from .actor import Actor, Run, now_ms
+from .client import Failed, time_of, time_text
+from .history import Count, Progress, Record, Refusal, Subscription, TableRead, View, ViewRead, Window
+from .schema import AGGREGATES, METERS, SITES, STANDING_VIEWS
+
+VIEW_COLUMNS = ["member", *AGGREGATES]
+
+
+def record_of(row: list[Any]) -> Record:
+    return Record(row[0], time_of(row[1]), row[2], row[3])
+
+
+class Reader(Actor):
+    """Stays with one node, so that it also asks a node that is cut off or has just come back."""
+
+    def __init__(self, run: Run, name: str, node: int) -> None:
+        super().__init__(run, name)
+        self.node = node
+
+    def __call__(self) -> None:
+        reads = [self.read_meter, self.read_site, self.count, self.read_view]
+        for _ in self.ticks(0.1, 0.4):
+            self.random.choices(reads, weights=[4, 2, 1, 2])[0]()
+
+    def period(self, length: int) -> tuple[int, int]:
+        """Mostly the newest records, else any."""
+        until = now_ms() + 1000
+        if self.random.random() < 0.3:
+            until = self.random.randint(self.run.began, until)
+        return until - length, until
+
+    def ask(self, statement: str) -> list[list[Any]] | None:
+        return self.attempt(self.node, statement, self.random.choice([1, 1, 1, 15]))
+
+    def read_meter(self) -> None:
+        self.read_table("meter", self.random.randrange(METERS), *self.period(20_000))
+
+    def read_site(self) -> None:
+        self.read_table("site", self.random.randrange(SITES), *self.period(2500))
+
+    def read_table(self, column: str, value: int, since: int, until: int) -> None:
+        start = time.time()
+        rows = self.ask(f"SELECT * FROM readings WHERE {column} = {value} "
+                        f"AND ts >= '{time_text(since)}' AND ts < '{time_text(until)}'")
+        if rows is not None:
+            self.run.recorder.add(TableRead(start, time.time(), self.node, since, until, column, value,
+                                            [record_of(row) for row in rows]))
+
+    def count(self) -> None:
+        start = time.time()
+        if rows := self.ask("SELECT count(*) FROM readings WHERE value >= 0"):
+            self.run.recorder.add(Count(start, time.time(), self.node, rows[0][0]))
+
+    def read_view(self) -> None:
+        view = self.random.choices(STANDING_VIEWS, [5, 4, 1])[0]
+        since, until = self.period(4000)
+        start = time.time()
+        rows = self.ask(f"SELECT window_end, window_status, {', '.join(VIEW_COLUMNS)} FROM {view.name} "
+                        f"WHERE window_end > '{time_text(since)}' AND window_end <= '{time_text(until)}'")
+        if rows is not None:
+            windows = [(time_of(end), status, [row[2:] for row in group])
+                       for (end, status), group in groupby(sorted(rows), lambda row: row[:2])]
+            self.run.recorder.add(ViewRead(start, time.time(), self.node, view.name, since, until, windows))
+
+
+class Subscriber(Actor):
+    """Follows one view to the end. Unless it has a `node`, it moves to another every few seconds."""
+
+    def __init__(self, run: Run, name: str, view: View, node: int | None = None, emit: str = "all") -> None:
+        super().__init__(run, name)
+        self.view, self.node, self.emit = view, node, emit
+        self.since = run.began - 60_000
+        self.cursor = ""
+        self.end_seen = 0
+
+    def __call__(self) -> None:
+        self.follow(to_the_end=True)
+
+    def follow(self, to_the_end: bool) -> None:
+        self.run.recorder.add(Subscription(self.name, self.view.name, self.since, self.node, to_the_end))
+        while not self.finished():
+            start, node = time.time(), self.any_node() if self.node is None else self.node
+            try:
+                self.listen(node)
+            except Failed as error:
+                self.run.recorder.add(Refusal(start, time.time(), node, f"subscribe {self.view.name}",
+                                              error.status, str(error)))
+                time.sleep(0.2)
+
+    def finished(self) -> bool:
+        # A few more messages than needed, for restatements that are still on their way.
+        return self.run.given_up.is_set() or self.end_seen >= 3
+
+    def stay_s(self) -> float:
+        return self.random.uniform(1, 15) if self.node is None else float("inf")
+
+    def listen(self, node: int) -> None:
+        position = f"after={self.cursor}" if self.cursor else f"from={time_text(self.since)}"
+        leave_at = time.time() + self.stay_s()
+        rows: list[list[Any]] = []
+        for message in self.run.client.stream(
+                node, f"/v1/subscribe?view={self.view.name}&emit={self.emit}&{position}", silence_s=5):
+            if message["type"] == "error":
+                raise Failed(200, message["error"])
+            if message["type"] == "progress":
+                self.on_progress(node, message)
+            else:
+                rows += [[row[column] for column in VIEW_COLUMNS] for row in message["rows"]]
+                if not message["more"]:
+                    self.on_window(node, message, rows)
+                    rows = []
+            if self.finished() or time.time() > leave_at:
+                return
+
+    def on_progress(self, node: int, message: dict[str, Any]) -> None:
+        through = time_of(message["final_through"])
+        self.end_seen += self.run.sealed is not None and through > self.run.sealed - self.view.slide
+        self.run.recorder.add(Progress(time.time(), node, self.name, self.view.name,
+                                       time_of(message["watermark"]), through, message["waiting_for"]))
+
+    def on_window(self, node: int, message: dict[str, Any], rows: list[list[Any]]) -> None:
+        self.cursor = message.get("cursor") or self.cursor
+        end = time_of(message["window_end"])
+        self.run.recorder.add(Window(time.time(), node, self.name, self.view.name, end, message["status"],
+                                     rows, message["missing_feeds"]))
+
+
+class Sleeper(Subscriber):
+    """Stops reading for up to a minute or two, with its connection open."""
+
+    def stay_s(self) -> float:
+        return float("inf")
+
+    def on_progress(self, node: int, message: dict[str, Any]) -> None:
+        super().on_progress(node, message)
+        if self.random.random() < 0.05:
+            self.run.load_over.wait(self.random.uniform(10, 120))

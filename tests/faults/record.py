@@ -1,0 +1,84 @@
+"""Runs the clients against a cluster, and records what they send and get back. It causes no faults."""
+
+from __future__ import annotations
+
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterable
+
+from .actor import Run, now_ms
+from .feeds import Feed, FrailFeed, SqlFeed, UntidyFeed
+from .history import Breakdown, Stored
+from .operators import Caller, Restater, Sealer, ViewMaker
+from .readers import Reader, Sleeper, Subscriber, record_of
+from .schema import BY_METER, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, create_view
+
+PATIENCE_S = 180
+
+
+class Clients:
+    """The constructor makes the table, which must be new, and starts the load."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        self._caller = Caller(run, "main")
+        nodes = range(len(run.client.addresses))
+        feeds = [kind(run, name, run.rate // 5) for kind, name in [
+            (Feed, "north"), (Feed, "south"), (SqlFeed, "sql"), (UntidyFeed, "untidy"), (FrailFeed, "frail")]]
+        self._patiently(lambda: self._create(feeds))
+        self._load = self._start([*feeds, ViewMaker(run, "views"), Restater(run, "restater"),
+                                  Sealer(run, "sealer"), *(Reader(run, f"reader_{n}", n) for n in nodes)])
+        self._subscribers = self._start([
+            *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
+            Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
+            Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER)])
+
+    def finish(self) -> None:
+        """Ends the load, closes the windows and reads everything back. The faults must be over."""
+        self._run.load_over.set()
+        self._patiently(self._read_back)
+
+    def _create(self, feeds: Iterable[Feed]) -> None:
+        self._caller.insist(CREATE_TABLE)
+        if self._caller.insist("SELECT count(*) FROM readings") != [[0]]:
+            raise ValueError("the table readings has records: DROP TABLE readings CASCADE first")
+        for view in STANDING_VIEWS:
+            self._run.recorder.add(view)
+            self._caller.insist(create_view(view))
+        for feed in feeds:
+            self._caller.insist(f"CALL open_feed('readings', '{feed.name}')")
+
+    def _read_back(self) -> None:
+        for thread in self._load:
+            thread.join()
+        time.sleep(2)
+        sealed = now_ms() - 1000
+        self._caller.call_until_done("seal", 0, sealed)
+        self._run.sealed = sealed
+        records = self._caller.insist("SELECT * FROM readings", 60)
+        aside = self._caller.insist("SELECT meter, ts, site, value, aside_reason FROM readings_aside", 60)
+        self._run.recorder.add(Stored(sealed, [record_of(row) for row in records],
+                                      [(record_of(row), row[4]) for row in aside]))
+        for thread in self._subscribers:
+            thread.join()
+
+    def _patiently(self, work: Callable[[], None]) -> None:
+        timer = threading.Timer(PATIENCE_S, self._run.given_up.set)
+        timer.start()
+        try:
+            work()
+        finally:
+            timer.cancel()
+
+    def _start(self, actors: Iterable[Callable[[], None]]) -> list[threading.Thread]:
+        threads = [threading.Thread(target=self._act, args=[actor], daemon=True) for actor in actors]
+        for thread in threads:
+            thread.start()
+        return threads
+
+    def _act(self, actor: Callable[[], None]) -> None:
+        try:
+            actor()
+        except Exception:
+            self._run.recorder.add(Breakdown(time.time(), traceback.format_exc()))

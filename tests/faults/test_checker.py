@@ -1,0 +1,114 @@
+"""The checker passes an honest history, and names the promise that each doctored one breaks."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import pytest
+
+from .check import check
+from .history import (Breakdown, Call, Count, Fault, History, Outage, Progress, Record, Refusal, Stored,
+                      Subscription, TableRead, View, ViewRead, Window, Write)
+
+A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
+LATE = Record(3, 100_500, 0, 70)
+ROW_A, ROW_AB, ROW_C = [0, 1, 7, 7, 1, 1.0], [0, 2, 21, 7, 2, 3.0], [0, 1, 21, 21, 1, 3.0]
+ROW_RESTATED = [0, 3, 91, 7, 3, 13.0]
+
+
+class Story:
+    """Two windows of one view. A write is resent, and a late record is restated."""
+
+    def __init__(self) -> None:
+        self.view = View("v", 1000, 1000, "site")
+        self.subscription = Subscription("s", "v", 99_000, 0, to_the_end=True)
+        self.first = Write(101.0, 101.1, 0, "f", [A, B], ["stored", "unknown"], 1, 100_000, 100_000)
+        self.provisional = Window(101.2, 0, "s", "v", 101_000, "provisional", [ROW_A])
+        self.resend = Write(101.3, 101.4, 1, "f", [A, B], ["stored", "stored"], 1, 100_000, 100_000)
+        self.read = TableRead(101.5, 101.6, 2, 100_000, 102_000, "site", 0, [A, B])
+        self.count = Count(101.5, 101.6, 2, 2)
+        self.view_read = ViewRead(101.5, 101.6, 2, "v", 100_000, 101_000,
+                                  [(101_000, "provisional", [ROW_AB])])
+        self.second = Write(102.0, 102.1, 1, "f", [C], ["stored"], 1, 102_000, 102_000)
+        self.final = Window(102.5, 0, "s", "v", 101_000, "final", [ROW_AB])
+        self.next_final = Window(102.6, 0, "s", "v", 102_000, "final", [ROW_C])
+        self.late = Write(103.0, 103.1, 1, "f", [LATE], ["late"], 0, 102_000, 102_000)
+        self.restate = Call(104.0, 104.1, "restate", 100_000, 101_000, done=True)
+        self.restated = Window(104.2, 0, "s", "v", 101_000, "restated", [ROW_RESTATED])
+        self.progress = Progress(120.0, 0, "s", "v", 102_000, 102_000)
+        self.stored = Stored(102_000, [A, B, C, LATE], [])
+        self.extra: object = None
+
+    def violated(self) -> str:
+        return "\n".join(check(History(vars(self).values()), enforce_delay=True).violations)
+
+
+def change(event: str, **fields: object) -> Callable[[Story], None]:
+    return lambda story: setattr(story, event, replace(getattr(story, event), **fields))
+
+
+def drop(event: str) -> Callable[[Story], None]:
+    return lambda story: setattr(story, event, None)
+
+
+def add(event: object) -> Callable[[Story], None]:
+    return lambda story: setattr(story, "extra", event)
+
+
+def test_an_honest_history_passes() -> None:
+    assert Story().violated() == ""
+
+
+@pytest.mark.parametrize("rule, doctor", [
+    ("1: an acknowledged record is stored", change("stored", records=[A, B, LATE])),
+    ("1: an acknowledged record is stored", change("stored", records=[A, B, C._replace(value=0), LATE])),
+    ("1: restate moves late records", change("stored", records=[A, B, C])),
+    ("1: a record set aside is kept", change("stored", records=[A, B, C])),
+    ("1: a record is set aside for a true reason", change("late", records=[A])),
+    ("1: a record is set aside for a true reason", change("late", outcomes=["conflict"])),
+    ("1: a record is set aside for a true reason", change("late", outcomes=["future"])),
+    ("2: a key is stored once", change("stored", records=[A, A, B, C, LATE])),
+    ("2: a stored record was sent", change("stored", records=[A, B, C, LATE, Record(9, 5, 0, 0)])),
+    ("2: a stored record was sent, and not set aside", drop("restate")),
+    ("2: a record is not saved twice", change("resend", saved=2)),
+    ("2: a provisional result counts no record twice", change("provisional", rows=[[0, 2, 14, 7, 1, 2.0]])),
+    ("3: a final equals the recomputation", change("final", rows=[ROW_A])),
+    ("3: a final equals the recomputation", change("final", rows=[ROW_RESTATED])),
+    ("3: a final equals the recomputation", change("final", rows=[ROW_AB, ROW_AB])),
+    ("3: a final equals the recomputation", change("next_final", rows=[[0, 1, 21, 21, 1, 3.0000001]])),
+    ("3: finals come once each, in order", add(Story().next_final)),
+    ("3: finals come once each, in order", add(Story().provisional)),
+    ("3: no final is missing", drop("final")),
+    ("3: no final is missing", drop("next_final")),
+    ("3: only restate changes a final", change("next_final", status="restated")),
+    ("3: a subscriber is left with every restatement", drop("restated")),
+    ("3: a subscriber reaches the end", change("stored", sealed=103_000)),
+    ("3: a final names the feeds", change("second", most_progress=101_500)),
+    ("3: the watermark waits for a feed", change("late", records=[LATE._replace(ts=102_000)])),
+    ("3: a final comes within 5 s", change("next_final", at=107.2)),
+    ("4: nothing turns final", add(Outage(101.7, 103, "some"))),
+    ("4: writes are refused", add(Outage(101.7, 102.2, "all"))),
+    ("4: no read is answered", add(Outage(101.45, 101.7, "some"))),
+    ("5: a read sees what was acknowledged", change("read", records=[A])),
+    ("5: a read sees only what stays stored", change("read", records=[A, B, B])),
+    ("5: a read sees only what stays stored", change("read", records=[A, B, C])),
+    ("5: a count is within its bounds", change("count", count=1)),
+    ("5: a count is within its bounds", change("count", count=3)),
+    ("5: a view sees what was acknowledged", change("view_read", windows=[])),
+    ("5: a view sees what", change("view_read", windows=[(101_000, "provisional", [ROW_A])])),
+    ("6: an error says to try again", add(Refusal(101, 102, 0, "SELECT", 500, "XX001"))),
+    ("6: no node ends by itself", add(Breakdown(101, "node 0 ended"))),
+    ("6: the table can be read at the end", drop("stored")),
+])
+def test_a_doctored_history_fails(rule: str, doctor: Callable[[Story], None]) -> None:
+    story = Story()
+    doctor(story)
+    assert rule in story.violated()
+
+
+@pytest.mark.parametrize("cause, excuses", [
+    (Outage(103, 106, "perhaps"), True), (Fault(103, 106, "pause", [0]), True),
+    (Fault(103, 106, "pause", [1]), False), (Outage(107.15, 110, "perhaps"), False)])
+def test_only_an_outage_or_the_subscribers_own_node_excuses_a_delay(cause: object, excuses: bool) -> None:
+    story = Story()
+    story.next_final.at, story.extra = 107.2, cause
+    assert (story.violated() == "") == excuses

@@ -1,0 +1,93 @@
+"""A local cluster whose processes, links, disks and clocks can be broken."""
+
+from __future__ import annotations
+
+import os
+import struct
+import subprocess
+import time
+from itertools import combinations
+from pathlib import Path
+from unittest.mock import patch
+
+from cluster import Cluster, Port, millrace
+
+from .client import Client
+from .history import Breakdown, Recorder
+from .network import Network
+
+
+class Victims:
+    def __init__(self, directory: Path, size: int, recorder: Recorder) -> None:
+        self.cluster = Cluster(directory, size, ["--threads", 1, "--memory", "512MiB"])
+        self.nodes = self.cluster.nodes
+        self.client = Client([node.http_address for node in self.nodes])
+        self.paused: set[int] = set()
+        self._recorder = recorder
+        self._fronts = [Port() for _ in self.nodes]
+        self._shim = directory / "shifted_clock.so"
+        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", self._shim,
+                        Path(__file__).with_name("shifted_clock.c")], check=True)
+        self.network = Network([port.number for port in self._fronts],
+                               [int(node.address.split(":")[1]) for node in self.nodes], self._pids)
+        for number, (node, front) in enumerate(zip(self.nodes, self._fronts)):
+            node.address = str(front)
+            node.arguments += ["--advertise", node.address]
+            node.forget_witness()
+            self._shift_file(number).write_bytes(bytes(8))
+
+    def form(self) -> None:
+        for number in range(len(self.nodes)):
+            self.start(number)
+        millrace("init", self.cluster.addresses)
+
+    def _pids(self) -> dict[int, int]:
+        return {number: process.pid for number, node in enumerate(self.nodes) if (process := node.process)}
+
+    def _shift_file(self, number: int) -> Path:
+        return self.nodes[number].data.with_suffix(".shift")
+
+    def start(self, number: int) -> None:
+        with patch.dict(os.environ, LD_PRELOAD=str(self._shim),
+                        CLOCK_SHIFT_FILE=str(self._shift_file(number))):
+            self.nodes[number].start()
+
+    def kill(self, number: int) -> None:
+        self.note_crash(number)
+        self.nodes[number].kill()
+
+    def note_crash(self, number: int) -> bool:
+        node = self.nodes[number]
+        if not node.process or node.process.poll() is None:
+            return False
+        self._recorder.add(Breakdown(time.time(), f"node {number} ended with {node.process.returncode}: "
+                                                  f"{node.log.read_text()[-1200:]}"))
+        node.process = None
+        return True
+
+    def shift_clock(self, number: int, seconds: int) -> None:
+        with self._shift_file(number).open("r+b") as file:
+            file.write(struct.pack("=q", seconds))
+
+    def can_talk(self, one: int, other: int, both_ways: bool) -> bool:
+        running = all(self.nodes[number].process and number not in self.paused for number in (one, other))
+        ways = [not self.network.is_cut(link) for link in [(one, other), (other, one)]]
+        return running and (all(ways) if both_ways else any(ways))
+
+    def has_pair(self, replicas: frozenset[int], both_ways: bool) -> bool:
+        return any(self.can_talk(one, other, both_ways) for one, other in combinations(replicas, 2))
+
+    def placement(self) -> set[frozenset[int]]:
+        """The sets of nodes that hold a partition."""
+        numbers = {node.address: number for number, node in enumerate(self.nodes)}
+        partitions: dict[int, set[int]] = {}
+        for partition, address in self.client.sql(0, "SELECT partition_id, node FROM millrace.replicas"):
+            partitions.setdefault(partition, set()).add(numbers[address])
+        return {frozenset(nodes) for nodes in partitions.values()}
+
+    def close(self) -> None:
+        """Keeps the data directories, as evidence."""
+        for number, node in enumerate(self.nodes):
+            self.kill(number)
+            node.forget_witness()
+        self.network.close()
