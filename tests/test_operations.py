@@ -116,7 +116,7 @@ def test_a_directory_or_port_in_use_is_refused(cluster: Cluster, tmp_path: Path)
     def complaint(data: Path, listen: object) -> str:
         return millrace("node", "--data", data, "--listen", listen, check=False).stderr
 
-    assert "another node is using" in complaint(cluster[0].data, Port())
+    assert "another process is using" in complaint(cluster[0].data, Port())
     assert "cannot listen" in complaint(tmp_path, cluster[0].address)
 
 

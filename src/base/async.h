@@ -124,4 +124,16 @@ inline Task<> when_all(Runtime& runtime, std::vector<Task<>> tasks) {
   if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
 }
 
+// Calls `visit(i)`, a Task<>, for each i below `count`, with at most `width` of them running at once.
+template <class Visit>
+Task<> for_each_index(Runtime& runtime, size_t count, size_t width, Visit visit) {
+  size_t next = 0;
+  const auto work = [&]() -> Task<> {
+    while (next < count) co_await visit(next++);
+  };
+  std::vector<Task<>> lanes;
+  while (lanes.size() < std::min(count, width)) lanes.push_back(work());
+  co_await when_all(runtime, std::move(lanes));
+}
+
 }  // namespace millrace

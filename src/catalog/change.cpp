@@ -144,6 +144,13 @@ void apply_change(State& state, CreateUser create) {
   put(state.users, std::move(create.user));
 }
 
+void apply_change(State& state, AddUsers add) {
+  for (User& user : add.users) {
+    if (!state.users.contains(user.name)) put(state.users, std::move(user));
+  }
+  check_admin_remains(state);
+}
+
 void apply_change(State& state, SetPassword set) {
   User user = existing_user(state, set.user);
   user.verifier = std::move(set.verifier);

@@ -114,10 +114,15 @@ struct Release {
   Placements placements;
 };
 
+// Users that exist already stay as they are.
+struct AddUsers {
+  std::vector<User> users;
+};
+
 // Stored by position: add new kinds at the end.
 using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release>;
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers>;
 
 // The state after `change`. Deterministic.
 Result<State> changed(State state, const Change& change);

@@ -1,7 +1,6 @@
 #include "catalog/client.h"
 
 #include "catalog/placement.h"
-#include "catalog/protocol.h"
 
 namespace millrace::catalog {
 namespace {
@@ -28,11 +27,18 @@ Task<typename Request::Reply> insist(Rpc& rpc, Address node, Request request, In
   }
 }
 
-Task<> for_each_node(Runtime& runtime, size_t count, std::function<Task<>(size_t)> visit) {
-  std::vector<Task<>> visits;
-  visits.reserve(count);
-  for (size_t node = 0; node < count; ++node) visits.push_back(visit(node));
-  co_await when_all(runtime, std::move(visits));
+Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Duration timeout,
+                                Describe request, Address& asked) {
+  if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
+  const Instant deadline = rpc.runtime().now() + timeout;
+  for (size_t tries = 1;; ++tries) {
+    asked = seeds[(tries - 1) % seeds.size()];
+    Result<State> state = co_await rpc.call(asked, request, kCallTimeout);
+    if (state || !state.error().is(sqlstate::kUnavailable)) co_return state;
+    if (tries % seeds.size() > 0) continue;
+    if (rpc.runtime().now() >= deadline) co_return state;
+    co_await sleep(rpc.runtime(), kRetryPause);
+  }
 }
 
 State first_state(const std::vector<Inquire::Reply>& founders, const std::optional<User>& admin,
@@ -57,7 +63,7 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
   // The first round may be long. The second is quick, so that every node is still expecting the next step.
   std::vector<Inquire::Reply> founders(nodes.size());
   for (int round = 0; round < 2; ++round) {
-    co_await for_each_node(runtime, nodes.size(), [&](size_t i) -> Task<> {
+    co_await for_each_index(runtime, nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
       founders[i] = co_await insist(rpc, nodes[i], Inquire{}, deadline, founding.on_waiting);
       if (founders[i].empty) co_return;
       throw Error(sqlstate::kDuplicateObject, "node {} holds data, so it already belongs to a cluster",
@@ -67,7 +73,7 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
 
   const auto state = std::make_shared<const State>(first_state(founders, founding.admin, runtime.random()));
   founding.on_committing();
-  co_await for_each_node(runtime, nodes.size(), [&](size_t i) -> Task<> {
+  co_await for_each_index(runtime, nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
     co_await insist(rpc, nodes[i], Found{founders[i].run, state}, deadline, founding.on_waiting);
   });
   // A node answers this only after it has tried to reach the catalog's leader.
@@ -76,15 +82,16 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
 
 }  // namespace
 
-Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
-  if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
-  const Instant deadline = rpc.runtime().now() + timeout;
-  for (size_t tries = 1;; ++tries) {
-    Result<State> state = co_await rpc.call(seeds[(tries - 1) % seeds.size()], Describe{}, kCallTimeout);
-    if (state || !state.error().is(sqlstate::kUnavailable) || rpc.runtime().now() >= deadline)
-      co_return state;
-    if (tries % seeds.size() == 0) co_await sleep(rpc.runtime(), kRetryPause);
-  }
+Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout, Describe request) {
+  Address answering;
+  co_return co_await ask_in_turn(rpc, seeds, timeout, request, answering);
+}
+
+Task<> administer(Rpc& rpc, std::vector<Address> seeds, Administer request) {
+  // The change itself is sent only once, since a second node could not tell it from a new one.
+  Address answering;
+  or_throw(co_await ask_in_turn(rpc, seeds, kCallTimeout, {}, answering));
+  or_throw(co_await rpc.call(answering, request, 3 * kCallTimeout));
 }
 
 Task<Result<State>> found_cluster(Rpc& rpc, Founding founding) {

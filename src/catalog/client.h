@@ -2,13 +2,17 @@
 #pragma once
 
 #include "base/rpc.h"
-#include "catalog/state.h"
+#include "catalog/protocol.h"
 
 namespace millrace::catalog {
 
 // Asks the `seeds` in turn, until one that belongs to a cluster answers or `timeout` has passed. The result
 // is as current as that node can make it, and has only the nodes, tables and views.
-Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s);
+Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s,
+                                Describe request = {});
+
+// Makes a change through the first of the `seeds` that belongs to a cluster. Throws Error.
+Task<> administer(Rpc& rpc, std::vector<Address> seeds, Administer request);
 
 struct Founding {
   std::vector<Address> nodes;

@@ -44,15 +44,18 @@ struct Describe {
   static constexpr std::string_view kName = "catalog.describe";
   using Reply = State;
 
-  Permission permission() const { return {}; }
+  bool whole = false;  // All of it, for a backup. Fails if the catalog has no majority.
+
+  Permission permission() const { return {whole ? Right::kAdmin : Right::kLogin}; }
 };
 
 // A change that an operator makes without SQL.
-struct ChangeNodes {
-  static constexpr std::string_view kName = "catalog.change_nodes";
+struct Administer {
+  static constexpr std::string_view kName = "catalog.administer";
   using Reply = std::monostate;
 
-  std::variant<SetNodeState, RemoveNode> change;
+  std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers>
+      change;
 
   Permission permission() const { return {Right::kAdmin}; }
 };

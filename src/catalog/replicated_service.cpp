@@ -39,7 +39,7 @@ void ReplicatedService::start(Observer observer) {
   publish(copy_.newest());
   serve<Consult>();
   serve<Describe>();
-  serve<ChangeNodes>();
+  serve<Administer>();
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -211,17 +211,25 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
   co_return co_await keeper_->propose(std::move(*request.proposal));
 }
 
-Task<State> ReplicatedService::answer(Describe /*request*/) {
+Task<State> ReplicatedService::answer(Describe request) {
   if (state_->cluster == 0) {
     throw Error(sqlstate::kUnavailable, "node {} belongs to no cluster yet; `millrace init` forms one",
                 rpc_.self());
+  }
+  if (request.whole) {
+    or_throw(co_await sync());
+    co_return *state_;
   }
   // Without the catalog's majority, what this node knows is still good enough to write and read by.
   std::ignore = co_await sync();
   co_return public_part(*state_);
 }
 
-Task<std::monostate> ReplicatedService::answer(ChangeNodes request) {
+Task<std::monostate> ReplicatedService::answer(Administer request) {
+  if (auto* create = std::get_if<CreateTable>(&request.change)) {
+    create->table.partitions.clear();
+    create->table.relocations.clear();
+  }
   or_throw(co_await change(std::visit([](auto held) { return Change(std::move(held)); }, request.change)));
   co_return {};
 }

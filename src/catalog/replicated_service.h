@@ -46,7 +46,7 @@ class ReplicatedService final : public Service {
   Task<Consult::Reply> answer(Consult request);
   Task<Result<std::optional<Error>>> decide(Consult request);
   Task<State> answer(Describe request);
-  Task<std::monostate> answer(ChangeNodes request);
+  Task<std::monostate> answer(Administer request);
   Task<bool> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);
   Task<std::monostate> answer(Found request);

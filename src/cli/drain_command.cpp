@@ -1,5 +1,5 @@
+#include "catalog/client.h"
 #include "catalog/placement.h"
-#include "catalog/protocol.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "node/survey.h"
@@ -15,15 +15,6 @@ struct Options {
   bool remove = false;
   bool undo = false;
 };
-
-// Through any node that is up.
-Task<> change(Client& client, catalog::ChangeNodes request) {
-  const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
-  if (survey.nodes.empty()) throw Error(sqlstate::kUnavailable, "no node answers at its advertised address");
-  client.seeds.clear();
-  for (const auto& [address, report] : survey.nodes) client.seeds.push_back(address);
-  or_throw(co_await client.rpc.call(client.seeds.front(), request, 15s));
-}
 
 // Returns whether the node is empty. Without three other nodes, it can only give up leading.
 Task<bool> await_drained(Client& client, Address node) {
@@ -47,8 +38,9 @@ Task<bool> await_drained(Client& client, Address node) {
 
 Task<> drain(Client& client, const Options& options) {
   const Address& node = options.node;
-  co_await change(client,
-                  {catalog::SetNodeState{node, options.undo ? NodeState::kActive : NodeState::kDraining}});
+  co_await catalog::administer(
+      client.rpc, client.seeds,
+      {catalog::SetNodeState{node, options.undo ? NodeState::kActive : NodeState::kDraining}});
   if (options.undo) co_return fmt::print("Node {} is active, and will take its share.\n", node);
 
   if (!co_await await_drained(client, node)) {
@@ -58,7 +50,7 @@ Task<> drain(Client& client, const Options& options) {
     fmt::print("Node {} is empty.\n", node);
   }
   if (!options.remove) co_return;
-  co_await change(client, {catalog::RemoveNode{node}});
+  co_await catalog::administer(client.rpc, client.seeds, {catalog::RemoveNode{node}});
   fmt::print("It has been removed. Stop it for good: if it is started again, it joins again.\n");
 }
 

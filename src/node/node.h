@@ -1,6 +1,7 @@
 // A whole node, less the ports for SQL and HTTP. It runs alike on a real runtime and in the simulation.
 #pragma once
 
+#include "backup/source.h"
 #include "node/storage.h"
 #include "query/service.h"
 #include "window/service.h"
@@ -12,6 +13,7 @@ struct Node : Storage {
 
   window::Service windows{rpc, catalog, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};
+  backup::Source backups{router, partitions};
 };
 
 }  // namespace millrace::node

@@ -89,10 +89,10 @@ class PosixDisk final : public Disk {
  public:
   PosixDisk(const std::string& directory, const Address& node)
       : root_(fs::weakly_canonical(fs::absolute(directory))),
-        lock_(make_durably(root_), O_RDONLY | O_DIRECTORY),
-        witness_(node) {
+        lock_(make_durably(root_), O_RDONLY | O_DIRECTORY) {
+    if (!node.empty()) witness_.emplace(node);
     if (flock(lock_.number(), LOCK_EX | LOCK_NB) != 0) {
-      throw Error(sqlstate::kIo, "another node is using {}", root_.native());
+      throw Error(sqlstate::kIo, "another process is using {}", root_.native());
     }
   }
 
@@ -140,13 +140,13 @@ class PosixDisk final : public Disk {
     return status.f_bavail * status.f_frsize;
   }
 
-  std::optional<Bytes> read_witness() override { return witness_.read(); }
-  void write_witness(std::string_view bytes) override { witness_.write(bytes); }
+  std::optional<Bytes> read_witness() override { return witness_.value().read(); }
+  void write_witness(std::string_view bytes) override { witness_.value().write(bytes); }
 
  private:
   fs::path root_;
   Descriptor lock_;
-  Witness witness_;
+  std::optional<Witness> witness_;
 };
 
 }  // namespace

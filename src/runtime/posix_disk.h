@@ -6,7 +6,8 @@
 
 namespace millrace {
 
-// Creates the directory if need be, and locks it against other processes. `node` names the witness.
+// Creates the directory if need be, and locks it against other processes. `node` names the witness; a client
+// has none.
 std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node);
 
 }  // namespace millrace

@@ -138,7 +138,7 @@ void SystemRuntime::halt(std::string_view why) {
 Network& SystemRuntime::network() { return *parts_->network; }
 
 Disk& SystemRuntime::disk() {
-  invariant(parts_->disk != nullptr, "only a node uses a disk");
+  invariant(parts_->disk != nullptr, "the runtime was given a directory");
   return *parts_->disk;
 }
 

@@ -120,7 +120,7 @@ TEST(CatalogTest, OnceThereAreUsersClientsNeedAPasswordAndRights) {
     const auto reply = cluster.world.run(laptop.emplace<Rpc>(laptop.runtime()).call("n0:1", request, 5s));
     return reply ? "" : reply.error().code();
   };
-  const catalog::ChangeNodes resume{catalog::SetNodeState{"n0:1", catalog::NodeState::kActive}};
+  const catalog::Administer resume{catalog::SetNodeState{"n0:1", catalog::NodeState::kActive}};
   EXPECT_EQ(outcome({}, catalog::Describe{}), sqlstate::kWrongPassword);
   EXPECT_EQ(outcome({"ann", "ann's"}, catalog::Describe{}), "");
   EXPECT_EQ(outcome({"ann", "wrong"}, catalog::Describe{}), sqlstate::kWrongPassword);

@@ -1,0 +1,1 @@
+millrace_layer(backup USES millrace_catalog millrace_feed millrace_window)

@@ -1,0 +1,48 @@
+// A backup's directory. See docs/formats/backup.md.
+#pragma once
+
+#include "catalog/state.h"
+
+namespace millrace::backup {
+
+inline constexpr uint32_t kFormatVersion = 1;
+// Written last, so a directory without it is no backup.
+inline constexpr const char* kManifestPath = "manifest";
+
+struct SavedRows {
+  uint64_t chunks = 0;
+  uint64_t rows = 0;
+};
+
+struct SavedPartition {
+  SavedRows records;
+  SavedRows aside;
+};
+
+struct SavedTable {
+  std::optional<Timestamp> watermark;  // As it was before any partition was read.
+  bool sealing = false;
+  Timestamp cutoff = kBeginningOfTime;  // Some partitions lack the records before this.
+  std::vector<SavedPartition> partitions;
+
+  uint64_t rows(SavedRows SavedPartition::* kind) const {
+    uint64_t rows = 0;
+    for (const SavedPartition& partition : partitions) rows += (partition.*kind).rows;
+    return rows;
+  }
+};
+
+struct Manifest {
+  catalog::State catalog;
+  std::map<partition::TableId, SavedTable> tables;
+};
+
+inline std::string partition_path(partition::TableId table, size_t partition) {
+  return fmt::format("{}/{}", table, partition);
+}
+
+inline std::string chunk_path(partition::TableId table, size_t partition, bool aside, uint64_t chunk) {
+  return fmt::format("{}/{}-{}", partition_path(table, partition), aside ? "aside" : "records", chunk);
+}
+
+}  // namespace millrace::backup

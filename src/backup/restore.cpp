@@ -1,0 +1,237 @@
+#include "backup/archive.h"
+#include "backup/backup.h"
+#include "catalog/client.h"
+#include "column/flags.h"
+#include "feed/client.h"
+#include "partition/clock/client.h"
+#include "window/plan.h"
+
+namespace millrace::backup {
+namespace {
+
+using partition::Outcome;
+using partition::TableDef;
+
+constexpr const char* kFeed = "restore";
+constexpr size_t kPartitionsAtOnce = 8;
+constexpr Duration kWritePatience = 10min;
+constexpr Duration kRetentionPatience = 60s;
+
+struct Target {
+  Rpc& rpc;
+  std::vector<Address> seeds;
+  Report report;
+
+  Task<> change(catalog::Administer request) const {
+    return catalog::administer(rpc, seeds, std::move(request));
+  }
+  Task<catalog::State> state() const {
+    co_return or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}));
+  }
+};
+
+std::vector<Batch> read_chunk(Disk& disk, const std::string& path) {
+  const std::optional<Bytes> document = read_document(disk, path, kFormatVersion);
+  if (!document) throw Error(sqlstate::kDamaged, "the backup lacks its file {}", path);
+  std::vector<Batch> batches;
+  for (Reader in(*document); in.remaining() > 0;) batches.push_back(Batch::decode(in));
+  return batches;
+}
+
+// Records go in as any feed's do, while nothing can make them late or expired. The table's time follows.
+class TableRestorer {
+ public:
+  TableRestorer(const Target& target, const TableDef& original, const SavedTable& saved)
+      : target_(target),
+        runtime_(target.rpc.runtime()),
+        original_(original),
+        saved_(saved),
+        router_(target.rpc, [this](auto) { return table_; }) {}
+
+  Task<> run() {
+    TableDef timeless = original_;
+    timeless.options.retention = timeless.options.idle_advance = timeless.options.feed_timeout = std::nullopt;
+    co_await target_.change(
+        {catalog::CreateTable{timeless, static_cast<uint32_t>(original_.partitions.size())}});
+    co_await refresh();
+
+    feed::Request records = feeds_.begin(table_, kFeed);
+    co_await each_batch(false, [&](const Batch& batch) { return send_records(records, batch); });
+    using Kind = feed::Progress::Kind;
+    co_await records.finish(
+        {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
+    if (saved_.sealing && saved_.watermark) co_await partition::seal(router_, table_->id, *saved_.watermark);
+    co_await restore_options();
+
+    feed::Request aside = feeds_.begin(table_, kFeed);
+    co_await each_batch(true, [&](const Batch& batch) { return send_aside(aside, batch); });
+    co_await aside.finish({Kind::kUnchanged});
+    co_await partition::close_feed(router_, table_->id, kFeed);
+
+    target_.report(fmt::format("Table {}: {} records, and {} of the {} set aside", original_.name,
+                               records.tally()[Outcome::kSaved] + records.tally()[Outcome::kDuplicate],
+                               aside.tally().set_aside(), saved_.rows(&SavedPartition::aside)));
+  }
+
+ private:
+  Task<> refresh() {
+    table_ = catalog::find((co_await target_.state()).tables, original_.name);
+    if (!table_)
+      throw Error(sqlstate::kUndefinedTable, "table {} was dropped during the restore", original_.name);
+  }
+
+  Task<> each_batch(bool aside, std::function<Task<>(const Batch&)> send) {
+    co_await for_each_index(
+        runtime_, saved_.partitions.size(), kPartitionsAtOnce, [&](size_t partition) -> Task<> {
+          const SavedPartition& saved = saved_.partitions[partition];
+          for (uint64_t chunk = 0; chunk < (aside ? saved.aside : saved.records).chunks; ++chunk) {
+            const std::vector<Batch> batches =
+                co_await offload(runtime_, Priority::kIntake,
+                                 std::bind(read_chunk, std::ref(runtime_.disk()),
+                                           chunk_path(original_.id, partition, aside, chunk)));
+            co_await for_each_index(runtime_, batches.size(), batches.size(),
+                                    [&](size_t i) { return send(batches[i]); });
+          }
+        });
+  }
+
+  Timestamp time_of(const Batch& batch, size_t row) const {
+    return timestamp(batch.columns[original_.event_time].as<int64_t>()[row]);
+  }
+
+  Task<> send_records(feed::Request& request, const Batch& batch) {
+    const Rows kept =
+        rows_where(batch.rows, [&](size_t row) { return time_of(batch, row) >= saved_.cutoff; });
+    if (kept.empty()) co_return;
+    for (const Outcome outcome : co_await request.write(batch.take(kept), kWritePatience)) {
+      if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
+      throw Error(sqlstate::kCancelled, "a record of table {} came back {}", original_.name,
+                  name_of(outcome));
+    }
+  }
+
+  // Only those that are sure to be set aside again: any other would enter the table.
+  Task<> send_aside(feed::Request& request, const Batch& batch) {
+    const size_t columns = original_.schema.size();
+    const Timestamp seal = saved_.sealing ? saved_.watermark.value_or(kBeginningOfTime) : kBeginningOfTime;
+    std::vector<std::string> unparsed;
+    Rows parsed;
+    for (uint32_t row = 0; row < batch.rows; ++row) {
+      const std::string_view reason = batch.columns[columns].string(row);
+      if (reason == name_of(Outcome::kInvalid)) {
+        unparsed.emplace_back(batch.columns.back().string(row));
+      } else if (time_of(batch, row) < seal ||
+                 (reason == name_of(Outcome::kConflict) && time_of(batch, row) >= saved_.cutoff)) {
+        parsed.push_back(row);
+      }
+    }
+    Batch records = batch.take(parsed);
+    records.columns.resize(columns);
+    if (!parsed.empty()) co_await request.write(std::move(records), kWritePatience);
+    if (!unparsed.empty()) co_await request.write_invalid(std::move(unparsed), kWritePatience);
+  }
+
+  Task<> restore_options() {
+    for (bool altered = false; !altered;) {
+      co_await refresh();
+      TableDef edited = *table_;
+      edited.options = original_.options;
+      try {
+        co_await target_.change({catalog::AlterTable{std::move(edited)}});
+        altered = true;
+      } catch (const Error& error) {
+        if (!error.is(sqlstate::kChangedMeanwhile)) throw;
+      }
+    }
+
+    // Views must not answer for windows that retention had cut into, and they learn of that from the clock.
+    const Instant deadline = runtime_.now() + (original_.options.retention ? kRetentionPatience : 0s);
+    while ((co_await partition::read_clock(router_, table_->id)).marks.cutoff < saved_.cutoff) {
+      if (runtime_.now() >= deadline) {
+        co_return target_.report(fmt::format(
+            "Warning: a shorter retention once cut into table {}, so its oldest windows lack records",
+            original_.name));
+      }
+      co_await sleep(runtime_, 200ms);
+    }
+  }
+
+  const Target& target_;
+  Runtime& runtime_;
+  const TableDef& original_;
+  const SavedTable& saved_;
+  partition::TablePtr table_;
+  partition::Router router_;
+  feed::Client feeds_{router_};
+};
+
+// The ids of all relations, by name.
+std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
+  std::map<std::string, uint32_t> ids;
+  for (const auto& [name, def] : state.tables) ids[name] = def->id;
+  for (const auto& [name, def] : state.reference_tables) ids[name] = def->id;
+  for (const auto& [name, def] : state.views) ids[name] = def->id;
+  return ids;
+}
+
+Task<> restore_views(const Target& target, const catalog::State& original) {
+  const catalog::State state = co_await target.state();
+  partition::Router router(target.rpc,
+                           [&](partition::TableId id) { return catalog::find(state.tables, id); });
+  for (const auto& [name, def] : original.views) {
+    catalog::ViewDef view = *def;
+    view.table = ids_in(state).at(catalog::find(original.tables, def->table)->name);
+    co_await partition::register_view(router, view.table,
+                                      from_bytes<window::ViewPlan>(view.plan).window.size);
+    co_await target.change({catalog::CreateView{std::move(view)}});
+  }
+}
+
+// In one change, and last, since a cluster that had no users asks for a login from then on.
+Task<> restore_users(const Target& target, const catalog::State& original) {
+  const auto ids_now = ids_in(co_await target.state());
+  std::map<uint32_t, uint32_t> new_ids = {{kEveryRelation, kEveryRelation}};
+  for (const auto& [name, id] : ids_in(original)) new_ids[id] = ids_now.at(name);
+
+  catalog::AddUsers add;
+  for (const auto& [name, user] : original.users) {
+    catalog::User& restored = add.users.emplace_back(name, user->verifier);
+    for (const auto& [relation, rights] : user->rights) {
+      if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
+    }
+  }
+  co_await target.change({std::move(add)});
+}
+
+}  // namespace
+
+Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report) {
+  const std::optional<Bytes> document = read_document(rpc.runtime().disk(), kManifestPath, kFormatVersion);
+  if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
+  const auto manifest = from_bytes<Manifest>(*document);
+  const catalog::State& original = manifest.catalog;
+
+  const Target target{rpc, std::move(seeds), report};
+  const catalog::State before = co_await target.state();
+  for (const auto& [name, id] : ids_in(original)) {
+    if (before.has_relation(name))
+      throw Error(sqlstate::kDuplicateTable, "the cluster already has \"{}\"", name);
+  }
+
+  for (const auto& [name, table] : original.tables) {
+    TableRestorer restorer(target, *table, manifest.tables.at(table->id));
+    co_await restorer.run();
+  }
+  for (const auto& [name, table] : original.reference_tables)
+    co_await target.change({catalog::CreateReferenceTable{*table}});
+  co_await restore_views(target, original);
+  co_await restore_users(target, original);
+  for (const auto& [name, source] : original.sources) {
+    report(
+        fmt::format("Subscription {} was left out: set its Kafka offsets back, then create it again", name));
+  }
+  report(fmt::format("Restored {} tables and {} views",
+                     original.tables.size() + original.reference_tables.size(), original.views.size()));
+}
+
+}  // namespace millrace::backup

@@ -1,0 +1,102 @@
+#include "backup/archive.h"
+#include "backup/backup.h"
+#include "backup/source.h"
+#include "catalog/client.h"
+#include "partition/clock/client.h"
+
+namespace millrace::backup {
+namespace {
+
+using partition::PartitionId;
+using partition::Redirects;
+
+constexpr size_t kPartitionsAtOnce = 8;
+constexpr Duration kLeaderPatience = 10s;
+constexpr int kTriesMax = 3;
+constexpr Duration kChunkTimeout = 60s;
+
+class TableSaver {
+ public:
+  TableSaver(Rpc& rpc, partition::TablePtr table)
+      : runtime_(rpc.runtime()), table_(std::move(table)), router_(rpc, [this](auto) { return table_; }) {}
+
+  Task<SavedTable> run() {
+    marks_ = (co_await partition::read_clock(router_, table_->id)).marks;
+    saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing};
+    saved_.partitions.resize(table_->partitions.size());
+    co_await for_each_index(runtime_, saved_.partitions.size(), kPartitionsAtOnce,
+                            [this](PartitionId partition) { return save_partition(partition); });
+    co_return saved_;
+  }
+
+ private:
+  // A failure far into a large partition comes after scatter() has run out of patience, hence the tries.
+  Task<> save_partition(PartitionId partition) {
+    const auto attempt = [&](Address node, auto) { return copy_from(std::move(node), partition); };
+    for (int tries = 0; tries < kTriesMax; ++tries) {
+      if ((co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) co_return;
+    }
+    throw unreachable(*table_, {&partition, 1});
+  }
+
+  Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
+    const std::string directory = partition_path(table_->id, partition);
+    runtime_.disk().remove(directory);
+    runtime_.disk().make_directory(directory);
+    SavedPartition& saved = saved_.partitions[partition] = {};
+
+    const auto restatements = static_cast<uint32_t>(marks_.restatements.size());
+    ReadChunk request{.table = table_->id,
+                      .partition = partition,
+                      .level = {.confirmed = true, .sealed_through = marks_.seal(), .restated = restatements},
+                      .columns = static_cast<uint32_t>(table_->schema.size()),
+                      .reading = runtime_.random()};
+    for (;; ++request.step) {
+      const Result<ReadChunk::Reply> chunk = co_await router_.rpc().call(node, request, kChunkTimeout);
+      if (!chunk) co_return std::unexpected(chunk.error());
+      if (!chunk->redirected.empty()) co_return chunk->redirected;
+      if (chunk->header.restated != restatements || chunk->header.restating) {
+        throw Error(sqlstate::kCancelled, "table {} was restated during the backup", table_->name);
+      }
+      saved_.cutoff = std::max(saved_.cutoff, chunk->header.cutoff);
+      if (chunk->rows > 0) co_await write(partition, *chunk, chunk->aside ? saved.aside : saved.records);
+      if (chunk->last) co_return Redirects();
+    }
+  }
+
+  Task<> write(PartitionId partition, const ReadChunk::Reply& chunk, SavedRows& saved) {
+    saved.rows += chunk.rows;
+    return offload(
+        runtime_, Priority::kFlush,
+        [&disk = runtime_.disk(), path = chunk_path(table_->id, partition, chunk.aside, saved.chunks++),
+         batches = chunk.batches] { write_document(disk, path, kFormatVersion, batches.view()); });
+  }
+
+  Runtime& runtime_;
+  partition::TablePtr table_;
+  partition::Router router_;
+  partition::Marks marks_;
+  SavedTable saved_;
+};
+
+}  // namespace
+
+Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
+  Disk& disk = rpc.runtime().disk();
+  if (!disk.list("").empty()) throw Error(sqlstate::kInvalidParameter, "the directory is not empty");
+
+  Manifest manifest{or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}))};
+  const catalog::State& state = manifest.catalog;
+  for (const auto& [name, table] : state.tables) {
+    TableSaver saver(rpc, table);
+    const SavedTable& saved = manifest.tables[table->id] = co_await saver.run();
+    report(fmt::format("Table {}: {} records, and {} set aside", name, saved.rows(&SavedPartition::records),
+                       saved.rows(&SavedPartition::aside)));
+  }
+  write_document(disk, kManifestPath, kFormatVersion, to_bytes(manifest).view());
+  report(fmt::format("Saved {} tables, {} views and {} users",
+                     state.tables.size() + state.reference_tables.size(), state.views.size(),
+                     state.users.size()));
+}
+
+}  // namespace millrace::backup

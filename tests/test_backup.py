@@ -1,0 +1,105 @@
+"""Backing a cluster up, and restoring it into another."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import Cluster, Node
+
+ANN = {"user": "ann", "password": "hers"}
+ROOT = {"user": "root", "password": "his"}
+
+
+def send(node: Node, rows: str) -> None:
+    reply = node.http("/v1/tables/t/records?on_error=aside&feed=f", "id,ts,note\n" + rows,
+                      {"Content-Type": "text/csv"})
+    assert reply.status in (200, 207), reply.body
+
+
+def create(node: Node, options: str = "") -> None:
+    node.sql("CREATE TABLE t (id bigint, ts timestamptz, note text, PRIMARY KEY (id, ts)) "
+             f"WITH (event_time = 'ts', lateness = '1 hour', partitions = 4 {options})")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n, sum(id) AS total "
+             "FROM TUMBLE(t, ts, INTERVAL '1 minute') GROUP BY window_start, window_end")
+
+
+def test_everything_comes_back_in_a_cluster_of_another_size(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    old = cluster[0]
+    old.sql("CREATE TABLE colours (name text PRIMARY KEY, hue int)")
+    old.sql("INSERT INTO colours VALUES ('red', 0), ('grey', NULL)")
+    create(old)
+    send(old, "".join(f"{row},2024-01-01T00:{row % 20:02}:00Z,{row % 7 or ''}\n" for row in range(200_000)))
+    old.sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
+    send(old, "-1,2024-01-01T00:01:00Z,late\n15,2024-01-01T00:15:00Z,conflict\nnonsense,,\n")
+    old.sql("CREATE USER root PASSWORD 'his'")
+    old.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON v TO ann", **ROOT)
+    (tmp_path / "password").write_text("his")
+    cluster[2].kill()
+    assert "--user" in cluster.run("backup", tmp_path / "backup", check=False).stderr
+    cluster.run("backup", tmp_path / "backup", "--user", "root", "--password-file", tmp_path / "password")
+
+    target = make_cluster(4)
+    target.form()
+    assert "200000 records, and 3 of the 3 set aside" in target.run("restore", tmp_path / "backup").stdout
+    new = target[3]
+    for query in ["SELECT * FROM t ORDER BY id",
+                  "SELECT * FROM v ORDER BY window_end",
+                  "SELECT * FROM colours ORDER BY name",
+                  "SELECT id, note, aside_reason, aside_raw FROM t_aside ORDER BY aside_reason",
+                  "SELECT watermark FROM millrace.tables WHERE table_name = 't'"]:
+        assert new.sql(query, **ROOT) == old.sql(query, **ROOT), query
+    assert new.sql("SELECT count(*) FROM v WHERE window_status = 'final'", **ANN) == [(10,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        new.sql("SELECT count(*) FROM t", **ANN)
+
+
+def test_a_backup_under_writes_has_all_that_was_acknowledged_and_the_same_finals(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    create(node, ", retention = '36500 days'")
+
+    def send_minute(minute: int) -> None:
+        hour, rest = divmod(minute, 60)
+        send(node, "".join(f"{row},2024-01-01T{hour:02}:{rest:02}:00Z,x\n" for row in range(100)))
+        node.sql(f"CALL seal('t', timestamptz '2024-01-01 {hour}:{rest}Z')")
+
+    for minute in range(5):
+        send_minute(minute)
+    with ThreadPoolExecutor() as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path)
+        for minute in range(5, 1440):
+            send_minute(minute)
+            if backup.done():
+                break
+        backup.result()
+
+    target = make_cluster()
+    target.form()
+    assert "Warning" not in target.run("restore", tmp_path).stdout
+    finals = "SELECT * FROM v WHERE window_status = 'final' ORDER BY window_end"
+    restored = target[0].sql(finals)
+    assert len(restored) >= 4 and restored == node.sql(finals)[:len(restored)]
+    assert target[0].sql("SELECT count(*) FROM t")[0][0] >= 500
+
+
+def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    def complaint(command: str) -> str:
+        done = cluster.run(command, tmp_path, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    create(cluster[0])
+    send(cluster[0], "1,2024-01-01T00:00:00Z,x\n")
+    assert "no finished backup" in complaint("restore")
+    cluster.run("backup", tmp_path)
+    assert "not empty" in complaint("backup")
+    assert "already has" in complaint("restore")
+
+    chunk = next(tmp_path.glob("*/*/records-0"))
+    chunk.write_bytes(chunk.read_bytes()[:-1])
+    cluster[0].sql("DROP TABLE t CASCADE")
+    assert "checksum" in complaint("restore")
