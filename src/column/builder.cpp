@@ -17,6 +17,19 @@ bool are_few(const Strings& strings) {
   return strings.size() <= kFewEntries && strings.chars.size() <= kFewChars;
 }
 
+// With this many entries in few more rows, looking for repeats is not worth the time.
+constexpr size_t kDistinctEntriesMin = 2048;
+
+bool uses_most_strings(const Column& column) {
+  if (column.strings.size() > 2 * column.size()) return false;
+  std::vector<uint8_t> used(column.strings.size());
+  for (const uint32_t code : column.as<uint32_t>()) used[code] = 1;
+  size_t unused_chars = 0;
+  for (size_t code = 0; code < used.size(); ++code)
+    unused_chars += used[code] != 0 ? 0 : column.strings[code].size() + 1;
+  return unused_chars <= column.strings.chars.size() / 16;
+}
+
 // Consecutive rows, standing in for a RowSpan.
 struct RowRange {
   size_t first;
@@ -78,6 +91,17 @@ class ColumnBuilder::Dictionary {
     return slot.code;
   }
 
+  // Adds entries without looking at them. Returns the code of the first.
+  uint32_t add_all(const Strings& strings) {
+    const auto offsets = strings.offsets.as<uint32_t>();
+    const uint32_t first = size();
+    const uint32_t shift = chars_.size() - offsets.front();
+    add_chars(strings.chars.view().substr(offsets.front(), offsets.back() - offsets.front()));
+    std::ranges::transform(offsets.subspan(1), offsets_.extend<uint32_t>(strings.size()),
+                           [shift](uint32_t offset) { return offset + shift; });
+    return first;
+  }
+
  private:
   static constexpr size_t kUnindexedMax = 8;
   static constexpr size_t kSlotsMax = 1 << 15;
@@ -96,11 +120,15 @@ class ColumnBuilder::Dictionary {
     return {chars_.data() + at[0], at[1] - at[0]};
   }
 
-  uint32_t add(std::string_view value) {
+  void add_chars(std::string_view value) {
     if (chars_.size() + value.size() > std::numeric_limits<uint32_t>::max()) {
       throw Error(sqlstate::kLimitExceeded, "a column holds more than 4 GiB of text");
     }
     chars_.append(value);
+  }
+
+  uint32_t add(std::string_view value) {
+    add_chars(value);
     offsets_.put(static_cast<uint32_t>(chars_.size()));
     return size() - 1;
   }
@@ -118,10 +146,11 @@ class ColumnBuilder::Dictionary {
       indexed_ = 0;
       return;
     }
-    std::vector<Slot> old =
-        std::exchange(slots_, std::vector<Slot>(std::max<size_t>(128, 4 * slots_.size())));
+    std::vector<Slot> old = std::exchange(
+        slots_, std::vector<Slot>(std::max<size_t>(128, std::min(kSlotsMax, 8 * slots_.size()))));
     if (old.empty()) {
-      for (; indexed_ < size(); ++indexed_) old.push_back({hash_of(entry(indexed_)), indexed_});
+      for (; indexed_ < std::min(size(), kUnindexedMax + 1); ++indexed_)
+        old.push_back({hash_of(entry(indexed_)), indexed_});
     }
     for (const Slot& slot : old) {
       if (slot.hash != 0) probe(slot.hash, entry(slot.code)) = slot;
@@ -178,7 +207,10 @@ void ColumnBuilder::append_codes(const Column& from, Selection rows, uint32_t* c
     }
     if (same) return;
     for (size_t i = 0; i < count; ++i) codes[i] = ours[codes[i]];
-  } else if (entries <= 8 * count) {
+  } else if (entries >= kDistinctEntriesMin && entries <= count) {
+    const uint32_t first = dictionary_->add_all(from.strings);
+    for (size_t i = 0; i < count; ++i) codes[i] += first;
+  } else if (entries <= 4 * count) {
     std::vector<uint32_t> ours(entries, kUntranslated);
     for (size_t i = 0; i < count; ++i) {
       uint32_t& code = ours[codes[i]];
@@ -186,7 +218,16 @@ void ColumnBuilder::append_codes(const Column& from, Selection rows, uint32_t* c
       codes[i] = code;
     }
   } else {
-    for (size_t i = 0; i < count; ++i) codes[i] = dictionary_->code_of(from.strings[codes[i]]);
+    // The entries are scattered over a large dictionary, and each takes two misses of the cache.
+    constexpr size_t kAhead = 12;
+    const uint32_t* offsets = from.strings.offsets.as<uint32_t>().data();
+    for (size_t i = 0; i < count; ++i) {
+      if (i + 2 * kAhead < count) {
+        __builtin_prefetch(offsets + codes[i + 2 * kAhead]);
+        __builtin_prefetch(from.strings.chars.data() + offsets[codes[i + kAhead]]);
+      }
+      codes[i] = dictionary_->code_of(from.strings[codes[i]]);
+    }
   }
 
   if (from.nulls.empty()) return;
@@ -241,7 +282,7 @@ size_t ColumnBuilder::memory_bytes() const {
 }
 
 Column without_unused_strings(const Column& column) {
-  if (are_few(column.strings)) return column;
+  if (are_few(column.strings) || uses_most_strings(column)) return column;
   ColumnBuilder builder(column.type);
   builder.append(column, 0, column.size());
   return builder.view();

@@ -116,7 +116,7 @@ void encode_strings(const Column& column, Effort effort, Buffer& out) {
 
 Strings decode_entries(std::span<const uint32_t> codes, Reader& in) {
   const size_t entries = in.get<uint32_t>();
-  check_encoding(greatest(codes) < entries && entries <= codes.size() + 16);
+  check_encoding(greatest(codes) < entries && entries <= 2 * codes.size() + 16);
   const Buffer lengths = decode_integers<int32_t>(entries, in);
   Buffer offsets;
   uint32_t* offset = offsets.extend<uint32_t>(entries + 1);

@@ -4,6 +4,7 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 
@@ -18,6 +19,7 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 constexpr size_t kInsertionRowsMax = 24;
 constexpr size_t kCharsPerWord = 7;  // The last byte says how many there are, or that more follow.
 constexpr int kStringWordsMax = 8;   // Longer common prefixes are left to comparison.
+constexpr int kCachedWords = 2;
 constexpr int kNullWord = -1;
 
 uint64_t ordered_word(double value) {
@@ -48,6 +50,7 @@ class Sorter {
 
   Rows run() && {
     std::iota(rows_.begin(), rows_.end(), 0);
+    cache_leading_words();
     sort(0, rows_.size(), start_of(0));
     return std::move(rows_);
   }
@@ -60,6 +63,20 @@ class Sorter {
 
   const Column& column_of(size_t key) const { return batch_.columns[keys_[key].column]; }
 
+  // Ties are scattered over the column, where finding a string takes three misses of the processor's cache.
+  void cache_leading_words() {
+    if (keys_.empty() || column_of(0).type.layout() != Layout::kString) return;
+    leading_words_.resize(rows_.size());
+    for (size_t row = 0; row < rows_.size(); ++row) {
+      for (int word = 0; word < kCachedWords; ++word)
+        leading_words_[row][word] = ordered_word(column_of(0).string(row), word);
+    }
+  }
+
+  bool is_cached(Level level) const {
+    return level.key == 0 && level.word < kCachedWords && !leading_words_.empty();
+  }
+
   Level start_of(size_t key) const {
     return {key, key < keys_.size() && !column_of(key).nulls.empty() ? kNullWord : 0};
   }
@@ -71,7 +88,9 @@ class Sorter {
     if (level.word == kNullWord) {
       more = !column.is_null(row);
     } else if (column.type.layout() == Layout::kString) {
-      more = column.string(row).size() > (level.word + 1) * kCharsPerWord;
+      const uint64_t word =
+          is_cached(level) ? leading_words_[row][level.word] : ordered_word(column.string(row), level.word);
+      more = (word & 0xff) > kCharsPerWord;
     } else {
       more = column.type.layout() == Layout::kInt128 && level.word == 0;
     }
@@ -93,6 +112,10 @@ class Sorter {
       return;
     }
     const uint64_t flip = keys_[level.key].descending ? ~uint64_t{0} : 0;
+    if (is_cached(level)) {
+      for (size_t i = 0; i < rows.size(); ++i) words[i] = leading_words_[rows[i]][level.word] ^ flip;
+      return;
+    }
     with_slot_type(column.type.layout(), [&]<class T>(T) {
       const T* slots = column.as<T>().data();
       const auto word_of = [&](T slot) -> uint64_t {
@@ -192,6 +215,7 @@ class Sorter {
   Rows rows_;
   std::unique_ptr<uint64_t[]> scratch_;
   int row_bits_;
+  std::vector<std::array<uint64_t, kCachedWords>> leading_words_;  // Of the first key, if it is a string.
 };
 
 }  // namespace

@@ -69,9 +69,9 @@ class Snapshot {
   // (kUnavailable).
   std::vector<std::unique_ptr<Cursor>> scan(const ScanSpec& spec) const;
 
-  // Searches the disk, and only the disk, for the keys of `rows`. Returns kSame, kDifferent or kAbsent for
-  // each, in their order. Throws as Cursor::next does.
-  std::vector<Verdict> find(const Batch& batch, RowSpan rows) const;
+  // Searches the disk, and only the disk, for the keys of a batch. Returns kSame, kDifferent or kAbsent for
+  // each row. Throws as Cursor::next does.
+  std::vector<Verdict> find(const Batch& batch) const;
 
  private:
   std::shared_ptr<const State> state_;

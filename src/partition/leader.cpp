@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "column/builder.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -198,25 +200,20 @@ Task<> Leader::search_components() {
   while (!unsearched_.empty()) {
     std::vector<Part> parts = std::exchange(unsearched_, {});
     const lsm::Snapshot snapshot = store_.records().snapshot();
-    std::vector<std::pair<Batch, Rows>> sought;
-    sought.reserve(parts.size());
-    for (const Part& part : parts) sought.emplace_back(part.write->rows, part.rows);
-    auto search = [snapshot, sought = std::move(sought)] {
-      std::vector<std::vector<Verdict>> found;
-      found.reserve(sought.size());
-      for (const auto& [batch, rows] : sought) found.push_back(snapshot.find(batch, rows));
-      return found;
-    };
+    // One search for all, so that the longer the queue, the more rows share each block that is read.
+    BatchBuilder sought(store_.records().shape().types);
+    for (const Part& part : parts) sought.append(part.write->rows, part.rows);
+    auto search = [snapshot, rows = sought.view()] { return snapshot.find(rows); };
 
-    std::vector<std::vector<Verdict>> found;
+    std::vector<Verdict> found;
     try {
       found = co_await offload(context_.runtime, Priority::kIntake, std::move(search));
     } catch (const Error&) {
-      continue;  // The tree has reported the damage, and the senders will try the next leader.
+      continue;  // The senders will try again: with the next leader, if the tree has found damage.
     }
-    for (size_t i = 0; i < parts.size(); ++i) {
-      Part& part = parts[i];
-      for (size_t j = 0; j < part.rows.size(); ++j) part.write->verdicts[part.rows[j]] = found[i][j];
+    auto next = found.begin();
+    for (Part& part : parts) {
+      for (const uint32_t row : part.rows) part.write->verdicts[row] = *next++;
       part.searched = snapshot.generation();
       waiting_.push_back(std::move(part));
     }

@@ -120,7 +120,7 @@ class Trial {
       const Snapshot snapshot = tree().snapshot();
       if (below(4) == 0) world_.run_for(5ms);
       if (!replica_->machine.running()) return;
-      const std::vector<Verdict> found = snapshot.find(batch, rows);
+      const std::vector<Verdict> found = snapshot.find(batch.take(rows));
       Rows absent;
       for (size_t i = 0; i < rows.size(); ++i) {
         ++reached[found[i] == Verdict::kAbsent ? "absent from disk" : "found on disk"];
