@@ -91,7 +91,7 @@ class SqlCall {
     out.append(R"({"columns":[)");
     for (std::string_view comma; const Field& field : has_rows ? execution.columns() : Schema()) {
       out.append(fmt::format(R"({}{{"name":{},"type":"{}"}})", std::exchange(comma, ","),
-                             format::to_json_string(field.name), field.type.name()));
+                             format::to_json_string(field.name), Type{field.type.id}.name()));
     }
     out.append(R"(],"rows":[)");
     if (has_rows) co_await write_rows(execution);
