@@ -67,23 +67,31 @@ void add_integer_operators(Registry& registry) {
     return !divisor.is_constant() || divisor.is_null() || divisor.as<typename Sql<T>::Slot>() <= 0;
   };
   using Slot = Sql<T>::Slot;
-  const auto define_division = [&](std::string_view name, auto exact, auto from_quotient) {
+  const auto define_division = [&](const std::string& name, auto exact, auto from_quotient) {
     Overload& overload = define(registry, name, exact);
     overload.can_fail = by_variable;
     // Below 2^52 a quotient of doubles truncates to the right integer, and those divide many at a time.
     speculate<Slot>(
         overload,
-        [from_quotient](Slot a, Slot b) { return from_quotient(a, b, static_cast<Slot>(static_cast<double>(a) / static_cast<double>(b))); },
+        [from_quotient](Slot a, Slot b) {
+          return from_quotient(a, b, static_cast<Slot>(static_cast<double>(a) / static_cast<double>(b)));
+        },
         [](double a, double b) { return (b <= 0) || (__builtin_fabs(a) + b >= 0x1p52); });
   };
-  define_division("/", [](T a, T b) {
-    if (b == 0) errors::division_by_zero();
-    return b == -1 ? negative(a) : static_cast<T>(a / b);
-  }, [](Slot, Slot, Slot quotient) { return quotient; });
-  define_division("%", [](T a, T b) {
-    if (b == 0) errors::division_by_zero();
-    return static_cast<T>(b == -1 ? 0 : a % b);
-  }, [](Slot a, Slot b, Slot quotient) { return a - quotient * b; });
+  define_division(
+      "/",
+      [](T a, T b) {
+        if (b == 0) errors::division_by_zero();
+        return b == -1 ? negative(a) : static_cast<T>(a / b);
+      },
+      [](Slot, Slot, Slot quotient) { return quotient; });
+  define_division(
+      "%",
+      [](T a, T b) {
+        if (b == 0) errors::division_by_zero();
+        return static_cast<T>(b == -1 ? 0 : a % b);
+      },
+      [](Slot a, Slot b, Slot quotient) { return a - quotient * b; });
   define(registry, "-", [](T a) { return negative(a); });
   define(registry, "+", [](T a) { return a; }).never_fails();
   define(registry, "abs", [](T a) { return a < 0 ? negative(a) : a; });
