@@ -15,8 +15,14 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 DISTRICTS = """CREATE TABLE districts (district_id int PRIMARY KEY, region text, price numeric(4,2));
-    INSERT INTO districts SELECT n, 'region ' || n % 7, 0.20 + n * 0.01 FROM generate_series(0, 59) numbers(n);"""
-DUCKDB_SETUP = "SET autoinstall_known_extensions = false; SET autoload_known_extensions = false; SET threads = 6;"
+    INSERT INTO districts SELECT n, 'region ' || n % 7, 0.20 + n * 0.01 FROM generate_series(0, 59) t(n);"""
+DUCKDB_SETUP = """SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
+    SET threads = 6;"""
+DUCKDB_HOUR = "make_timestamp(epoch_us(ts) // 3600000000 * 3600000000)"  # Faster there than date_trunc.
+HEADER = """Millions of the table's rows per CPU-second, then elapsed ms.
+
+| query | Millrace | DuckDB | ratio | Millrace warm | cold | DuckDB warm | cold |
+|---|---|---|---|---|---|---|---|"""
 
 
 @dataclass
@@ -85,7 +91,7 @@ def running(millrace: Millrace, data: Path) -> Iterator[None]:
 
 
 def run_duckdb(options: argparse.Namespace, query: str, times: int) -> list[Run]:
-    query = query.replace("date_trunc('hour', ts)", "make_timestamp(epoch_us(ts) // 3600000000 * 3600000000)")  # Faster.
+    query = query.replace("date_trunc('hour', ts)", DUCKDB_HOUR)
     output = subprocess.check_output([options.duckdb, "-readonly", "-list", "-separator", ",", "-noheader", "-nullvalue", "",
                                       options.work / "sorted.duckdb"],
                                      input=f"{DUCKDB_SETUP}\n.timer on\n" + f"{query}\n" * times, text=True)
@@ -98,12 +104,13 @@ def load(options: argparse.Namespace, millrace: Millrace) -> None:
                 "--from", "2026-01-01T00:00:00Z", "--seconds", str(7 * 86400)]
     table = subprocess.check_output([options.millrace, "gen", "--format", "sql", "--queries", "0"], text=True)
     columns = table[table.index("("):table.index(", PRIMARY KEY")].replace("timestamptz", "timestamp") + ")"
-    into_duckdb = f"""{DUCKDB_SETUP} CREATE TEMP TABLE arrived {columns}; COPY arrived FROM '/dev/stdin' (HEADER, AUTO_DETECT false);
+    into_duckdb = f"""{DUCKDB_SETUP} CREATE TEMP TABLE arrived {columns};
+        COPY arrived FROM '/dev/stdin' (HEADER, AUTO_DETECT false);
         CREATE TABLE readings AS FROM arrived ORDER BY meter_id, ts; {DISTRICTS} CHECKPOINT;"""
     millrace.sql(table + DISTRICTS)
     pipes = []
     for consumer in ([options.millrace, "feed", "readings", "--cluster", f"127.0.0.1:{millrace.port}"],
-                     [options.duckdb, options.work / "sorted.duckdb", "-c", into_duckdb]):
+                     [options.duckdb, options.work / "sorted.duckdb", "-list", "-noheader", "-c", into_duckdb]):
         records = subprocess.Popen(generate, stdout=subprocess.PIPE)
         pipes += [records, subprocess.Popen(consumer, stdin=records.stdout)]
     assert all(process.wait() == 0 for process in pipes)
@@ -126,8 +133,7 @@ def main() -> None:
         millrace.await_merges()
         records = int(millrace.sql("SELECT count(*) FROM readings"))
         meter = millrace.sql("SELECT max(meter_id) FROM readings WHERE district_id = 3")
-        print(f"{records:,} records. Millions of the table's rows per CPU-second, and elapsed ms.\n")
-        print("| query | Millrace | DuckDB | ratio | Millrace ms, warm | cold | DuckDB ms, warm | cold |\n" + "|---" * 8 + "|")
+        print(f"{records:,} records. {HEADER}")
         ratios = []
         for name, query in re.findall(r"(?s)-- (.*?)\n(.*?;)", (HERE / "scans.sql").read_text().replace("METER", meter)):
             if not re.search(options.only, name):
@@ -136,7 +142,7 @@ def main() -> None:
             both = [millrace.run(query) for _ in range(options.runs + 1)], run_duckdb(options, query, options.runs + 1)
             assert same(both[0][0].answer, both[1][0].answer), (name, both[0][0], both[1][0])
             ours, theirs = (records / 1e6 / statistics.median(run.cpu_seconds for run in runs[1:]) for runs in both)
-            times = (f"{statistics.median(run.seconds for run in runs[1:]) * 1000:.0f} | {runs[0].seconds * 1000:.0f}" for runs in both)
+            times = (f"{seconds * 1000:.0f}" for runs in both for seconds in (statistics.median(run.seconds for run in runs[1:]), runs[0].seconds))
             ratios.append(ours / theirs)
             print(f"| {name} | {ours:,.0f} | {theirs:,.0f} | {ratios[-1]:.2f} | {' | '.join(times)} |", flush=True)
         print(f"\nGeometric mean of the ratios: {statistics.geometric_mean(ratios):.2f}")

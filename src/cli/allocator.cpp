@@ -8,7 +8,8 @@ extern "C" {
 // Slices and panes are large, and are freed and made again every few seconds. Faulting their pages in anew
 // costs more than filling them. So use huge pages, keep freed ones, and let all threads share them.
 const char* malloc_conf =
-    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true";
+    "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true,"
+    "tcache_max:262144";  // A batch's columns are larger than the default, and would each take a lock.
 
 // Null under the sanitizers, which have their own allocator.
 [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,

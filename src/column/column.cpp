@@ -1,5 +1,6 @@
 #include "column/column.h"
 
+#include "base/simd.h"
 #include "column/builder.h"
 #include "column/encoding.h"
 
@@ -9,13 +10,60 @@ namespace {
 // A constant column takes a few bytes at any length, so the length alone must not be able to exhaust memory.
 constexpr size_t kDecodedValuesMax = size_t{1} << 27;
 
+// Flags that fit in one word, as those of a small dictionary do, are picked out by shifting it.
+void gather_few_flags(std::span<const uint8_t> flags, RowSpan rows, uint8_t* out) {
+  uint32_t word = 0;
+  for (size_t i = 0; i < flags.size(); ++i) word |= uint32_t{flags[i]} << i;
+  vectorized([=] {
+    uint8_t* __restrict const to = out;
+    const uint32_t bits = word;
+    const uint32_t* const at = rows.data();
+    for (size_t i = 0, end = rows.size(); i < end; ++i) to[i] = bits >> at[i] & 1;
+  });
+}
+
+// A filter that drops few rows chooses long stretches of neighbours, and a join of sorted rows the same row
+// many times. Returns how many rows it has done.
+template <class T>
+size_t gather_stretches(const T* from, RowSpan rows, T* to) {
+  static constexpr size_t kStretch = 16;
+  using Numbers = uint32_t __attribute__((ext_vector_type(kStretch)));
+  return vectorized([=] {
+    constexpr Numbers kAscending{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    size_t done = 0;
+    for (size_t misses = 0; done + kStretch <= rows.size() && misses <= 2 + done / (2 * kStretch);
+         done += kStretch) {
+      Numbers distances;
+      std::memcpy(&distances, &rows[done], sizeof(distances));
+      distances -= rows[done];
+      if (__builtin_reduce_or(distances ^ kAscending) == 0) {
+        std::memcpy(to + done, from + rows[done], kStretch * sizeof(T));
+      } else if (__builtin_reduce_or(distances) == 0) {
+        const T value = from[rows[done]];
+        for (size_t i = 0; i < kStretch; ++i) to[done + i] = value;
+      } else {
+        for (size_t i = done; i < done + kStretch; ++i) to[i] = from[rows[i]];
+        ++misses;
+      }
+    }
+    return done;
+  });
+}
+
 template <class T>
 Bytes gather(const Bytes& values, RowSpan rows) {
   Buffer out;
-  T* __restrict to = out.extend<T>(rows.size());
+  T* const __restrict to = out.extend<T>(rows.size());
+  if constexpr (std::is_same_v<T, uint8_t>) {
+    if (values.size() <= 32 && rows.size() > 64) {
+      gather_few_flags(values.as<uint8_t>(), rows, to);
+      return out.share();
+    }
+  }
   const T* from = values.as<T>().data();
+  const size_t done = rows.size() >= 256 ? gather_stretches(from, rows, to) : 0;
 #pragma unroll 8
-  for (size_t i = 0; i < rows.size(); ++i) to[i] = from[rows[i]];
+  for (size_t i = done; i < rows.size(); ++i) to[i] = from[rows[i]];
   return out.share();
 }
 

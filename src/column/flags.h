@@ -2,12 +2,42 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/simd.h"
 #include "column/column.h"
 
 namespace millrace {
+
+// For each byte, the numbers of its set bits, a byte each.
+inline constexpr std::array<uint64_t, 256> kSetBits = [] {
+  std::array<uint64_t, 256> table{};
+  for (unsigned byte = 0; byte < table.size(); ++byte) {
+    for (unsigned bit = 8; bit-- > 0;)
+      table[byte] = (byte >> bit & 1) != 0 ? table[byte] << 8 | bit : table[byte];
+  }
+  return table;
+}();
+
+// Writes `first` plus the number of each set bit. There must be room for 64. Returns how many there are.
+[[gnu::always_inline]] inline size_t write_set_bits(uint64_t mask, uint32_t first, uint32_t* out) {
+  using Narrow = uint8_t __attribute__((ext_vector_type(8)));
+  using Wide = uint32_t __attribute__((ext_vector_type(8)));
+  const size_t count = std::popcount(mask);
+  if (count <= 4) {
+    for (; mask != 0; mask &= mask - 1) *out++ = first + std::countr_zero(mask);
+    return count;
+  }
+  for (uint32_t shift = 0; shift < 64; shift += 8) {
+    const auto byte = static_cast<uint8_t>(mask >> shift);
+    const Wide rows =
+        __builtin_convertvector(__builtin_bit_cast(Narrow, kSetBits[byte]), Wide) + (first + shift);
+    std::memcpy(out, &rows, sizeof(rows));
+    out += std::popcount(byte);
+  }
+  return count;
+}
 
 // The rows below `count` for which `test(row)` holds. `test` captures by value, and should not branch.
 template <class Test>
@@ -28,11 +58,14 @@ Rows rows_where(size_t count, Test test) {
         for (size_t i = 0; i < count - begin; ++i) bytes[i] = test(begin + i);
       }
       const Bits bits = __builtin_convertvector(__builtin_bit_cast(Flags, bytes), Bits);
-      auto mask = __builtin_bit_cast(uint64_t, bits);
+      const auto mask = __builtin_bit_cast(uint64_t, bits);
       if (mask == 0) continue;
-      if (found + kChunk > rows->size()) rows->resize(std::max(2 * found, found + kChunk));
-      for (uint32_t* out = rows->data(); mask != 0; mask &= mask - 1)
-        out[found++] = begin + std::countr_zero(mask);
+      if (found + kChunk > rows->size()) {
+        // Room for what the rows so far promise, which mostly saves growing again.
+        const size_t expected = (found + std::popcount(mask)) * count / (begin + kChunk);
+        rows->resize(std::min(count, std::max(2 * found, expected + expected / 8)) + kChunk);
+      }
+      found += write_set_bits(mask, begin, rows->data() + found);
     }
     rows->resize(found);
   });

@@ -255,9 +255,24 @@ Buffer get_patched(size_t count, Reader& in) {
 
 template <class T>
 Buffer get_steps(size_t count, Reader& in) {
-  auto sum = in.get<Unsigned<T>>();
+  const auto sum = in.get<Unsigned<T>>();
   Buffer values = get<T>(count, Encoding::kPatched, in);
-  for (auto& value : as_unsigned<T>(values)) value = sum += value;
+  // Running sums, eight at a time. The last eight may reach into the padding.
+  vectorized([sum, count, data = as_unsigned<T>(values).data()] {
+    using Eight = Unsigned<T> __attribute__((ext_vector_type(8)));
+    constexpr Eight kZeros = 0;
+    Eight carried = sum;
+    for (size_t done = 0; done < count; done += 8) {
+      Eight sums;
+      std::memcpy(&sums, data + done, sizeof(sums));
+      sums += __builtin_shufflevector(kZeros, sums, 7, 8, 9, 10, 11, 12, 13, 14);
+      sums += __builtin_shufflevector(kZeros, sums, 6, 7, 8, 9, 10, 11, 12, 13);
+      sums += __builtin_shufflevector(kZeros, sums, 4, 5, 6, 7, 8, 9, 10, 11);
+      const Eight result = sums + carried;
+      std::memcpy(data + done, &result, sizeof(result));
+      carried += sums.s77777777;
+    }
+  });
   return values;
 }
 

@@ -1,6 +1,7 @@
 // One aggregate state for each of many groups.
 #pragma once
 
+#include "column/runs.h"
 #include "expr/aggregate.h"
 #include "expr/evaluator.h"
 
@@ -28,6 +29,7 @@ class Accumulator {
   // Evaluates the state's filter and inputs, and adds the i-th selected row to groups[i]. If that throws,
   // nothing has changed.
   void update(const Batch& batch, RowSpan groups, Selection rows = {});
+  void update_runs(const Batch& batch, const Runs& groups, Selection rows = {});
 
   // Adds the i-th selected group of `from` to groups[i]. `from` is another accumulator of the same kind and
   // input types. `groups` may repeat, as in a roll-up; `from_groups` may not.

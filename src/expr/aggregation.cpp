@@ -25,8 +25,11 @@ void Aggregation::assign_groups(const Batch& keys) {
 }
 
 void Aggregation::add(const Batch& batch, Selection rows) {
-  assign_groups(keys_.evaluate(batch, rows));
-  for (Accumulator& accumulator : accumulators_) accumulator.update(batch, assigned_, rows);
+  const std::optional<Runs> runs = groups_.assign_by_runs(keys_.evaluate(batch, rows), assigned_);
+  for (Accumulator& accumulator : accumulators_) {
+    accumulator.grow(size());
+    runs ? accumulator.update_runs(batch, *runs, rows) : accumulator.update(batch, assigned_, rows);
+  }
 }
 
 void Aggregation::add_empty_group() { assign_groups({.rows = 1}); }

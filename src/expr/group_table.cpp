@@ -3,6 +3,8 @@
 // a hash table. Otherwise rows are hashed, and compared word by word.
 #include "expr/group_table.h"
 
+#include <functional>
+
 #include "expr/columns.h"
 #include "expr/key_words.h"
 #include "expr/types.h"
@@ -50,6 +52,17 @@ bool pack_word(const T* values, const char* nulls, Packing packing, size_t rows,
       return greatest < null_code;
     });
   });
+}
+
+// Calls `look_up(keys, groups)` with one row of each run, if equal keys come in runs.
+template <class LookUp>
+std::optional<Runs> look_up_runs(const Batch& keys, LookUp look_up) {
+  if (keys.rows == 0) return std::nullopt;
+  std::optional<Rows> ends = keys.columns.empty() ? Rows(1, keys.rows - 1) : long_run_ends(keys.columns);
+  if (!ends) return std::nullopt;
+  Runs runs{.ends = std::move(*ends)};
+  look_up(keys.take(runs.ends), runs.values);
+  return runs;
 }
 
 }  // namespace
@@ -345,8 +358,22 @@ GroupTable& GroupTable::operator=(GroupTable other) noexcept {
 GroupTable::~GroupTable() = default;
 
 size_t GroupTable::size() const { return impl_->size(); }
-void GroupTable::assign(const Batch& keys, Rows& groups) { impl_->assign(keys, groups); }
-void GroupTable::find(const Batch& keys, Rows& groups) const { impl_->find(keys, groups); }
+
+void GroupTable::assign(const Batch& keys, Rows& groups) {
+  if (const std::optional<Runs> runs = assign_by_runs(keys, groups)) runs->expand(groups);
+}
+
+std::optional<Runs> GroupTable::assign_by_runs(const Batch& keys, Rows& groups) {
+  std::optional<Runs> runs = look_up_runs(keys, std::bind_front(&Impl::assign, impl_.get()));
+  if (!runs) impl_->assign(keys, groups);
+  return runs;
+}
+
+void GroupTable::find(const Batch& keys, Rows& groups) const {
+  const std::optional<Runs> runs = look_up_runs(keys, std::bind_front(&Impl::find, impl_.get()));
+  runs ? runs->expand(groups) : impl_->find(keys, groups);
+}
+
 Batch GroupTable::keys() const { return impl_->keys(); }
 size_t GroupTable::memory_bytes() const { return impl_->memory_bytes(); }
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "column/column.h"
+#include "column/runs.h"
 
 namespace millrace::expr {
 
@@ -23,7 +23,10 @@ class GroupTable {
 
   // Sets `groups` to the id of each row, adding groups as needed. `keys` has just the key columns.
   void assign(const Batch& keys, Rows& groups);
-  // Likewise, but gives kNoGroup for a key that is not there.
+  // Likewise; but if equal keys come in long runs, as in sorted data, returns those and leaves `groups`
+  // alone.
+  std::optional<Runs> assign_by_runs(const Batch& keys, Rows& groups);
+  // As assign(), but gives kNoGroup for a key that is not there.
   void find(const Batch& keys, Rows& groups) const;
 
   // Row i is the key of group i. Cheap, and stays valid while the table grows.

@@ -8,7 +8,7 @@ namespace millrace::lsm {
 namespace {
 
 // Copying this many unwanted bytes costs about as much as another read.
-constexpr size_t kGapBytesMax = 8 << 10;
+constexpr size_t kGapBytesMax = 2 << 10;
 
 std::shared_ptr<File> open_file(const Component& component) {
   try {

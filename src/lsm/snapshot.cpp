@@ -78,12 +78,15 @@ class ComponentCursor final : public Cursor {
     return batch;
   }
 
+  void narrow(Bound bound) override { narrowed_ = {std::move(bound)}; }
+
  private:
   const ScanSpec& spec() const { return scan_->spec; }
 
   bool seek(const Index& index, size_t& entry) const {
     for (; entry < index.size(); ++entry) {
-      if (index.extent(entry, scan_->shape.time).overlaps(extent_) && index.may_match(entry, spec().bounds))
+      if (index.extent(entry, scan_->shape.time).overlaps(extent_) && index.may_match(entry, spec().bounds) &&
+          index.may_match(entry, narrowed_))
         return true;
     }
     return false;
@@ -110,6 +113,7 @@ class ComponentCursor final : public Cursor {
 
   std::shared_ptr<const Scan> scan_;
   TimeRange extent_;
+  std::vector<Bound> narrowed_;
   std::optional<ComponentReader> reader_;
   std::shared_ptr<const Index> root_;
   std::shared_ptr<const Index> page_;

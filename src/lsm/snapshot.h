@@ -43,6 +43,8 @@ class Cursor {
   // One short step, which may read the disk. Nothing at the end; before that, a batch may have no rows. Rows
   // come in no promised order. Throws kIo, or kDamaged, of which the tree's owner is told too.
   virtual std::optional<Batch> next() = 0;
+  // One more hint for the rest of the scan, in place of the last one given here.
+  virtual void narrow(Bound /*bound*/) {}
 };
 
 // The committed rows of a tree at one position. Immutable, cheap to copy, and safe on any thread. It pins

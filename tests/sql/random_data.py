@@ -60,3 +60,18 @@ def inserts(rng: Random, table: Table) -> list[str]:
         rows[tuple(row[name] for name in table.key)] = f"({', '.join(row.values())})"
     texts = list(rows.values())
     return [f"INSERT INTO {table.name} VALUES {', '.join(texts[i:i + 50])}" for i in range(0, len(texts), 50)]
+
+
+def bulk_insert(rng: Random) -> str:
+    """Fills table a with values that change seldom, which takes the paths for runs and many batches."""
+    def column(kind: str, period: int) -> str:
+        cases = " ".join(f"WHEN {i} THEN '{value(rng, kind, 0)}'::{TYPES[kind]}" for i in range(10))
+        return f"CASE (i / {period} * {rng.randint(1, 10)} + m) % 11 {cases} END"
+
+    def slow(kind: str) -> str:
+        return column(kind, rng.choice([15, 60, 900]))
+
+    return f"""INSERT INTO a SELECT m, timestamptz '2025-03-29 22:00+00' + i * interval '7 seconds',
+        {slow('int')}, {column('big', 7)} + i % 500, {column('num', 3)} + i / 100, {column('dbl', 5)} + m,
+        {slow('text')}, {slow('bool')} FROM generate_series(8, 15) m, generate_series(1, 3000) i
+        ORDER BY m, i"""

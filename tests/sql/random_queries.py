@@ -237,7 +237,8 @@ class Generator:
         if shape == "first":
             key = self.rng.choice([rows[0], *rows])[0]
             prefix = f"DISTINCT ON ({key}) "
-            rest += f" ORDER BY {key}{self.direction()}, {', '.join(sql + self.direction() for sql, _ in rows)}"
+            order = [key, *self.rng.sample([sql for sql, _ in rows], len(rows))]
+            rest += f" ORDER BY {', '.join(sql + self.direction() for sql in order)}"
         sql = f"SELECT {prefix}{', '.join(f'{v} AS c{i}' for i, v in enumerate(values))} FROM {source}{rest}"
         return f"SELECT * FROM ({sql}) firsts" if shape == "first" else sql
 

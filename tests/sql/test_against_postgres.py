@@ -15,7 +15,7 @@ import pytest
 
 from cluster import Cluster
 from postgres import Answer, Connection, ask, running_postgres
-from random_data import TABLES, ZONES, inserts
+from random_data import TABLES, ZONES, bulk_insert, inserts
 from random_queries import Generator
 
 SEEDS = range(*map(int, os.environ.get("MILLRACE_SQL_SEEDS", "0-3").split("-")))
@@ -65,7 +65,8 @@ class Comparison:
             return expected
         actual = normalized(ask(self.millrace, ours), ordered)
         if actual == expected:
-            self.tally[f"{kind}, same {'error' if actual.error else 'rows' if actual.rows else 'no rows'}"] += 1
+            outcome = "error" if actual.error else "rows" if actual.rows else "no rows"
+            self.tally[f"{kind}, same {outcome}"] += 1
         elif {actual.error, expected.error} == {None, "22003"}:
             # SQL leaves open whether a value that the result does not need is computed.
             self.tally[f"overflow only in {'Millrace' if actual.error else 'PostgreSQL'}"] += 1
@@ -97,9 +98,9 @@ def check_view(compare: Comparison, generator: Generator, name: str, sealed: boo
         return
     compare.millrace.execute(f"CREATE MATERIALIZED VIEW {name} AS {query.millrace}".encode())
     # A window is not published until the records have come near its end.
-    rows = "@" if sealed else f"(SELECT * FROM @ WHERE window_end <= (SELECT max(ts) FROM {query.table})) begun"
+    begun = f"(SELECT * FROM @ WHERE window_end <= (SELECT max(ts) FROM {query.table})) begun"
     for read, ordered in ((f"SELECT {', '.join(columns)} FROM @", False), (generator.view_read(columns), True)):
-        read = read.replace("@", rows)
+        read = read.replace("@", "@" if sealed else begun)
         compare.check("view", f"{read.replace('@', name)} /* {query.millrace} */",
                       read.replace("@", f"({query.postgres}) {name}"), ordered)
 
@@ -117,11 +118,14 @@ def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, see
             compare.both(table.definition(), table.options)
             for statement in inserts(rng, table):
                 compare.both(statement)
+        large = seed % 10 == 2
+        if large:
+            compare.both(bulk_insert(rng))
         compare.both(f"SET TIME ZONE '{rng.choice(ZONES)}'")
 
-        for _ in range(QUERIES_PER_SEED):
+        for _ in range(QUERIES_PER_SEED // (4 if large else 1)):
             ordered = generator.chance(0.3)
-            statement = generator.statement(ordered)
+            statement = generator.query(generator.kinds(4), 0, [], ordered) if large else generator.statement(ordered)
             compare.check("ad hoc", statement, statement, ordered)
         for number in range(VIEWS_PER_SEED):
             if number == VIEWS_PER_SEED // 2:

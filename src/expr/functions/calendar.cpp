@@ -56,6 +56,19 @@ int64_t Zone::offset_micros(Timestamp time) const {
   return offset_at(rules_, floor_divide(micros(time), kMicrosPerSecond));
 }
 
+bool Zone::is_steady(Timestamp first, Timestamp last) const {
+  // No zone changes its offset and changes it back within three days, as steady_offset() also assumes.
+  constexpr int64_t kStrideSeconds = 3 * 86400;
+  constexpr int64_t kStridesMax = 16;
+  const int64_t begin = floor_divide(micros(first), kMicrosPerSecond);
+  const int64_t strides = (floor_divide(micros(last), kMicrosPerSecond) - begin) / kStrideSeconds + 1;
+  const int64_t offset = offset_at(rules_, begin);
+  for (int64_t i = 1; i <= strides; ++i) {
+    if (strides > kStridesMax || offset_at(rules_, begin + i * kStrideSeconds) != offset) return false;
+  }
+  return true;
+}
+
 Timestamp Zone::instant(LocalTimestamp time) const {
   if (const auto offset = steady_offset(micros(time)))
     return timestamp(checked_micros(Int128{micros(time)} - *offset));

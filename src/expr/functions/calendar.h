@@ -44,6 +44,8 @@ class Zone {
 
   const absl::TimeZone& rules() const { return rules_; }
   int64_t offset_micros(Timestamp time) const;
+  // True only if the offset is the same from `first` to `last`. Safe on any thread.
+  bool is_steady(Timestamp first, Timestamp last) const;
   LocalTimestamp local(Timestamp time) const {
     return LocalTimestamp(Duration(micros(time) + offset_micros(time)));
   }

@@ -107,12 +107,24 @@ Kernel fixed_to_float(const Expr& call) {
 
 template <class To>
 Kernel float_to_integer(const Expr& call) {
-  return row_kernel(call, [](double value) {
-    const double whole = std::rint(value);
-    constexpr auto kLeast = static_cast<double>(std::numeric_limits<To>::min());
-    if (!(whole >= kLeast && whole < -kLeast)) errors::out_of_range(Type{Sql<To>::kId}.name());
-    return static_cast<To>(whole);
-  });
+  return [type = call.type](Operands operands, size_t rows) {
+    using Slot = Sql<To>::Slot;
+    const Column& column = operands[0].column;
+    const auto values = column.as<double>();
+    const bool all_fit = vectorized([values] {
+      constexpr auto kLeast = static_cast<double>(std::numeric_limits<To>::min());
+      int64_t misfits = 0;
+      for (const double value : values)
+        misfits |= !(__builtin_rint(value) >= kLeast && __builtin_rint(value) < -kLeast);
+      return misfits == 0;
+    });
+    if (!all_fit) errors::out_of_range(type.name());
+    const auto whole = [from = values.data()](size_t row) {
+      return static_cast<Slot>(__builtin_rint(from[row]));
+    };
+    if (operands[0].constant) return repeat(constant(type, whole(0)), rows);
+    return Column{type, generate<Slot>(rows, whole), column.nulls};
+  };
 }
 
 Kernel from_float(const Expr& call) {

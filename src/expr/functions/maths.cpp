@@ -53,12 +53,27 @@ double finite_product(double value, double result) {
   return result;
 }
 
+// `round` keeps a NULL's zero, so it needs no test.
+template <class Round>
+void define_rounding(Registry& registry, const std::string& name, Round round) {
+  define(registry, name, round).never_fails().prepare = [round](const Expr&) -> Kernel {
+    return [round](Operands operands, size_t rows) {
+      const Column& column = operands[0].column;
+      if (operands[0].constant) return repeat(constant(kDouble, round(column.as<double>()[0])), rows);
+      const auto rounded = [round, from = column.as<double>().data()](size_t row) {
+        return round(from[row]);
+      };
+      return Column{kDouble, generate<double>(rows, rounded), column.nulls};
+    };
+  };
+}
+
 void add_float_functions(Registry& registry) {
   constexpr double kRadiansPerDegree = 0.0174532925199432957692;
-  define(registry, "round", [](double x) { return std::rint(x); }).never_fails();
-  define(registry, "trunc", [](double x) { return std::trunc(x); }).never_fails();
-  define(registry, "floor", [](double x) { return std::floor(x); }).never_fails();
-  define(registry, "ceil", [](double x) { return std::ceil(x); }).never_fails();
+  define_rounding(registry, "round", [](double x) { return __builtin_rint(x); });
+  define_rounding(registry, "trunc", [](double x) { return __builtin_trunc(x); });
+  define_rounding(registry, "floor", [](double x) { return __builtin_floor(x); });
+  define_rounding(registry, "ceil", [](double x) { return __builtin_ceil(x); });
   define(registry, "sign", [](double x) { return x > 0 ? 1.0 : x < 0 ? -1.0 : 0.0; }).never_fails();
   define(registry, "sqrt", [](double x) {
     if (x < 0) throw Error(errors::kBadPower, "cannot take square root of a negative number");

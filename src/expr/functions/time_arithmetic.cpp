@@ -1,5 +1,6 @@
 // Adding, subtracting and making dates, timestamps and intervals.
 #include "expr/functions/calendar.h"
+#include "expr/functions/time_steps.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
@@ -139,6 +140,14 @@ Time date_bin(Interval stride, Time time, Time origin) {
   return Time(Duration(checked_micros(Int128{micros(time)} - floor_modulo(since, step))));
 }
 
+Kernel prepare_date_bin(const Expr& call) {
+  Kernel by_row = row_kernel(call, date_bin<Timestamp>);
+  if (!call.args[0].value || !call.args[2].value) return by_row;
+  // A stride that is not valid fails in `by_row`.
+  const auto step = static_cast<int64_t>(interval_span(call.args[0].as<Interval>()));
+  return stepping(std::move(by_row), [step](Timestamp, Timestamp) { return step; });
+}
+
 template <class Function>
 void define_commutative(Registry& registry, const std::string& name, Function function) {
   const auto parameters = define(registry, name, function).parameters;
@@ -212,8 +221,7 @@ void add_time_arithmetic(Registry& registry) {
   add_operators(registry);
   add_zone_conversions(registry);
   add_constructors(registry);
-  define(registry, "date_bin",
-         [](Interval stride, Timestamp time, Timestamp origin) { return date_bin(stride, time, origin); });
+  define(registry, "date_bin", date_bin<Timestamp>).prepare = prepare_date_bin;
   define(registry, "date_bin", date_bin<LocalTimestamp>);
   define(registry, "age", age);
   define(registry, "age",

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "expr/functions/calendar.h"
+#include "expr/functions/time_steps.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
@@ -126,6 +127,17 @@ Timestamp truncate_zoned(Field field, Timestamp time, const Zone& zone) {
   return field.part < kDay ? time - (local - start) : zone.instant(start);
 }
 
+Kernel prepare_truncate_zoned(const Expr& call) {
+  Kernel by_row = row_kernel(call, truncate_zoned);
+  if (!call.args[0].value || !call.args[2].value) return by_row;
+  const Field field(*call.args[0].value);
+  if (field.part > kDay) return by_row;
+  return stepping(
+      std::move(by_row), [field, zone = Zone(*call.args[2].value)](Timestamp first, Timestamp last) {
+        return zone.is_steady(first - 48h, last + 48h) ? std::optional(field.unit_micros()) : std::nullopt;
+      });
+}
+
 Interval truncate_interval(Field field, Interval value) {
   if (field.part < kDay) return {value.micros - value.micros % field.unit_micros(), value.days, value.months};
   if (field.part == kDay) return {0, value.days, value.months};
@@ -245,8 +257,8 @@ void add_time_fields(Registry& registry) {
   define(registry, "date_trunc", truncate_interval);
   define(registry, "date_trunc", [](Field field, Timestamp time, const SessionZone& zone) {
     return truncate_zoned(field, time, zone);
-  });
-  define(registry, "date_trunc", truncate_zoned);
+  }).prepare = prepare_truncate_zoned;
+  define(registry, "date_trunc", truncate_zoned).prepare = prepare_truncate_zoned;
 
   define(registry, "extract", date_field).refine = refine_extract;
   define(registry, "extract", local_field).refine = refine_extract;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "column/flags.h"
+#include "column/runs.h"
 #include "expr/aggregate.h"
 #include "expr/columns.h"
 #include "expr/types.h"
@@ -41,6 +42,9 @@ class Cells {
   virtual void grow(size_t groups) = 0;
   // `inputs` has the state's inputs, and at least one row.
   virtual void update(const Batch& inputs, RowSpan groups) = 0;
+  // The same, for groups that come in runs, as they do without GROUP BY and in sorted data. Row by row, each
+  // addition to a cell would have to wait for the one before.
+  virtual void update_runs(const Batch& inputs, const Runs& groups);
   // `from` is of the same class. Only invertible states are asked to subtract.
   virtual void merge(const Cells& from, const Mapping& mapping, Direction direction) = 0;
   virtual Column finish() const = 0;
@@ -80,30 +84,6 @@ void for_each_value(const Column& column, Visit visit) {
   for (size_t row = 0; row < rows; ++row) {
     if (nulls == nullptr || nulls[row] == 0) visit(row);
   }
-}
-
-// If equal groups come in long runs, as they do without GROUP BY and in sorted data, calls
-// `visit(group, begin, count)` for each run and returns true. Row by row, each addition to a cell would have
-// to wait for the one before.
-template <class Visit>
-bool visit_long_runs(RowSpan groups, Visit visit) {
-  constexpr size_t kSampleRows = 256;
-  constexpr size_t kRunRowsMin = 32;
-  const size_t sample = std::min(groups.size(), kSampleRows);
-  const size_t changes = vectorized([ids = groups.data(), sample] {
-    uint32_t count = 0;
-    for (size_t row = 1; row < sample; ++row) count += ids[row] != ids[row - 1] ? 1 : 0;
-    return count;
-  });
-  if (changes * kRunRowsMin > sample) return false;
-  const auto ends_run = [ids = groups.data()](size_t row) { return ids[row] != ids[row + 1]; };
-  size_t begin = 0;
-  for (const uint32_t last : rows_where(groups.size() - 1, ends_run)) {
-    visit(groups[last], begin, last + 1 - begin);
-    begin = last + 1;
-  }
-  visit(groups.back(), begin, groups.size() - begin);
-  return true;
 }
 
 inline void check_saved(bool holds) {

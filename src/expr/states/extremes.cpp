@@ -41,18 +41,27 @@ class Extremes final : public Cells {
     });
     const auto offers = offered.as<Key>();
     Key* const keys = keys_.data();
-    const auto offer_run = [&](uint32_t group, size_t begin, size_t rows) {
-      keys[group] = vectorized([run = offers.subspan(begin, rows), before = keys[group]] {
-        Key least = before;
-        for (const Key offer : run) least = lesser(least, offer);
-        return least;
-      });
-    };
-    if (!visit_long_runs(groups, offer_run)) {
-      for (size_t row = 0; row < offers.size(); ++row)
-        keys[groups[row]] = lesser(keys[groups[row]], offers[row]);
-    }
-    if constexpr (std::is_same_v<Slot, Key>) note_values_like_none(column, groups);
+    for (size_t row = 0; row < offers.size(); ++row)
+      keys[groups[row]] = lesser(keys[groups[row]], offers[row]);
+    if (has_value_like_none(column)) note_values_like_none(column, groups);
+  }
+
+  void update_runs(const Batch& inputs, const Runs& groups) override {
+    const Column& column = inputs.columns[0];
+    if (has_value_like_none(column)) return Cells::update_runs(inputs, groups);
+    with_null_test(null_flags(column), [&](auto is_null) {
+      vectorized(
+          [&groups, is_null, values = column.as<Slot>().data(), keys = keys_.data(), inversion = inversion_] {
+            groups.for_each([=](uint32_t group, size_t begin, size_t end) {
+              Key least = keys[group];
+              for (size_t row = begin; row < end; ++row) {
+                const Key key = to_key(values[row]) ^ inversion;
+                least = lesser(least, is_null(row) ? Key{kNone} : key);
+              }
+              keys[group] = least;
+            });
+          });
+    });
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction) override {
@@ -88,18 +97,20 @@ class Extremes final : public Cells {
     return static_cast<Slot>(key);
   }
 
-  void note_values_like_none(const Column& column, RowSpan groups) {
-    const Key like_none = kNone ^ inversion_;
-    const auto values = column.as<Key>();
-    const bool any = vectorized([=] {
+  bool has_value_like_none(const Column& column) const {
+    if constexpr (!std::is_same_v<Slot, Key>) return false;
+    return vectorized([values = column.as<Key>(), like_none = kNone ^ inversion_] {
       int64_t found = 0;
       for (const Key value : values) found |= value == like_none ? 1 : 0;
       return found != 0;
     });
-    if (!any) return;
+  }
+
+  void note_values_like_none(const Column& column, RowSpan groups) {
+    const auto values = column.as<Key>();
     saw_none_.resize(size());
     for (size_t row = 0; row < values.size(); ++row)
-      saw_none_[groups[row]] |= values[row] == like_none ? 1 : 0;
+      saw_none_[groups[row]] |= values[row] == (kNone ^ inversion_) ? 1 : 0;
   }
 
   Type type_;

@@ -1,4 +1,6 @@
 // Counts, and sums of integers and numerics.
+#include <numeric>
+
 #include "expr/decimal.h"
 #include "expr/states/cells.h"
 
@@ -25,18 +27,22 @@ class Counts final : public Cells {
 
   void update(const Batch& inputs, RowSpan groups) override {
     int64_t* const counts = counts_.data();
-    const auto nulls =
-        inputs.columns.empty() ? std::span<const uint8_t>() : inputs.columns[0].nulls.as<uint8_t>();
-    const auto count_run = [&](uint32_t group, size_t begin, size_t rows) {
-      counts[group] +=
-          static_cast<int64_t>(rows - (nulls.empty() ? 0 : count_flags(nulls.subspan(begin, rows))));
-    };
-    if (visit_long_runs(groups, count_run)) return;
+    const auto nulls = nulls_of(inputs);
     if (nulls.empty()) {
       for (const uint32_t group : groups) ++counts[group];
     } else {
       for (size_t row = 0; row < groups.size(); ++row) counts[groups[row]] += nulls[row] ^ 1;
     }
+  }
+
+  void update_runs(const Batch& inputs, const Runs& groups) override {
+    vectorized([&groups, counts = counts_.data(), nulls = nulls_of(inputs)] {
+      groups.for_each([=](uint32_t group, size_t begin, size_t end) {
+        const uint32_t skipped =
+            nulls.empty() ? 0 : std::accumulate(&nulls[begin], nulls.data() + end, uint32_t{0});
+        counts[group] += static_cast<int64_t>(end - begin - skipped);
+      });
+    });
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
@@ -52,6 +58,10 @@ class Counts final : public Cells {
   }
 
  private:
+  static std::span<const uint8_t> nulls_of(const Batch& inputs) {
+    return inputs.columns.empty() ? std::span<const uint8_t>() : inputs.columns[0].nulls.as<uint8_t>();
+  }
+
   std::vector<int64_t> counts_;
 };
 
@@ -84,14 +94,20 @@ class FixedSums final : public Cells {
   // A NULL's slot is zero, so it needs no test.
   void update(const Batch& inputs, RowSpan groups) override {
     const auto values = inputs.columns[0].as<Input>();
-    if constexpr (std::is_same_v<Sum, int64_t>) {
-      const auto add_run = [&](uint32_t group, size_t begin, size_t rows) {
-        add_all(group, values.subspan(begin, rows));
-      };
-      if (visit_long_runs(groups, add_run)) return;
-    }
     Sum* const sums = sums_.data();
     for (size_t row = 0; row < values.size(); ++row) add(sums, groups[row], values[row]);
+  }
+
+  void update_runs(const Batch& inputs, const Runs& groups) override {
+    if constexpr (std::is_same_v<Sum, int64_t>) {
+      vectorized([&, values = inputs.columns[0].as<Input>()] {
+        groups.for_each([&] [[gnu::always_inline]] (uint32_t group, size_t begin, size_t end) {
+          add_all(group, values.subspan(begin, end - begin));
+        });
+      });
+    } else {
+      Cells::update_runs(inputs, groups);
+    }
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
@@ -123,16 +139,14 @@ class FixedSums final : public Cells {
   }
 
   // Summed in halves, a batch cannot overflow.
-  void add_all(size_t group, std::span<const Input> values) {
-    const Int128 total = vectorized([values] {
-      int64_t low = 0;
-      int64_t high = 0;
-      for (const int64_t value : values) {
-        low += value & UINT32_MAX;
-        high += value >> 32;
-      }
-      return (Int128{high} << 32) + low;
-    });
+  [[gnu::always_inline]] void add_all(size_t group, std::span<const Input> values) {
+    int64_t low = 0;
+    int64_t high = 0;
+    for (const int64_t value : values) {
+      low += value & UINT32_MAX;
+      high += value >> 32;
+    }
+    const Int128 total = (Int128{high} << 32) + low;
     const auto rest = static_cast<int64_t>(total);
     add(sums_.data(), group, rest);
     if (total != rest) wrap(group, static_cast<int64_t>((total - rest) >> 64));

@@ -139,6 +139,25 @@ class EveryState : public testing::Test {
   std::vector<State> states_;
 };
 
+TEST_F(EveryState, IsTheSameWhenGroupsComeInRuns) {
+  Rows by_group = all_rows(kRows);
+  std::ranges::sort(by_group, {}, [&](uint32_t row) { return groups_[row]; });
+  const auto expect_all_same = [&] {
+    for (const State& state : states_) expect_same(over(state, by_group), over(state, all_rows(kRows)));
+  };
+  expect_all_same();
+  // Values of like size take another path.
+  for (const int exponent : {-30, -12, 0, 9, 29, 31}) {
+    ColumnBuilder alike(kDouble);
+    for (size_t row = 0; row < kRows; ++row) {
+      const double value = std::ldexp((random_() % 9000 + 1000) / 9.9, exponent);
+      row % 97 == 0 ? alike.add_null() : alike.add(row % 3 == 0 ? -value : value);
+    }
+    input_.columns[1] = alike.view();
+    expect_all_same();
+  }
+}
+
 TEST_F(EveryState, IgnoresOrderAndPartitioning) {
   Rows rows = all_rows(kRows);
   std::ranges::shuffle(rows, random_);

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "expr/evaluator.h"
+#include "expr/columns.h"
 #include "expr/rewrite.h"
 #include "expr/tests/notation.h"
 
@@ -12,6 +12,34 @@ using testing::ElementsAre;
 const std::vector<std::string> kNames = {"a", "b"};
 
 Expr parse(std::string_view sql) { return parse_notation(sql).expr; }
+
+TEST(TimeSteps, AreTheSameForABatchAsForEachRow) {
+  constexpr int64_t kHour = 3'600'000'000;
+  constexpr int64_t kClockChange = 1'743'296'400'000'000;  // 2025-03-30 01:00 UTC
+  const Expr time = column(0, kTimestamp);
+  std::vector<Expr> calls{
+      call("date_bin", {literal("7 minutes 0.001 seconds"), time, literal("2030-01-01 00:00:01")})};
+  for (const char* zone : {"UTC", "Europe/Berlin", "Asia/Kathmandu"}) {
+    for (const char* unit : {"microsecond", "second", "hour", "day", "week"}) {
+      calls.push_back(call("date_trunc", {literal(unit), time}, {zone}));
+    }
+  }
+  for (const int64_t first :
+       {-30 * kHour, kClockChange - 30 * kHour, kClockChange + 3 * kHour, kClockChange + 99 * kHour}) {
+    const auto near_quarters = [first](size_t row) {
+      return first + static_cast<int64_t>(row / 3) * kHour / 4 + static_cast<int64_t>(row % 3) - 1;
+    };
+    const Batch times{{{kTimestamp, generate<int64_t>(600, near_quarters)}}, 600};
+    for (const Expr& rounding : calls) {
+      const Evaluator evaluator(rounding);
+      const Column all = evaluator.evaluate(times);
+      for (size_t row = 0; row < times.rows; ++row) {
+        ASSERT_EQ(constant(all, row), constant(evaluator.evaluate(times.slice(row, row + 1))))
+            << to_sql(rounding);
+      }
+    }
+  }
+}
 
 // Puts the first column in place of $1, which saves repeating it.
 Rows passing(const std::string& values, std::string_view condition, Selection rows = {}) {

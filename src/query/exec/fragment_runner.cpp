@@ -43,8 +43,8 @@ class Lane {
   bool ended() const { return ended_; }
 
   // One job. Returns a page if one is full, or is the last.
-  std::optional<Bytes> advance() {
-    for (size_t i = 0; i < kStepsPerJob && !ended_ && !page_is_full(); ++i) step();
+  std::optional<Bytes> advance(size_t steps) {
+    for (size_t i = 0; i < steps && !ended_ && !page_is_full(); ++i) step();
     if (page_.size() == 0 || (!ended_ && !page_is_full())) return std::nullopt;
     return to_bytes(std::exchange(page_, BatchBuilder(types_)).view());
   }
@@ -70,12 +70,22 @@ class Lane {
   void read() {
     if (cursors_.empty()) {
       if (work_->fragment.per_partition || !open_next_partition()) pipeline_->feed(std::nullopt);
-    } else if (std::optional<Batch> batch = cursors_.back()->next()) {
+    } else if (std::optional<Batch> batch = next_batch()) {
       work_->rows_scanned += batch->rows;
       if (batch->rows > 0) pipeline_->feed(work_->fragment.aside ? wanted_aside(*batch) : std::move(*batch));
     } else {
       cursors_.pop_back();
     }
+  }
+
+  std::optional<Batch> next_batch() {
+    const std::optional<Fragment::Race>& race = work_->fragment.race;
+    if (const Column* cutoff = race ? pipeline_->cutoff() : nullptr) {
+      lsm::Bound bound{.column = race->column};
+      (race->descending ? bound.low : bound.high) = *cutoff;
+      cursors_.back()->narrow(std::move(bound));
+    }
+    return cursors_.back()->next();
   }
 
   // The table may have gained columns since the query was planned, and they come before aside_reason.
@@ -114,9 +124,12 @@ class Lane {
 Task<> run_lane(Engine& engine, const Address& coordinator, uint64_t inbox, std::shared_ptr<Work> work,
                 RunFragment::Reply& reply) {
   const auto lane = std::make_shared<Lane>(std::move(work));
+  JobSize job;
   while (!lane->ended()) {
-    std::optional<Bytes> page =
-        co_await offload(engine.runtime(), Priority::kScan, [lane] { return lane->advance(); });
+    const Instant started = engine.runtime().now();
+    std::optional<Bytes> page = co_await offload(
+        engine.runtime(), Priority::kScan, [lane, steps = job.steps()] { return lane->advance(steps); });
+    if (!page) job.note_duration(engine.runtime().now() - started);
     if (page && lane->ended()) {
       reply.last_pages.push_back(std::move(*page));
     } else if (page) {

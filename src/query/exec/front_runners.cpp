@@ -15,22 +15,33 @@ void FrontRunners::rank(const Column& values) {
 }
 
 Rows FrontRunners::choose(const Chunk& input) {
-  groups_.assign(keys_.evaluate(input.batch, input.selection()), assigned_);
+  const std::optional<Runs> runs =
+      groups_.assign_by_runs(keys_.evaluate(input.batch, input.selection()), assigned_);
   best_.resize(groups_.size(), INT64_MAX);
   const Column values = value_.evaluate(input.batch, input.selection());
   values.type.layout() == Layout::kInt32 ? rank<int32_t>(values) : rank<int64_t>(values);
 
-  // Stored rows are in order of time, so the latest are met first from the back.
-  const size_t count = ranks_.size();
   Rows chosen;
-  for (size_t step = 0; step < count; ++step) {
-    const size_t i = order_.descending ? count - 1 - step : step;
-    int64_t& best = best_[assigned_[i]];
-    if (ranks_[i] > best) continue;
-    best = ranks_[i];
-    chosen.push_back(input.rows ? (*input.rows)[i] : i);
+  if (runs) {
+    vectorized([&, ranks = ranks_.data()] {
+      runs->for_each([&](uint32_t group, size_t begin, size_t end) {
+        int64_t best_here = INT64_MAX;
+        for (size_t i = begin; i < end; ++i) best_here = __builtin_elementwise_min(best_here, ranks[i]);
+        if (best_here > best_[group]) return;
+        best_[group] = best_here;
+        for (size_t i = begin; i < end; ++i) {
+          if (ranks[i] == best_here) chosen.push_back(i);
+        }
+      });
+    });
+  } else {
+    for (size_t i = 0; i < ranks_.size(); ++i) best_[assigned_[i]] = std::min(best_[assigned_[i]], ranks_[i]);
+    chosen =
+        rows_where(ranks_.size(), [ranks = ranks_.data(), best = best_.data(), groups = assigned_.data()](
+                                      size_t i) { return ranks[i] == best[groups[i]]; });
   }
-  if (order_.descending) std::ranges::reverse(chosen);
+  if (!input.rows) return chosen;
+  for (uint32_t& row : chosen) row = (*input.rows)[row];
   return chosen;
 }
 

@@ -1,5 +1,6 @@
 // A hash join. Without keys every row has the same one, which makes it a nested loop.
 #include "column/builder.h"
+#include "column/flags.h"
 #include "expr/group_table.h"
 #include "query/errors.h"
 #include "query/exec/stage.h"
@@ -9,7 +10,7 @@ namespace {
 
 using Kind = Join::Kind;
 
-constexpr uint32_t kEnd = UINT32_MAX;
+constexpr uint32_t kEnd = expr::GroupTable::kNoGroup;
 
 bool has_null(const Batch& keys, size_t row) {
   return std::ranges::any_of(keys.columns, [&](const Column& key) { return key.is_null(row); });
@@ -39,6 +40,8 @@ class Index {
   const Batch& rows() const { return rows_; }
   bool built() const { return indexed_ == rows_.rows; }
   bool has_null_key() const { return has_null_key_; }
+  // Whether each key is in one row, whose number is then that of its group.
+  bool is_unique() const { return !has_null_key_ && !has_repeated_key_; }
   uint32_t next(uint32_t row) const { return next_[row]; }
   size_t memory_bytes() const {
     return rows_.memory_bytes() + groups_.memory_bytes() +
@@ -58,6 +61,7 @@ class Index {
         continue;
       }
       Chain& chain = chains_[groups[i]];
+      has_repeated_key_ |= chain.first != kEnd;
       (chain.first == kEnd ? chain.first : next_[chain.last]) = indexed_;
       chain.last = indexed_;
     }
@@ -67,6 +71,7 @@ class Index {
   Rows find(const Batch& keys) const {
     Rows found;
     groups_.find(keys, found);
+    if (is_unique()) return found;
     for (uint32_t& row : found) row = row < chains_.size() ? chains_[row].first : kEnd;
     return found;
   }
@@ -85,6 +90,7 @@ class Index {
   Rows next_;
   size_t indexed_ = 0;
   bool has_null_key_ = false;
+  bool has_repeated_key_ = false;
 };
 
 class JoinStage : public Stage {
@@ -113,6 +119,7 @@ class JoinStage : public Stage {
       index_.build_some();
       return Chunk();
     }
+    if (left_ && is_lookup()) return look_up();
     if (left_ && left_row_ < left_->rows) return next_pairs();
     if (left_) return rest_of_left();
     if (finished_ && right_row_ < right_matched_.size()) return unmatched_right();
@@ -120,10 +127,39 @@ class JoinStage : public Stage {
   }
 
   bool satisfied() const override { return !join_.keeps_unmatched_left() && index_.rows().rows == 0; }
-  size_t memory_bytes() const override { return index_.memory_bytes(); }
+  size_t memory_bytes() const override {
+    return index_.memory_bytes() + (with_nulls_ ? with_nulls_->memory_bytes() : 0);
+  }
 
  private:
   enum class Found : uint8_t { kNothing, kUnknown, kMatch };
+
+  // The usual join with a reference table, where no row has two partners and the left columns need no copy.
+  bool is_lookup() const {
+    const bool adds_rows =
+        join_.kind == Kind::kInner || join_.kind == Kind::kLeft || join_.kind == Kind::kSingle;
+    return adds_rows && !condition_ && index_.is_unique();
+  }
+
+  Chunk look_up() {
+    const Rows missing = rows_where(candidates_.size(),
+                                    [found = candidates_.data()](size_t row) { return found[row] == kEnd; });
+    Chunk joined{*std::exchange(left_, std::nullopt)};
+    if (!missing.empty() && !join_.keeps_unmatched_left()) {
+      joined.rows = rows_where(candidates_.size(),
+                               [found = candidates_.data()](size_t row) { return found[row] != kEnd; });
+    }
+    if (!missing.empty() && !with_nulls_) {
+      BatchBuilder rows(join_.right_types);
+      rows.append(index_.rows());
+      rows.append(nulls(join_.right_types, 1));
+      with_nulls_ = rows.view();
+    }
+    for (const uint32_t row : missing) candidates_[row] = index_.rows().rows;
+    joined.batch = side_by_side(std::move(joined.batch),
+                                (missing.empty() ? index_.rows() : *with_nulls_).take(candidates_));
+    return joined;
+  }
 
   // The next pairs of rows with equal keys.
   std::pair<Rows, Rows> next_candidates() {
@@ -213,6 +249,7 @@ class JoinStage : public Stage {
   expr::Projection left_keys_;
   std::optional<expr::Evaluator> condition_;
   Index index_;
+  std::optional<Batch> with_nulls_;  // The right rows, then a row of NULLs.
   std::vector<bool> right_matched_;
   size_t right_row_ = 0;
   bool finished_ = false;

@@ -6,8 +6,24 @@
 
 namespace millrace::query {
 
-// How many steps a worker takes before it looks for more urgent work.
-inline constexpr size_t kStepsPerJob = 64;
+// How many steps to give a worker at once: enough that handing them over costs little, and so few that more
+// urgent work waits only milliseconds.
+class JobSize {
+ public:
+  size_t steps() const { return steps_; }
+
+  // Time spent waiting for a worker counts too, so jobs shrink on a busy node.
+  void note_duration(Duration took) {
+    if (took < 2ms) steps_ = std::min(steps_ * 2, kStepsMax);
+    if (took > 6ms) steps_ = std::max(steps_ / 2, kStepsMin);
+  }
+
+ private:
+  static constexpr size_t kStepsMin = 32;
+  static constexpr size_t kStepsMax = 1024;
+
+  size_t steps_ = kStepsMin;
+};
 
 // Use it on one thread at a time.
 class Pipeline {
@@ -19,6 +35,9 @@ class Pipeline {
   bool ended() const { return ended_; }
   // Whether it has met so little data that a step is too short to hand to a worker.
   bool is_light() const;
+
+  // The last stage's.
+  const Column* cutoff() const { return stages_.back()->cutoff(); }
 
   // Only if it needs input. Nothing marks the end. The work is left to step().
   void feed(std::optional<Batch> input);

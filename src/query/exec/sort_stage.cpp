@@ -51,6 +51,7 @@ class SortStage : public Stage {
     return Chunk{payload.take(merge(kStepRows))};
   }
 
+  const Column* cutoff() const override { return contender_ ? &cutoff_ : nullptr; }
   bool satisfied() const override { return merging_; }
   size_t memory_bytes() const override {
     return rows_->memory_bytes() + sorted_ * sizeof(uint32_t) +
@@ -98,6 +99,14 @@ class SortStage : public Stage {
   // Those of the next `count` rows that belong to the result.
   Rows merge(size_t count) {
     Rows merged;
+    if (runs_.size() == 1 && sort_.distinct_keys == 0) {
+      Run& run = runs_.front();
+      merged.assign(run.rbegin(), run.rbegin() + std::min<uint64_t>({count, run.size(), limit_ - given_}));
+      run.resize(run.size() - merged.size());
+      given_ += merged.size();
+      if (run.empty()) runs_.clear();
+      return merged;
+    }
     for (; count > 0 && !runs_.empty() && given_ < limit_; --count) {
       std::ranges::pop_heap(runs_, comes_later());
       const uint32_t row = runs_.back().back();
@@ -137,6 +146,7 @@ class SortStage : public Stage {
     Expr good = expr::call(key.descending ? ">=" : "<=", {key.value, expr::constant(values, last)});
     if (key.nulls_first) good = expr::call("is not false", {std::move(good)});
     contender_.emplace(good);
+    cutoff_ = expr::repeat(expr::constant(values, last));
   }
 
   Sort sort_;
@@ -146,6 +156,7 @@ class SortStage : public Stage {
   std::vector<Type> types_;  // The input's, then those of the keys that are computed.
   expr::Projection with_keys_;
   std::optional<expr::Evaluator> contender_;
+  Column cutoff_;
   std::optional<FrontRunners> front_runners_;
 
   std::optional<BatchBuilder> rows_;

@@ -33,6 +33,8 @@ class Stage {
   // Whether more input would make no difference.
   virtual bool satisfied() const { return false; }
   virtual size_t memory_bytes() const { return 0; }
+  // Of a sort with a limit: the worst value of its first key that can still matter, once that is known.
+  virtual const Column* cutoff() const { return nullptr; }
 };
 
 std::unique_ptr<Stage> make_stage(const Filter& filter);

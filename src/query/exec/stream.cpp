@@ -34,18 +34,23 @@ class PipelineStream : public Stream {
 
  private:
   Task<std::optional<Batch>> work() {
-    return offload(runtime_, Priority::kScan, [pipeline = pipeline_] {
-      std::optional<Batch> output;
-      for (size_t i = 0; i < kStepsPerJob && !output && !pipeline->needs_input() && !pipeline->ended(); ++i) {
-        output = pipeline->step();
-      }
-      return output;
-    });
+    const Instant started = runtime_.now();
+    std::optional<Batch> result =
+        co_await offload(runtime_, Priority::kScan, [pipeline = pipeline_, steps = job_.steps()] {
+          std::optional<Batch> output;
+          for (size_t i = 0; i < steps && !output && !pipeline->needs_input() && !pipeline->ended(); ++i) {
+            output = pipeline->step();
+          }
+          return output;
+        });
+    if (!result && !pipeline_->needs_input()) job_.note_duration(runtime_.now() - started);
+    co_return result;
   }
 
   Runtime& runtime_;
   std::unique_ptr<Stream> input_;
   std::shared_ptr<Pipeline> pipeline_;
+  JobSize job_;
 };
 
 class PlanStream : public Stream {

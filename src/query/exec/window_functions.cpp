@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "column/kernels.h"
+#include "column/runs.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -10,20 +11,40 @@ namespace {
 
 using Edge = Frame::Edge;
 
+// Sets the flag of each row that differs from the next in some of `columns`.
+void flag_boundaries(std::span<const Column> columns, std::vector<uint8_t>& flags) {
+  for (const Column& column : columns) {
+    std::vector<uint8_t> changed(flags.size());
+    flag_changes(column, changed);
+    // Other values can be equal though their slots differ.
+    const bool is_integer = column.type.layout() == Layout::kInt32 || column.type.layout() == Layout::kInt64;
+    for (size_t row = 0; row < flags.size(); ++row) {
+      flags[row] |= changed[row] != 0 && (is_integer || compare_values(column, row, column, row + 1) != 0);
+    }
+  }
+}
+
+// Numbers the runs of rows that end at the flagged ones and at the last.
+void number_runs(std::span<const uint8_t> flags, Rows& run_of, Rows& starts) {
+  starts = {0};
+  run_of.resize(flags.size() + 1);
+  for (uint32_t row = 0; row < flags.size(); ++row) {
+    if (flags[row] != 0) starts.push_back(row + 1);
+    run_of[row + 1] = starts.size() - 1;
+  }
+  starts.push_back(run_of.size());
+}
+
 }  // namespace
 
 WindowBlock::WindowBlock(const Window& window, Batch sorted) : rows(std::move(sorted)), order(window.order) {
   const Batch keys = expr::Projection(window.partition).evaluate(rows);
   for (const Order& key : order) order_values.push_back(expr::Evaluator(key.value).evaluate(rows));
-  for (uint32_t row = 0; row < rows.rows; ++row) {
-    const bool new_partition = row == 0 || !rows_equal(keys.columns, row - 1, row);
-    if (new_partition) partition_starts.push_back(row);
-    if (new_partition || !rows_equal(order_values, row - 1, row)) group_starts.push_back(row);
-    partition_of.push_back(partition_starts.size() - 1);
-    group_of.push_back(group_starts.size() - 1);
-  }
-  partition_starts.push_back(rows.rows);
-  group_starts.push_back(rows.rows);
+  std::vector<uint8_t> boundaries(rows.rows - 1);
+  flag_boundaries(keys.columns, boundaries);
+  number_runs(boundaries, partition_of, partition_starts);
+  flag_boundaries(order_values, boundaries);
+  number_runs(boundaries, group_of, group_starts);
 }
 
 WindowFunction::WindowFunction(const WindowCall& call, const WindowBlock& block)
@@ -49,7 +70,7 @@ Column WindowFunction::compute(uint32_t begin, uint32_t end) {
   if (!call_.states.empty()) return aggregate(begin, end);
   auto add = &WindowFunction::add_position;
   if (call_.name == "ntile") add = &WindowFunction::add_tile;
-  if (call_.name == "lag" || call_.name == "lead") add = &WindowFunction::add_neighbour;
+  if (call_.name == "lag" || call_.name == "lead") return neighbours(begin, end);
   if (call_.name.ends_with("_value")) add = &WindowFunction::add_from_frame;
   ColumnBuilder out(call_.type);
   for (uint32_t row = begin; row < end; ++row) (this->*add)(row, out);
@@ -126,13 +147,24 @@ void WindowFunction::add_tile(uint32_t row, ColumnBuilder& out) const {
   out.add<int32_t>(1 + (past_large < 0 ? place / (small + 1) : large_tiles + past_large / small));
 }
 
-void WindowFunction::add_neighbour(uint32_t row, ColumnBuilder& out) const {
-  if (args_[1].is_null(row)) return out.add_null();
-  const int64_t distance = args_[1].as<int32_t>()[row];
-  const int64_t other = row + (call_.name == "lag" ? -distance : distance);
-  const Span all = partition(row);
-  if (other < all.begin || other >= all.end) return out.append(args_[2], row, row + 1);
-  out.append(args_[0], other, other + 1);
+Column WindowFunction::neighbours(uint32_t begin, uint32_t end) const {
+  const int64_t direction = call_.name == "lag" ? -1 : 1;
+  const std::span<const int32_t> distances = args_[1].as<int32_t>();
+  ColumnBuilder out(call_.type);
+  Rows found;
+  for (uint32_t row = begin; row < end; ++row) {
+    const int64_t other = row + direction * distances[row];
+    const Span all = partition(row);
+    if (other >= all.begin && other < all.end && !args_[1].is_null(row)) {
+      found.push_back(other);
+      continue;
+    }
+    out.append(args_[0], found);
+    found.clear();
+    args_[1].is_null(row) ? out.add_null() : out.append(args_[2], row, row + 1);
+  }
+  out.append(args_[0], found);
+  return out.view();
 }
 
 void WindowFunction::add_from_frame(uint32_t row, ColumnBuilder& out) const {

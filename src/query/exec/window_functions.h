@@ -44,8 +44,8 @@ class WindowFunction {
 
   void add_position(uint32_t row, ColumnBuilder& out) const;
   void add_tile(uint32_t row, ColumnBuilder& out) const;
-  void add_neighbour(uint32_t row, ColumnBuilder& out) const;
   void add_from_frame(uint32_t row, ColumnBuilder& out) const;
+  Column neighbours(uint32_t begin, uint32_t end) const;
   Column aggregate(uint32_t begin, uint32_t end);
   void slide(size_t state, Span from, Span to);
 

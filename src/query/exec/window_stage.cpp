@@ -15,8 +15,9 @@ class WindowStage : public Stage {
   void push(Chunk input) override {
     const Batch rows = std::move(input).dense();
     const Batch keys = partition_.evaluate(rows);
-    size_t last_begin = keys.columns.empty() ? 0 : rows.rows - 1;
-    while (last_begin > 0 && rows_equal(keys.columns, last_begin - 1, last_begin)) --last_begin;
+    const Rows all = row_range(0, rows.rows);
+    const size_t last_begin = *std::ranges::partition_point(
+        all, [&](uint32_t row) { return !rows_equal(keys.columns, row, all.back()); });
     if (last_begin > 0) {
       held_.append(rows, 0, last_begin);
       start_block();

@@ -94,7 +94,9 @@ void narrow_scan(Plan& plan, const TableScan& scan, Fragment& fragment) {
 class Lineage {
  public:
   explicit Lineage(const TableScan& scan)
-      : hash_key_(scan.aside ? std::vector<uint32_t>() : scan.table->hash_key), origins_(scan.columns) {}
+      : hash_key_(scan.aside ? std::vector<uint32_t>() : scan.table->hash_key), origins_(scan.columns) {
+    if (!scan.aside) never_null_.insert(scan.table->key.begin(), scan.table->key.end());
+  }
 
   // Whether rows that agree in `keys` are always in the same partition.
   bool colocates(std::span<const Expr> keys) const {
@@ -104,8 +106,16 @@ class Lineage {
   }
 
   void follow(const Op& op) {
+    if (const auto* filter = std::get_if<Filter>(&op)) note_condition(filter->condition);
     if (const auto* project = std::get_if<Project>(&op)) redefine(project->values);
     if (const auto* aggregate = std::get_if<Aggregate>(&op)) redefine(aggregate->keys);
+  }
+
+  // Whether rows that are worse in `key` than some others may be left unread.
+  std::optional<Fragment::Race> race_on(const Order& key) const {
+    const uint32_t column = origin(key.value);
+    if (column == kComputed || (key.nulls_first && !never_null_.contains(column))) return std::nullopt;
+    return Fragment::Race{column, key.descending};
   }
 
  private:
@@ -113,6 +123,16 @@ class Lineage {
 
   uint32_t origin(const Expr& value) const {
     return value.is_column() && value.index < origins_.size() ? origins_[value.index] : kComputed;
+  }
+
+  void note_condition(const Expr& condition) {
+    for (const Expr& term : expr::conjuncts(condition)) {
+      if (term.is_call("not") && term.args[0].is_call("is null")) {
+        never_null_.insert(origin(term.args[0].args[0]));
+      } else if (const std::optional<expr::Bound> bound = expr::as_bound(term)) {
+        never_null_.insert(origin(expr::column(bound->column, {})));
+      }
+    }
   }
 
   void redefine(std::span<const Expr> values) {
@@ -123,6 +143,7 @@ class Lineage {
 
   std::vector<uint32_t> hash_key_;
   std::vector<uint32_t> origins_;
+  std::set<uint32_t> never_null_;
 };
 
 // The keys by which an operator gathers rows, if it does.
@@ -151,6 +172,8 @@ void reduce_ahead(Op& op, const Lineage& lineage, Fragment& fragment) {
                  },
                  [&](const Sort& sort) {
                    if (sort.limit || sort.distinct_keys > 0) fragment.ops.emplace_back(sort);
+                   if (sort.limit && !fragment.per_partition && !fragment.aside)
+                     fragment.race = lineage.race_on(sort.keys.front());
                    fragment.per_partition |= sort.distinct_keys > 0 && lineage.colocates(distinct_keys(sort));
                  },
                  [&](const Limit& limit) {

@@ -7,6 +7,13 @@
 namespace millrace::query {
 
 struct Fragment {
+  // The last operator keeps the top rows by a column of the table, and no NULL there can be among them. So
+  // the scan may skip what is worse than the rows found so far.
+  struct Race {
+    uint32_t column;
+    bool descending;
+  };
+
   std::vector<Type> output_types() const;
 
   partition::TableId table = 0;
@@ -17,6 +24,7 @@ struct Fragment {
   std::vector<Op> ops;
   // Whether the operators gather rows that are all in one partition, and so can finish after each.
   bool per_partition = false;
+  std::optional<Race> race;
   // The partitions that can have matching records. Only the coordinator uses them.
   std::vector<partition::PartitionId> partitions;
 };
