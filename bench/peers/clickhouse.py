@@ -174,9 +174,10 @@ def shared_views(workload: Workload, work: Path, base_port: int) -> dict[str, fl
     every = [state(aggregate) for aggregate in [*load, *voltage, "count(*)"]]
     with running(work, base_port, 1) as cluster:
         cluster.sql(f"CREATE TABLE readings ({SCHEMA}) ENGINE = Null")
-        create_panes(cluster, "feeders", 10, "district_id, substation_id, feeder_id, status", every, "1")
+        # A feeder's substation and district can be looked up when the panes are read.
+        create_panes(cluster, "feeders", 10, "feeder_id, status", every, "1")
         create_panes(cluster, "tariffs", 10, "district_id, tariff", every, "1")
-        create_panes(cluster, "transformers", 60, "district_id, transformer_id", every[:1], WATCHED)
+        create_panes(cluster, "transformers", 60, "transformer_id", every[:1], WATCHED)
         cluster.sql("CREATE MATERIALIZED VIEW extremes ENGINE = MergeTree ORDER BY ts AS "
                     f"SELECT * FROM readings WHERE {EXTREME}")
         result = cluster.load(workload.records)

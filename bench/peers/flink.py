@@ -99,7 +99,7 @@ def run(workload: Workload, work: Path, home: Path, base_port: int, statements: 
 
 def folded(workload: Workload, work: Path, home: Path, base_port: int) -> dict[str, float]:
     settings = {"table.optimizer.reuse-optimize-block-with-digest-enabled": "true",
-                "taskmanager.memory.managed.size": "1g", "taskmanager.memory.network.min": "512m",
+                "taskmanager.memory.managed.size": "16g", "taskmanager.memory.network.min": "512m",
                 "taskmanager.memory.network.max": "512m"}
     figures, output = run(workload, work, home, base_port, folded_statements(workload), settings, "8g", 1800)
     totals = re.findall(r"\+I\[(\d+), (\d+)\]", output)

@@ -49,8 +49,8 @@ std::string describe_rows(std::string_view view, simdjson::dom::array rows) {
   if (view == "outages") return fmt::format("{} feeders without power", rows.size());
   if (rows.size() == 0) return "unchanged";
   const simdjson::dom::element row = rows.at(0);
-  return fmt::format("{:6} readings, {:>11} kW in all", row["v1"].get_int64().value(),
-                     simdjson::minify(row["v2"]));
+  return fmt::format("{:6} readings, {:11.3f} kW in all", row["v1"].get_int64().value(),
+                     row["v2"].get_double().value());
 }
 
 // Every message of grid_load, and the finals of the rest.

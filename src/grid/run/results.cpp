@@ -138,7 +138,8 @@ Figures figures_of(const Results& results, const RunOptions& options) {
     const Storage& storage = results.settled.storage;
     list.add_delays("analyst", results.analysts);
     list.add("table_records", results.table_records);
-    list.add("bytes_per_record", ratio(storage.bytes, storage.records), 2);
+    list.add("bytes_per_record",
+             storage.components > 0 ? ratio(storage.bytes, storage.records) : std::nan(""), 2);
     list.add("disk_bytes", results.disk_bytes);
     list.add("components", storage.components);
     list.add("merge_backlog_bytes", results.load_ended.storage.merge_backlog_bytes);
