@@ -15,6 +15,18 @@ ROOT = Path(__file__).resolve().parent.parent
 BATCH_SEEDS = 25
 BATCH_SECONDS_MAX = 600
 
+# A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
+COVERAGE_SEEDS = 1000
+RARE_PATHS = """
+    ambushes catalog_copies_damaged_total catalog_moves_finished_total log_damaged_total
+    log_entries_damaged_total log_entries_moved_total log_starts_behind_witness_total lsm_adoptions_total
+    lsm_damage_found_total lsm_expired_components_total lsm_failed_writes_total lsm_merges_total
+    query_attempts_failed_total raft_handovers_total raft_log_truncations_total raft_membership_changes_total
+    raft_rebuilds_total raft_recoveries_total raft_small_states_damaged_total raft_snapshots_failed_total
+    raft_snapshots_installed_total subscriptions_resumed window_panes_pulled_again_total
+    window_recomputations_total windows_incomplete windows_restated
+""".split()
+
 
 @dataclass
 class Results:
@@ -90,8 +102,11 @@ def main() -> int:
     if args.counters:
         for name, count in sorted(results.reached.items()):
             print(f"{count:8} {name}")
+    missed = [name for name in RARE_PATHS if done >= COVERAGE_SEEDS and not results.reached[name]]
+    if missed:
+        print("No seed reached", ", ".join(missed))
     print(f"{done} seeds in {time.monotonic() - started:.0f} s, {len(results.failures)} failed")
-    return 1 if results.failures else 0
+    return 1 if results.failures or missed else 0
 
 
 if __name__ == "__main__":

@@ -40,6 +40,7 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"copy_disk", &Faults::copy_disk},
     {"restore_disk", &Faults::restore_disk},
     {"swap_majority", &Faults::swap_majority},
+    {"strand_leader", &Faults::strand_leader},
     {"skew_clock", &Faults::skew_clock},
 };
 
@@ -136,11 +137,11 @@ void Faults::watch() {
   strike(std::exchange(ambush_, std::nullopt)->node);
 }
 
-void Faults::afflict(size_t node, Callback undo) {
-  const Duration length = stage_.random.between(0s, stage_.random.chance(0.3) ? 1s : 8s);
+void Faults::afflict(size_t node, Callback undo, std::optional<Duration> length) {
+  if (!length) length = stage_.random.between(0s, stage_.random.chance(0.3) ? 1s : 8s);
   ++afflictions_[node];
   stage_.sound_since[node].reset();
-  endings_.emplace(stage_.world.elapsed() + length, std::pair(node, std::move(undo)));
+  endings_.emplace(stage_.world.elapsed() + *length, std::pair(node, std::move(undo)));
 }
 
 size_t Faults::other_than(size_t node) {
@@ -164,13 +165,14 @@ void Faults::apply_cuts() {
 }
 
 // Clients outside the cluster still reach the node, which makes a deposed leader dangerous.
-void Faults::cut(std::vector<std::pair<size_t, size_t>> links, size_t node) {
+void Faults::cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length) {
   cuts_.insert(links.begin(), links.end());
   apply_cuts();
-  afflict(node, [this, links = std::move(links)] {
+  const auto mend = [this, links] {
     for (const auto& link : links) cuts_.erase(cuts_.find(link));
     apply_cuts();
-  });
+  };
+  afflict(node, mend, length);
 }
 
 void Faults::isolate(size_t node) {
@@ -279,6 +281,26 @@ void Faults::swap_majority(size_t /*node*/) {
       if (node != behind && node != bad_disk_) kill(node);
     }
   });
+}
+
+// A leader sleeps through its replacement, and wakes cut off from its followers alone, to be asked for
+// records.
+void Faults::strand_leader(size_t /*node*/) {
+  const consensus::GroupId group{kTable,
+                                 static_cast<uint32_t>(stage_.random.below(stage_.scenario.partitions))};
+  const std::optional<size_t> leader = stage_.nodes.leader_of(group);
+  if (!leader) return;
+  std::vector<std::pair<size_t, size_t>> links;
+  for (const Address& voter : stage_.nodes.node(*leader)->groups.find(group)->members().voters) {
+    links.emplace_back(*stage_.nodes.index_of(voter), *leader);
+  }
+  cut(std::move(links), *leader, 4s);
+  stage_.nodes.pause(*leader);
+  const auto wake = [this, leader] {
+    stage_.nodes.resume(*leader);
+    stage_.read_everywhere();
+  };
+  afflict(*leader, wake, stage_.random.between(1500ms, 3s));
 }
 
 void Faults::skew_clock(size_t /*node*/) {

@@ -35,7 +35,7 @@ class Faults {
   void on_cue(Stage::Cue cue);
   void lay_ambush();
   // Marks the node as faulty, and schedules the end of the fault.
-  void afflict(size_t node, Callback undo = [] {});
+  void afflict(size_t node, Callback undo = [] {}, std::optional<Duration> length = {});
   size_t other_than(size_t node);
   sim::Machine& machine(size_t node) { return stage_.nodes.machine(node); }
   void end_faults_due(Duration now);
@@ -61,8 +61,9 @@ class Faults {
   void copy_disk(size_t node);
   void restore_disk(size_t node);
   void swap_majority(size_t node);
+  void strand_leader(size_t node);
   void skew_clock(size_t node);
-  void cut(std::vector<std::pair<size_t, size_t>> links, size_t node);
+  void cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length = {});
   void apply_cuts();
 
   Stage& stage_;

@@ -8,6 +8,9 @@ namespace {
 
 using partition::Outcome;
 
+// While one node at a time is killed, paused or cut off.
+constexpr Duration kWriteDelayMax = 2s;
+
 Batch batch_of(const partition::TableDef& table, const std::vector<Reading>& readings) {
   BatchBuilder batch(types_of(table.schema));
   for (const Reading& reading : readings) {
@@ -16,6 +19,7 @@ Batch batch_of(const partition::TableDef& table, const std::vector<Reading>& rea
     batch[2].add(reading.feeder());
     batch[3].add(reading.load);
   }
+  for (size_t added = 4; added < table.schema.size(); ++added) batch[added].add_nulls(readings.size());
   return batch.view();
 }
 
@@ -123,6 +127,12 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
     }
     require(unanswered.size() == readings.size() || !stage_.nodes.was_down_to_one(sent_at),
             "a write was answered while no partition had a majority");
+    const std::optional<size_t> via = stage_.nodes.index_of(machine.address());
+    const bool sender_is_sound =
+        !via || stage_.sound_since[*via].value_or(Duration::max()) < sent_at - kWriteDelayMax;
+    const Duration took = stage_.world.elapsed() - sent_at;
+    require(!stage_.scenario.mild || !sender_is_sound || took <= kWriteDelayMax, "a write took {} ms",
+            took / 1ms);
   });
   if (unanswered.size() < readings.size()) stage_.on_cue(Stage::Cue::kAcknowledged);
   if (feed.run == run) feed.unanswered = unanswered;

@@ -84,6 +84,7 @@ class Run {
     // Followers must hold the same records as the leaders that were just read.
     const Model::Moment closed_at = stage_.model.now();
     faults_.reset();
+    stage_.on_cue = [](Stage::Cue) {};
     stage_.nodes.machine(stage_.random.below(stage_.nodes.size())).kill();
     read_somewhere([&](size_t at) { return sql_.scan(at, std::max(all.begin, stage_.model.kept_from())); });
     require(stage_.model.now() == closed_at, "a second reading of the table found more records");

@@ -36,6 +36,13 @@ Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql) {
 SqlClients::SqlClients(Stage& stage, const Feeds& feeds)
     : stage_(stage), feeds_(feeds), created_(stage.scenario.views.size()) {
   created_.front() = true;
+  stage.read_everywhere = [this] {
+    const Timestamp from = stage_.scenario.event_time(stage_.world.elapsed() - 5s);
+    for (size_t at = 0; at < stage_.nodes.size(); ++at) {
+      if (!stage_.nodes.node(at) || !stage_.nodes.node(at)->ready()) continue;
+      stage_.nodes.spawn(at, [this, at, from] { return scan_and_forget(at, from); });
+    }
+  };
 }
 
 bool SqlClients::finished() const {
@@ -148,7 +155,8 @@ Task<> SqlClients::create_view(size_t at, size_t view) {
 }
 
 Task<> SqlClients::churn_schema(size_t at) {
-  const std::array<std::string, 4> statements = {
+  const std::array<std::string, 5> statements = {
+      fmt::format("ALTER TABLE readings ADD COLUMN IF NOT EXISTS added{} text", stage_.random.below(3)),
       "CREATE TABLE IF NOT EXISTS spare (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = "
       "1)",
       "DROP TABLE IF EXISTS spare",

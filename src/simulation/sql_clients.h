@@ -27,6 +27,7 @@ class SqlClients {
   // Empty if it failed in a way that faults excuse.
   Task<std::optional<std::vector<Batch>>> attempt(size_t at, std::string sql);
   Task<> act(size_t at);
+  Task<> scan_and_forget(size_t at, Timestamp from) { co_await scan(at, from); }
   Task<> create_view(size_t at, size_t view);
   Task<> churn_schema(size_t at);
   Task<> restate(size_t at);

@@ -42,6 +42,8 @@ struct Stage {
   Deployment nodes{world, scenario};
 
   std::function<void(Cue)> on_cue = [](Cue) {};
+  // Has every node read the latest records now.
+  std::function<void()> read_everywhere = [] {};
   // Where the last client settled, and where the first view was last merged.
   size_t client_node = 0;
   Address merger;

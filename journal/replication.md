@@ -1,0 +1,59 @@
+# Raft on one shared log
+
+## Old and empty disks
+
+**Problem.** A replica that has forgotten a vote or an entry can elect a leader that lacks saved records. An old
+disk looks valid from inside.
+
+**Choice.** The witness names a lineage and the sequence number of the last synced frame. Votes are in the log too,
+so one number covers every group. There are two ways out of recovery (the leader's log with the third replica's
+confirmation, or reports from both), and they became one mechanism: a follower's confirmation counts as a report
+equal to the leader's, and the best report is a floor for votes. The recovering state is itself in the log, because
+after one restart the witness would otherwise vouch for the bad disk.
+
+**New or lost?** A node with no record of a group cannot tell a new table from a wiped disk. Asking both peers is
+safe, but then no table could be created with a node down. A flag from the caller is wrong after a wipe, when the
+node replays the same catalog. So a replica carries the catalog version that placed it, and the node keeps a horizon:
+the catalog's version as read after its last doubtful start.
+
+## Damage in the log
+
+Cutting the log at the first bad frame would lose every group's later entries, and usually the checkpoints too.
+Instead each entry names its predecessor, so whatever still chains from a group's base is a true Raft log. Bad frames
+are skipped, and the node recovers as from an old disk. Damage, a torn tail and an old disk then share one path.
+
+## Syncs
+
+Processor time of one 96 KiB direct write and `fdatasync`, on a loaded 32-core virtual machine with ext4, in two runs
+of 200:
+
+| file | µs |
+|---|---|
+| growing | 376, 237 |
+| preallocated with `fallocate` | 320, 192 |
+| overwritten | 246, 139 |
+| growing, `RWF_DSYNC` | 402, 271 |
+| overwritten, `RWF_DSYNC` | 304, 107 |
+
+So every released segment is recycled. The first version kept one spare, which wasted most of them, since they are
+released in bursts after a flush. `RWF_DSYNC` made no clear difference.
+
+The number of syncs matters more. Three rules were tried, in a simulation of 1,500 entries a second:
+
+1. Hold a write only if it or the last one had several groups. With a fast disk each write has one group: 1,500 syncs a second.
+2. At most one sync in 8 ms: about 125 a second. A sender that waits for each answer would be held to that rate too, so holds
+   that gather nothing turn the rule off.
+3. The same, but each write first waits 4 ms. When the nodes propose in step every 20 ms, one sync takes a node's
+   own entries and its peers': 50 a second. Three real nodes at 290,000 records a second made 61.
+
+## Catch-up
+
+The leader only tells a follower where its log now starts. The follower pulls a snapshot from any replica, so a
+damaged state machine and a lagging follower share one path, and a leader with a bad file is not the only source. A
+wrong guess was that such a follower could count toward commits at once; see [simulation.md](simulation.md).
+
+## Liveness
+
+One heartbeat per pair of nodes, and a keep-alive per group each second inside it. A digest of the groups led would
+save the keep-alives, at the price of a protocol to repair a mismatch; they add no message, so it was not built. A
+leader hands over without pausing proposals: the successor has been sent the whole log ahead of the notice.

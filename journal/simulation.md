@@ -1,0 +1,50 @@
+# The whole-cluster simulation
+
+[docs/simulation.md](../docs/simulation.md) says what it does. A seed takes about 0.2 s of one core. Seeds below
+repeat only on the code of their day, since any change reorders events.
+
+## Bugs that it found
+
+| how rare | bug | fix |
+|---|---|---|
+| 1 in 4,000 | **Saved records lost.** A follower that awaited a snapshot counted toward commits, and gave up its log under pressure. Wiping the leader then took the only copy | It counts only once it has the snapshot |
+| 1 in 12,000 | **Saved records lost.** A follower's log was restarted just past a membership entry. It needed no snapshot, but what it had applied was then neither on its disk nor in its log | It counts only once that is stored |
+| 1 in 100 | One wrong clock set good records aside as `future` or `expired`: of two disagreeing clocks the lower was believed, and a node out of touch believed its own | The clock nearer the last agreed time wins, and records are left unacknowledged while the time is in doubt |
+| 1 in 1,000 | A leader whose storage was rebuilt within one term was told that it led while its earlier proposals were outstanding, and stopped on an invariant | It first applies them |
+| 1 in 1,000 | A recovering replica waited for ever for a voter that only its own old log still named | It asks the voters of the best log reported |
+| 1 in 12,000 of the replication simulation | A learner alone had an uncommitted entry. It became the floor for three rebooted voters, and a learner cannot stand | A learner's entries set no floor |
+
+## Planted bugs
+
+Each is a patch in `tests/planted`, and `tests/plant_bugs.py` runs them. The number is the first seed that failed,
+counting from 0.
+
+| bug | seed | symptom |
+|---|---|---|
+| Acknowledge before the sync | 118 | A query missed a saved record |
+| Commit on one replica | 0 | The same |
+| Never sync the log | 3 | The same |
+| Trust an old disk | 9 | The same |
+| Trust an empty disk | 2 | The same |
+| Vote for a shorter log | 2 | The same |
+| Read without confirming leadership | 64 | The same |
+| Recover from one peer's report | 13 | A record was saved twice |
+| Release the log before the state is stored | 1 | Finals stopped |
+| Never sync a component | 3 | Replicas never returned to work |
+| Count a pane twice | 0 | A window had more than the table |
+| Finalize with a partition missing | 2 | A wrong final |
+| Finalize before the seal is logged | 2 | A wrong final |
+| Keep panes after a restatement | 0 | A wrong restated window |
+| Save a record behind the seal | 0 | A window lacked a saved record |
+| Skip the search of flushed components | 0 | A saved record came back `late` |
+| Keep uncommitted rows after losing leadership | 4 | An invariant |
+| Skip the finals between a cursor and the newest | 0 | A missing final |
+
+At first, 1,000 seeds did not catch the unconfirmed read. A cut-off leader steps down about 200 ms after its successor
+is elected, and a query on a node that is cut off altogether first waits for the catalog. The fault that was added for it
+pauses a leader through the election, wakes it cut off from its followers alone, and queries every node at once.
+
+## What it cannot show
+
+A worker's job runs at one instant, so races between threads are out of its reach. Tables are small, so it says
+nothing of time or memory at scale, and nothing in it runs short of memory.
