@@ -41,5 +41,7 @@ The same run, counting page faults over all six nodes:
 | Huge pages, two arenas, freed pages kept 5 s | 38,013 | 301 MB |
 | The same, kept 20 s | 19,818 | 327 MB |
 
-At the full rate 20 s was still too short: a flushed slice was given back before the next one was allocated. Freed pages
-are now kept for 120 s, and given back at once when the process reaches 85% of `--memory`.
+At the full rate the faults went on. The first guess was that 20 s is too short for a slice's memory to be used again,
+so freed pages are now kept for 120 s, and given back when the process reaches 85% of `--memory`. The real cause was
+that jemalloc's first arena ignores `oversize_threshold`, and purges every freed run of 8 MiB at once whatever the delay.
+The program now sets that arena's threshold as it starts.

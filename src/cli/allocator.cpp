@@ -24,6 +24,13 @@ constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 
 }  // namespace
 
+// The first arena of jemalloc 5.3 ignores the `oversize_threshold` above, and would give back at once every
+// freed run of 8 MiB.
+void tune_allocator() {
+  size_t never = SIZE_MAX;
+  if (mallctl != nullptr) mallctl("arena.0.oversize_threshold", nullptr, nullptr, &never, sizeof never);
+}
+
 Task<> keep_within_memory(Runtime& runtime) {
   while (mallctl != nullptr) {
     co_await sleep(runtime, kCheckInterval);

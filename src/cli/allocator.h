@@ -6,6 +6,9 @@
 
 namespace millrace::cli {
 
+// Call once, at the start.
+void tune_allocator();
+
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
 Task<> keep_within_memory(Runtime& runtime);
 

@@ -7,11 +7,13 @@
 
 #include <csignal>
 
+#include "cli/allocator.h"
 #include "cli/command.h"
 
 namespace {
 
 void set_up_process() {
+  millrace::cli::tune_allocator();
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, "millrace");  // The nodes of a local cluster are started as /proc/self/exe.
 
