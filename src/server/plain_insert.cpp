@@ -5,7 +5,7 @@
 
 #include "base/async.h"
 #include "format/parse.h"
-#include "format/scan.h"
+#include "format/readers/cells.h"
 #include "server/pg/types.h"
 
 namespace millrace::server {
@@ -73,7 +73,7 @@ class TupleReader {
       require(truth || take("false"));
       out.add<uint8_t>(truth);
     } else {
-      require(type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble);
+      require(format::is_number(type));
       parsers_[column].append(take_number(), out);
     }
   }

@@ -14,6 +14,8 @@ namespace millrace::format {
 
 inline constexpr std::string_view kBadRecord = "22P04";
 
+inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble; }
+
 // The start of `raw`, as text that a column or a message can hold. If it is not that already, its odd bytes
 // become \xNN.
 std::string printable(std::string_view raw, size_t bytes_max = 400);

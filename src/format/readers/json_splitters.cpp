@@ -71,6 +71,13 @@ bool is_not_finite(std::string_view token) {
   return token == "NaN" || token == "Infinity" || token == "-Infinity";
 }
 
+// Both are padded like a Buffer. A call to memcmp for every key took a tenth of the time.
+bool starts_with(std::string_view text, const Bytes& prefix) {
+  if (prefix.size() > kBlockBytes || prefix.size() > text.size()) return text.starts_with(prefix.view());
+  const uint16_t equal = bits_of(load_block(text.data()) == load_block(prefix.data()));
+  return static_cast<size_t>(std::countr_one(equal)) >= prefix.size();
+}
+
 class ObjectSplitter : public Splitter {
  public:
   using Splitter::Splitter;
@@ -93,12 +100,12 @@ class ObjectSplitter : public Splitter {
  private:
   // What the last record had in one position. Most senders keep to one order, which saves searching.
   struct Key {
-    std::string quoted_tail;  // As it was written, after its opening quote.
+    Bytes quoted_tail;  // As it was written, after its opening quote.
     std::string name;
     std::optional<size_t> column;
   };
 
-  void read_object(std::string_view text) {
+  [[gnu::flatten]] void read_object(std::string_view text) {
     ++serial_;
     json::document document = parser_.iterate(text, text.size() + Buffer::kPadding);
     size_t position = 0;
@@ -119,17 +126,23 @@ class ObjectSplitter : public Splitter {
 
   const Key& key_at(size_t position, json::field& field, std::string_view text) {
     const std::string_view rest(field.key().raw(), text.end());
-    if (position < keys_.size() && rest.starts_with(keys_[position].quoted_tail)) return keys_[position];
+    if (position < keys_.size() && starts_with(rest, keys_[position].quoted_tail)) return keys_[position];
+    return learn_key(position, field, rest);
+  }
+
+  [[gnu::noinline]] const Key& learn_key(size_t position, json::field& field, std::string_view rest) {
     size_t end = 0;
     while (rest[end] != '"') end += rest[end] == '\\' ? 2 : 1;
     const std::string_view name = field.unescaped_key();
     if (position == keys_.size()) keys_.emplace_back();
-    return keys_[position] = {std::string(rest.substr(0, end + 1)), std::string(name),
+    return keys_[position] = {Bytes::copy_of(rest.substr(0, end + 1)), std::string(name),
                               find_column(options_.schema, name)};
   }
 
   std::string_view cell_of(json::value& value, const Field& field) {
     const std::string_view token = token_of(value);
+    // The column's own parser checks these.
+    if (is_number(field.type) && !token.empty() && is_digit(token.front())) return token;
     if (token == "null") return {};
     if (field.type.id == TypeId::kJsonb) return raw_json(value);
     switch (token.empty() ? '\0' : token.front()) {

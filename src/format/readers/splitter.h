@@ -45,13 +45,23 @@ std::optional<size_t> find_column(const Schema& schema, std::string_view name);
 
 inline constexpr size_t kBlockBytes = 16;
 
-// One bit for each byte of the block at `bytes` that is among `wanted`.
-inline uint16_t match_block(const char* bytes, std::same_as<char> auto... wanted) {
-  using Block = char __attribute__((ext_vector_type(kBlockBytes)));
-  using Flags = bool __attribute__((ext_vector_type(kBlockBytes)));
+using Block = char __attribute__((ext_vector_type(kBlockBytes)));
+
+inline Block load_block(const char* bytes) {
   Block block;
   std::memcpy(&block, bytes, sizeof(block));
-  return __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == wanted) | ...), Flags));
+  return block;
+}
+
+// One bit for each byte of a comparison of blocks.
+inline uint16_t bits_of(auto comparison) {
+  using Flags = bool __attribute__((ext_vector_type(kBlockBytes)));
+  return __builtin_bit_cast(uint16_t, __builtin_convertvector(comparison, Flags));
+}
+
+inline uint16_t match_block(const char* bytes, std::same_as<char> auto... wanted) {
+  const Block block = load_block(bytes);
+  return bits_of(((block == wanted) | ...));
 }
 
 // The position of the first of `wanted` from `from` on, or the size of `text`, which is padded like a Buffer.

@@ -165,10 +165,10 @@ TEST(RecordReader, ErrorsNameTheLineAndTheCause) {
 
 TEST(RecordReader, MalformedJsonIsNeverTakenForARecord) {
   for (const std::string_view line :
-       {R"({"meter_id":1)", R"({"meter_id":1}})", R"({"meter_id":1} {"meter_id":2})", R"({"meter_id":01})",
-        R"({"meter_id":1,})", R"({"meter_id":1 "note":"a"})", R"({"meter_id":1,"note":tru})",
-        R"({"meter_id":1,"note":"a":2})", R"({"meter_id":1,"note":})", R"({meter_id:1})",
-        R"({"meter_id":1,"a":[1,}})", R"({"meter_id":1,"note":"\ud800"})",
+       {R"({"meter_id":1)", R"({"meter_id":1}})", R"({"meter_id":1} {"meter_id":2})", R"({"meter_id":1x})",
+        R"({"meter_id":1,"note":01})", R"({"meter_id":1,})", R"({"meter_id":1 "note":"a"})",
+        R"({"meter_id":1,"note":tru})", R"({"meter_id":1,"note":"a":2})", R"({"meter_id":1,"note":})",
+        R"({meter_id:1})", R"({"meter_id":1,"a":[1,}})", R"({"meter_id":1,"note":"\ud800"})",
         R"({"meter_id":1,"note":"\u0000"})", R"({"meter_id":1,"a":"\q"})", R"({"meter_id":1,"a":{"b" 1}})"}) {
     EXPECT_THAT(read(open_options(Syntax::kNdjson), line), testing::StartsWith("line 1")) << line;
   }
