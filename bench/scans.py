@@ -56,14 +56,16 @@ class Millrace:
         self.program, self.port = options.millrace, options.base_port
 
     def sql(self, text: str, check: bool = True) -> str:
-        command = ["psql", "-XAtq", "-F,", "-vON_ERROR_STOP=1", f"host=127.0.0.1 port={self.port + 32} dbname=millrace"]
+        command = ["psql", "-XAtq", "-F,", "-vON_ERROR_STOP=1",
+                   f"host=127.0.0.1 port={self.port + 32} dbname=millrace"]
         return subprocess.run(command, input=text, text=True, stdout=subprocess.PIPE, check=check,
                               stderr=None if check else subprocess.DEVNULL).stdout.strip()
 
     def cpu_seconds(self) -> float:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        pages = (opener.open(f"http://127.0.0.1:{self.port + 80 + node}/metrics").read().decode() for node in range(3))
-        return sum(int(re.findall(r"^millrace_process_cpu_micros_total (\d+)", page, re.M)[0]) for page in pages) / 1e6
+        urls = (f"http://127.0.0.1:{self.port + 80 + node}/metrics" for node in range(3))
+        pages = b"".join(opener.open(url).read() for url in urls)
+        return sum(map(int, re.findall(rb"(?m)^millrace_process_cpu_micros_total (\d+)", pages))) / 1e6
 
     def run(self, query: str) -> Run:
         before = self.cpu_seconds()
@@ -83,7 +85,8 @@ def running(millrace: Millrace, data: Path) -> Iterator[None]:
     with subprocess.Popen([millrace.program, "up", "--data", data, "--base-port", str(millrace.port)],
                           stdout=subprocess.DEVNULL) as cluster:
         try:
-            while cluster.poll() is None and millrace.sql("SELECT count(*) FROM millrace.nodes WHERE state = 'up'", False) != "3":
+            nodes_up = "SELECT count(*) FROM millrace.nodes WHERE state = 'up'"
+            while cluster.poll() is None and millrace.sql(nodes_up, check=False) != "3":
                 time.sleep(0.2)
             yield
         finally:
@@ -92,11 +95,12 @@ def running(millrace: Millrace, data: Path) -> Iterator[None]:
 
 def run_duckdb(options: argparse.Namespace, query: str, times: int) -> list[Run]:
     query = query.replace("date_trunc('hour', ts)", DUCKDB_HOUR)
-    output = subprocess.check_output([options.duckdb, "-readonly", "-list", "-separator", ",", "-noheader", "-nullvalue", "",
-                                      options.work / "sorted.duckdb"],
-                                     input=f"{DUCKDB_SETUP}\n.timer on\n" + f"{query}\n" * times, text=True)
-    return [Run(float(user) + float(system), float(real), answer.strip())
-            for answer, real, user, system in re.findall(r"(?s)(.*?)Run Time \(s\): real (\S+) user (\S+) sys (\S+)", output)]
+    command = [options.duckdb, "-readonly", "-list", "-separator", ",", "-noheader", "-nullvalue", "",
+               options.work / "sorted.duckdb"]
+    script = f"{DUCKDB_SETUP}\n.timer on\n" + f"{query}\n" * times
+    timed = re.findall(r"(?s)(.*?)Run Time \(s\): real (\S+) user (\S+) sys (\S+)",
+                       subprocess.check_output(command, input=script, text=True))
+    return [Run(float(user) + float(system), float(real), text.strip()) for text, real, user, system in timed]
 
 
 def load(options: argparse.Namespace, millrace: Millrace) -> None:
@@ -110,7 +114,7 @@ def load(options: argparse.Namespace, millrace: Millrace) -> None:
     millrace.sql(table + DISTRICTS)
     pipes = []
     for consumer in ([options.millrace, "feed", "readings", "--cluster", f"127.0.0.1:{millrace.port}"],
-                     [options.duckdb, options.work / "sorted.duckdb", "-list", "-noheader", "-c", into_duckdb]):
+                     [options.duckdb, options.work / "sorted.duckdb", "-list", "-c", into_duckdb]):
         records = subprocess.Popen(generate, stdout=subprocess.PIPE)
         pipes += [records, subprocess.Popen(consumer, stdin=records.stdout)]
     assert all(process.wait() == 0 for process in pipes)
@@ -121,6 +125,19 @@ def same(ours: str, theirs: str) -> bool:
     """Apart from how time zones and trailing zeros are printed."""
     plain = [re.sub(r"\+00|\.0+\b|(?<=\.\d)0+\b|(?<=\.\d\d)0+\b", "", answer) for answer in (ours, theirs)]
     return plain[0] == plain[1]
+
+
+def compare(options: argparse.Namespace, millrace: Millrace, records: int, name: str, query: str) -> float:
+    """Prints one line of the table, and returns the ratio. The first run of each is cold."""
+    forget_cached(options.work)
+    count = options.runs + 1
+    both = [millrace.run(query) for _ in range(count)], run_duckdb(options, query, count)
+    assert same(both[0][0].answer, both[1][0].answer), (name, both[0][0], both[1][0])
+    ours, theirs = (records / 1e6 / statistics.median(run.cpu_seconds for run in runs[1:]) for runs in both)
+    times = [f"{statistics.median(run.seconds for run in runs[1:]) * 1000:.0f} | {runs[0].seconds * 1000:.0f}"
+             for runs in both]
+    print(f"| {name} | {ours:,.0f} | {theirs:,.0f} | {ours / theirs:.2f} | {' | '.join(times)} |", flush=True)
+    return ours / theirs
 
 
 def main() -> None:
@@ -134,17 +151,10 @@ def main() -> None:
         records = int(millrace.sql("SELECT count(*) FROM readings"))
         meter = millrace.sql("SELECT max(meter_id) FROM readings WHERE district_id = 3")
         print(f"{records:,} records. {HEADER}")
-        ratios = []
-        for name, query in re.findall(r"(?s)-- (.*?)\n(.*?;)", (HERE / "scans.sql").read_text().replace("METER", meter)):
-            if not re.search(options.only, name):
-                continue
-            forget_cached(options.work)
-            both = [millrace.run(query) for _ in range(options.runs + 1)], run_duckdb(options, query, options.runs + 1)
-            assert same(both[0][0].answer, both[1][0].answer), (name, both[0][0], both[1][0])
-            ours, theirs = (records / 1e6 / statistics.median(run.cpu_seconds for run in runs[1:]) for runs in both)
-            times = (f"{seconds * 1000:.0f}" for runs in both for seconds in (statistics.median(run.seconds for run in runs[1:]), runs[0].seconds))
-            ratios.append(ours / theirs)
-            print(f"| {name} | {ours:,.0f} | {theirs:,.0f} | {ratios[-1]:.2f} | {' | '.join(times)} |", flush=True)
+        script = (HERE / "scans.sql").read_text().replace("METER", meter)
+        ratios = [compare(options, millrace, records, name, query)
+                  for name, query in re.findall(r"(?s)-- (.*?)\n(.*?;)", script)
+                  if re.search(options.only, name)]
         print(f"\nGeometric mean of the ratios: {statistics.geometric_mean(ratios):.2f}")
 
 

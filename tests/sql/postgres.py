@@ -59,5 +59,5 @@ def ask(connection: Connection, statement: str) -> Answer:
     assert result is not None
     values = ([result.get_value(row, i) for i in range(result.nfields)] for row in range(result.ntuples))
     return Answer(columns=[(column.name, column.type_code) for column in cursor.description or []],
-                  rows=[tuple("NULL" if value is None else value.decode() for value in row) for row in values],
+                  rows=[tuple("NULL" if raw is None else raw.decode() for raw in row) for row in values],
                   message=cursor.statusmessage or "")

@@ -115,8 +115,8 @@ class Generator:
 
     def condition(self, scope: Scope) -> str:
         """Leans to those that keep rows, since an empty result shows little."""
-        template = self.rng.choice(["@", "@", "@ IS NOT FALSE", "(@ OR @)", "(@ OR @)", "@ IS NOT TRUE", "@ AND @"])
-        return self.fill(template.replace("@", "{bool}"), scope, 2)
+        templates = ["@", "@", "@ IS NOT FALSE", "(@ OR @)", "(@ OR @)", "@ IS NOT TRUE", "@ AND @"]
+        return self.fill(self.rng.choice(templates).replace("@", "{bool}"), scope, 2)
 
     def over_rows(self, template: str, rows: list[Column]) -> str:
         """Fills an aggregate. Its FILTER uses no outer column, so it never belongs to an outer query."""
@@ -196,7 +196,8 @@ class Generator:
             source, kinds = self.rng.choice(self.with_queries)
         else:
             table = self.rng.choice(TABLES)
-            return f"{table.name} {alias}", [(f"{alias}.{name}", kind) for name, kind in table.columns.items()]
+            columns = [(f"{alias}.{name}", kind) for name, kind in table.columns.items()]
+            return f"{table.name} {alias}", columns
         return f"{source} {alias}", [(f"{alias}.c{i}", kind) for i, kind in enumerate(kinds)]
 
     def joined(self, depth: int) -> tuple[str, list[Column]]:
@@ -253,8 +254,10 @@ class Generator:
             sql = f"({sql}) {operation} ({self.select(kinds, 0, outer)})"
         return sql + (self.ordering(len(kinds)) if ordered or self.chance(0.15) else "")
 
-    def statement(self, ordered: bool) -> str:
+    def statement(self, ordered: bool, one_table: bool) -> str:
         self.with_queries = []
+        if one_table:
+            return self.query(self.kinds(4), 0, [], ordered)
         prefix = ""
         if self.chance(0.15):
             kinds = self.kinds(4)
@@ -275,7 +278,8 @@ class Generator:
         size = rng.choice([slide, slide, 2 * slide, 4 * slide, slide + 5, slide - 5])
         every, long = f"interval '{slide} minutes'", f"interval '{size} minutes'"
         starts = f"generate_series(date_bin({every}, ts, '1970-01-01 00:00+00'), ts - {long}, -{every})"
-        return Standing(f"TUMBLE({table}, ts, {long})" if size == slide else f"HOP({table}, ts, {every}, {long})",
+        call = f"TUMBLE({table}, ts, {long})" if size == slide else f"HOP({table}, ts, {every}, {long})"
+        return Standing(call,
                         f"(SELECT *, window_start + {long} AS window_end FROM {table}, {starts} window_start"
                         f" WHERE ts < window_start + {long}) {table}")
 
@@ -301,4 +305,5 @@ class Generator:
         if self.chance(0.2):
             return f"SELECT {self.rng.choice(['min', 'max'])}(window_end) FROM @{where}"
         order = ", ".join(name + self.direction() for name in columns)
-        return f"SELECT {', '.join(columns)} FROM @{where} ORDER BY {order} LIMIT {self.rng.choice([1, 4, 30])}"
+        limit = self.rng.choice([1, 4, 30])
+        return f"SELECT {', '.join(columns)} FROM @{where} ORDER BY {order} LIMIT {limit}"

@@ -79,8 +79,8 @@ class Comparison:
 
 def normalized(answer: Answer, ordered: bool) -> Answer:
     """Zero and minus zero are equal, so either may stand for a group or be a minimum."""
-    rows = [tuple("0" if value == "-0" and oid == FLOAT8 else value for value, (_, oid) in zip(row, answer.columns))
-            for row in answer.rows]
+    rows = [tuple("0" if value == "-0" and oid == FLOAT8 else value
+                  for value, (_, oid) in zip(row, answer.columns)) for row in answer.rows]
     return Answer(answer.error, answer.columns, rows if ordered else sorted(rows), answer.message)
 
 
@@ -99,7 +99,8 @@ def check_view(compare: Comparison, generator: Generator, name: str, sealed: boo
     compare.millrace.execute(f"CREATE MATERIALIZED VIEW {name} AS {query.millrace}".encode())
     # A window is not published until the records have come near its end.
     begun = f"(SELECT * FROM @ WHERE window_end <= (SELECT max(ts) FROM {query.table})) begun"
-    for read, ordered in ((f"SELECT {', '.join(columns)} FROM @", False), (generator.view_read(columns), True)):
+    whole = f"SELECT {', '.join(columns)} FROM @"
+    for read, ordered in ((whole, False), (generator.view_read(columns), True)):
         read = read.replace("@", "@" if sealed else begun)
         compare.check("view", f"{read.replace('@', name)} /* {query.millrace} */",
                       read.replace("@", f"({query.postgres}) {name}"), ordered)
@@ -125,7 +126,7 @@ def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, see
 
         for _ in range(QUERIES_PER_SEED // (4 if large else 1)):
             ordered = generator.chance(0.3)
-            statement = generator.query(generator.kinds(4), 0, [], ordered) if large else generator.statement(ordered)
+            statement = generator.statement(ordered, one_table=large)
             compare.check("ad hoc", statement, statement, ordered)
         for number in range(VIEWS_PER_SEED):
             if number == VIEWS_PER_SEED // 2:
