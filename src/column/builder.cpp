@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "base/simd.h"
@@ -76,9 +77,12 @@ class ColumnBuilder::Dictionary {
   uint32_t code_of(std::string_view value) {
     // A few entries are found sooner by looking at each.
     if (size() <= kUnindexedMax) {
+      const Sketch sketch(value);
       for (uint32_t code = 0; code < size(); ++code) {
-        if (entry(code) == value) return code;
+        if (sketches_[code] == sketch && (value.size() <= Sketch::kExactChars || entry(code) == value))
+          return code;
       }
+      sketches_[size()] = sketch;
       return add(value);
     }
     if (2 * indexed_ >= slots_.size()) make_room();
@@ -105,6 +109,30 @@ class ColumnBuilder::Dictionary {
  private:
   static constexpr size_t kUnindexedMax = 8;
   static constexpr size_t kSlotsMax = 1 << 15;
+
+  // A string's length and both its ends, which is all of a short one.
+  struct Sketch {
+    static constexpr size_t kExactChars = 16;
+
+    Sketch() = default;
+    explicit Sketch(std::string_view text) : size(text.size()) {
+      if (size >= 8) {
+        std::memcpy(&head, text.data(), 8);
+        std::memcpy(&tail, text.data() + size - 8, 8);
+      } else if (size >= 4) {
+        std::memcpy(&head, text.data(), 4);
+        std::memcpy(&tail, text.data() + size - 4, 4);
+      } else if (size > 0) {
+        head = uint64_t{static_cast<uint8_t>(text[0])} << 8 | static_cast<uint8_t>(text[size / 2]);
+        tail = static_cast<uint8_t>(text.back());
+      }
+    }
+    bool operator==(const Sketch&) const = default;
+
+    uint64_t head = 0;
+    uint64_t tail = 0;
+    size_t size = 0;
+  };
 
   struct Slot {
     uint32_t hash = 0;  // Zero if the slot is free.
@@ -159,6 +187,7 @@ class ColumnBuilder::Dictionary {
 
   Buffer offsets_;
   Buffer chars_;
+  std::array<Sketch, kUnindexedMax + 1> sketches_;
   std::vector<Slot> slots_;
   uint32_t indexed_ = 0;
 };

@@ -74,6 +74,9 @@ Column PackedColumn::unpack() const {
 void PackedColumn::prefetch(size_t row) const {
   with_packed_type(type_, [&]<class T>(T, size_t n) { values_.prefetch<std::make_unsigned_t<T>>(row * n); });
   nulls_.prefetch<uint8_t>(row);
+  if (strings_.offsets.empty()) return;
+  __builtin_prefetch(strings_.offsets.data());
+  __builtin_prefetch(strings_.chars.data());
 }
 
 Column PackedColumn::at(size_t row, Cell& cell) const {

@@ -2,7 +2,7 @@
 
 namespace millrace::lsm {
 
-std::shared_ptr<const void> Cache::find(Key key) {
+std::shared_ptr<const void> Cache::touch(Key key) {
   const std::scoped_lock lock(mutex_);
   const auto found = places_.find(key);
   if (found == places_.end()) return nullptr;

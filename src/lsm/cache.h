@@ -1,4 +1,4 @@
-// Decoded parts of components that lookups are likely to need again.
+// Parts of components that readers are likely to need again.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -18,13 +18,28 @@ class Cache {
 
   Cache(MemoryBudget& budget, size_t bytes_max) : bytes_max_(bytes_max), charge_(budget) {}
 
+  size_t bytes_max() const { return bytes_max_; }
+
+  // Null on a miss.
+  template <class T>
+  std::shared_ptr<const T> find(Key key) {
+    return std::static_pointer_cast<const T>(touch(key));
+  }
+
+  template <class T>
+  std::shared_ptr<const T> put(Key key, T value, size_t bytes) {
+    auto shared = std::make_shared<const T>(std::move(value));
+    insert({key, shared, bytes + kEntryBytes});
+    return shared;
+  }
+
   // Calls `load` on a miss. T has memory_bytes().
   template <class T, class Load>
   std::shared_ptr<const T> get(Key key, Load load) {
-    if (auto found = find(key)) return std::static_pointer_cast<const T>(std::move(found));
-    auto loaded = std::make_shared<const T>(load());
-    insert({key, loaded, loaded->memory_bytes() + kEntryBytes});
-    return loaded;
+    if (auto found = find<T>(key)) return found;
+    T loaded = load();
+    const size_t bytes = loaded.memory_bytes();
+    return put(key, std::move(loaded), bytes);
   }
 
  private:
@@ -36,7 +51,7 @@ class Cache {
     size_t bytes;
   };
 
-  std::shared_ptr<const void> find(Key key);
+  std::shared_ptr<const void> touch(Key key);
   void insert(Entry entry);
 
   const size_t bytes_max_;

@@ -7,16 +7,21 @@
 namespace millrace::lsm {
 namespace {
 
+constexpr size_t kReadAheadBytes = 192 << 10;
 // Copying this many unwanted bytes costs about as much as another read.
 constexpr size_t kGapBytesMax = 2 << 10;
 
-std::shared_ptr<File> open_file(const Component& component) {
+std::shared_ptr<File> open_file(const Component& component, bool direct) {
   try {
-    return component.folder->open(component.info.file);
+    return component.folder->open(component.info.file, direct);
   } catch (const Error& error) {
     if (error.is(sqlstate::kDamaged)) component.fail_check(error);
     throw;
   }
+}
+
+std::shared_ptr<const Bytes> fresh_bytes(const Component& component) {
+  return component.folder->storage().fresh_files.find<Bytes>({component.info.file, 0});
 }
 
 Location location_of(const Index& page, size_t block, uint32_t column) {
@@ -32,7 +37,9 @@ class ExportedFile final : public File {
 
   // A file that is read from end to end is checked, so that a sender learns of its own damage.
   Bytes read(uint64_t offset, size_t size) const override {
-    Bytes bytes = open_file(*component_)->read(offset, size);
+    if (const auto fresh = fresh_bytes(*component_))
+      return fresh->slice(std::min(offset, fresh->size()), size);
+    Bytes bytes = open_file(*component_, true)->read(offset, size);
     const std::scoped_lock lock(mutex_);
     if (offset == 0) checked_bytes_ = checksum_ = 0;
     if (offset != checked_bytes_) return bytes;
@@ -63,9 +70,24 @@ void Component::fail_check(const Error& cause) const {
   throw Error(error);
 }
 
-Bytes ComponentReader::read_bytes(uint64_t offset, size_t size) {
-  if (!file_) file_ = open_file(*component_);
-  Bytes bytes = file_->read(offset, size);
+Bytes ComponentReader::read_bytes(uint64_t offset, size_t size, size_t ahead_bytes) {
+  if (!file_ && held_.empty()) {
+    if (const auto fresh = fresh_bytes(*component_)) held_ = *fresh;
+  }
+  if (offset >= held_offset_ && offset + size <= held_offset_ + held_.size())
+    return held_.slice(offset - held_offset_, size);
+
+  if (!file_) file_ = open_file(*component_, access_ == Access::kOnce);
+  Bytes bytes;
+  if (access_ == Access::kCached) {
+    bytes = file_->read(offset, size);
+  } else {
+    const size_t before = offset % kDirectAlignment;
+    const size_t pages = (before + size + ahead_bytes) / kDirectAlignment + 1;
+    bytes = file_->read(offset - before, pages * kDirectAlignment);
+    if (ahead_bytes > 0) std::tie(held_, held_offset_) = std::pair(bytes, offset - before);
+    bytes = bytes.slice(std::min(before, bytes.size()), size);
+  }
   if (bytes.size() < size) component_->fail_check(Error(sqlstate::kDamaged, "the file is cut short"));
   return bytes;
 }
@@ -128,7 +150,7 @@ Batch ComponentReader::read(const Index& page, size_t block, std::span<const uin
         if (next.offset > end + kGapBytesMax) break;
         end = next.offset + next.size;
       }
-      span = read_bytes(span_offset, end - span_offset);
+      span = read_bytes(span_offset, end - span_offset, kReadAheadBytes);
     }
     batch.columns[place] =
         decode_column(span.slice(location.offset - span_offset, location.size), page, block, column);

@@ -34,7 +34,13 @@ using Components = std::vector<ComponentPtr>;
 // Opens the file only when it must, and checks all that it reads. Throws kDamaged or kIo.
 class ComponentReader {
  public:
-  explicit ComponentReader(ComponentPtr component) : component_(std::move(component)) {}
+  enum class Access : uint8_t {
+    kCached,  // Through the page cache.
+    kOnce,    // Every block, in order: read ahead, and past the page cache.
+  };
+
+  explicit ComponentReader(ComponentPtr component, Access access = Access::kCached)
+      : component_(std::move(component)), access_(access) {}
 
   const ComponentInfo& info() const { return component_->info; }
 
@@ -47,14 +53,17 @@ class ComponentReader {
   std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
 
  private:
-  Bytes read_bytes(uint64_t offset, size_t size);
+  Bytes read_bytes(uint64_t offset, size_t size, size_t ahead_bytes = 0);
   template <class Decode>
   auto checked(const Bytes& bytes, Location location, Decode decode) const;
   Column decode_column(const Bytes& bytes, const Index& page, size_t block, uint32_t column) const;
   std::shared_ptr<const Index> index_at(Location location);
 
   ComponentPtr component_;
+  Access access_;
   std::shared_ptr<File> file_;
+  Bytes held_;  // Some of the file, or all of it.
+  uint64_t held_offset_ = 0;
 };
 
 // The component's bytes, for sending to another replica.

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::string_view kMagic = "Millrace";
 
-constexpr size_t kWriteBytesMin = 256 << 10;
+constexpr size_t kIndexEntryBytes = 64;     // Generously, for one column of one block.
 constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
 
 // One column of several blocks.
@@ -63,11 +63,12 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
     : component_(std::move(component)),
       shape_(std::move(shape)),
       order_(shape_.order()),
+      file_(component_->folder, component_->info.file),
       root_(shape_),
       page_(shape_) {
   component_->info.extent = kNoTime;
-  pending_.append(kMagic);
-  pending_.put(kFormatVersion);
+  file_.append(kMagic);
+  file_.append(to_bytes(kFormatVersion).view());
 }
 
 std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<Column>> columns,
@@ -98,6 +99,7 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<C
 
 void ComponentWriter::add(const RowSource& source) {
   if (source.rows == 0) return;
+  file_.write_some();
   // Sorting needs the keys, and cutting blocks needs the lengths of strings.
   std::vector<std::optional<Column>> made(shape_.types.size());
   for (uint32_t i = 0; i < made.size(); ++i) {
@@ -114,6 +116,10 @@ void ComponentWriter::add(const RowSource& source) {
   for (uint32_t i = 0; i < made.size(); ++i)
     columns.push_back(encode_blocks(made[i] ? *made[i] : source.column(i), blocks, i == order_[0]));
 
+  size_t bytes = 0;
+  for (const EncodedColumn& column : columns)
+    bytes += column.bytes.size() + (blocks.size() + 16) * kIndexEntryBytes;
+  file_.reserve(bytes);
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(keys, blocks[block].first(1));
@@ -122,7 +128,6 @@ void ComponentWriter::add(const RowSource& source) {
       page_.zones[i].append(columns[i].zones, 2 * block, 2 * block + 2);
     }
     if (page_.rows.size() == component_->folder->storage().tuning.page_blocks) end_page();
-    if (pending_.size() >= kWriteBytesMin) write_pending();
   }
   last_key_ = keys.take(Rows{rows.back()});
   component_->info.rows += rows.size();
@@ -130,9 +135,8 @@ void ComponentWriter::add(const RowSource& source) {
 }
 
 Location ComponentWriter::put(std::string_view bytes) {
-  const Location location{component_->info.bytes + pending_.size(), static_cast<uint32_t>(bytes.size()),
-                          checksum(bytes)};
-  pending_.append(bytes);
+  const Location location{file_.size(), static_cast<uint32_t>(bytes.size()), checksum(bytes)};
+  file_.append(bytes);
   return location;
 }
 
@@ -144,22 +148,19 @@ void ComponentWriter::end_page() {
   for (size_t i = 0; i < shape_.types.size(); ++i) add_hull_of_zones(page.zones.columns[i], root_.zones[i]);
 }
 
-void ComponentWriter::write_pending() {
-  ComponentInfo& info = component_->info;
-  if (!file_) file_ = component_->folder->create(info.file);
-  file_->write(info.bytes, pending_.view());
-  info.checksum = checksum(pending_.view(), info.checksum);
-  info.bytes += pending_.size();
-  pending_.truncate(0);
-}
-
 ComponentPtr ComponentWriter::finish() {
   if (component_->info.rows == 0) return nullptr;
   if (!page_.rows.empty()) end_page();
   const Index root = root_.view();
   component_->info.root = put(to_bytes(root).view());
-  write_pending();
-  file_->sync();
+  const std::optional<Bytes> whole = file_.finish();
+  component_->info.bytes = file_.size();
+  component_->info.checksum = file_.checksum();
+  Storage& storage = component_->folder->storage();
+  if (whole &&
+      whole->size() <= std::min(storage.tuning.fresh_file_bytes_max, storage.fresh_files.bytes_max() / 4)) {
+    storage.fresh_files.put({component_->info.file, 0}, *whole, whole->size());
+  }
 
   BatchBuilder key_range(order_types(shape_));
   key_range.append(root.first_keys, Rows{0});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lsm/component.h"
+#include "lsm/file_writer.h"
 
 namespace millrace::lsm {
 
@@ -41,13 +42,11 @@ class ComponentWriter {
   std::vector<RowSpan> cut_blocks(std::span<const std::optional<Column>> columns, RowSpan rows) const;
   Location put(std::string_view bytes);
   void end_page();
-  void write_pending();
 
   std::shared_ptr<Component> component_;
   Shape shape_;
   std::vector<uint32_t> order_;
-  std::shared_ptr<File> file_;
-  Buffer pending_;
+  FileWriter file_;
   IndexBuilder root_;
   IndexBuilder page_;
   Batch last_key_;

@@ -39,10 +39,11 @@ void Folder::prepare_to_write() {
   made_ = true;
 }
 
-std::shared_ptr<File> Folder::open(uint64_t file) {
+std::shared_ptr<File> Folder::open(uint64_t file, bool direct) {
   const std::shared_lock lock(mutex_);
   try {
-    return disk().open(path_of(file), OpenMode::kRead);
+    return disk().open(path_of(file),
+                       direct && disk().exists(path_of(file)) ? OpenMode::kDirect : OpenMode::kRead);
   } catch (const Error&) {
     if (disk().exists(path_of(file))) throw;
     throw Error(sqlstate::kDamaged, "the file is missing");

@@ -18,7 +18,10 @@ class Storage {
   static constexpr const char* kTrash = "trash";
 
   Storage(Runtime& runtime, Tuning tuning)
-      : runtime(runtime), tuning(tuning), cache(runtime.memory(), runtime.memory().limit_bytes() / 32) {}
+      : runtime(runtime),
+        tuning(tuning),
+        cache(runtime.memory(), runtime.memory().limit_bytes() / 32),
+        fresh_files(runtime.memory(), runtime.memory().limit_bytes() / 32) {}
 
   // Deleting can block, so it is left to the scheduler.
   void discard(std::string path);
@@ -26,7 +29,8 @@ class Storage {
 
   Runtime& runtime;
   const Tuning tuning;
-  Cache cache;
+  Cache cache;        // Indexes, and the columns that searches for keys have decoded.
+  Cache fresh_files;  // The latest flushes, whole: followers and queries are about to ask for them.
 
  private:
   std::mutex mutex_;
@@ -45,9 +49,9 @@ class Folder : public std::enable_shared_from_this<Folder> {
   static std::string name_of(uint64_t file);
   Storage& storage() const { return *storage_; }
 
-  // A missing file is kDamaged.
-  std::shared_ptr<File> open(uint64_t file);
-  std::shared_ptr<File> create(uint64_t file, OpenMode mode = OpenMode::kWrite);
+  // A missing file is kDamaged. With `direct`, aligned reads skip the page cache.
+  std::shared_ptr<File> open(uint64_t file, bool direct = false);
+  std::shared_ptr<File> create(uint64_t file, OpenMode mode);
   void move_in(const std::string& path, uint64_t file);
   void discard(uint64_t file);
   // Discards all that a crash left behind.

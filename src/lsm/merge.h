@@ -32,7 +32,7 @@ class Merge {
 
   class Input {
    public:
-    explicit Input(ComponentPtr component) : reader_(std::move(component)) {}
+    explicit Input(ComponentPtr component) : reader_(std::move(component), ComponentReader::Access::kOnce) {}
 
     // Whether a block is unread. If so, next_keys() at next_block() is its first key.
     bool has_block();

@@ -27,7 +27,7 @@ struct ReadComponent {
   static constexpr std::string_view kName = "lsm.read";
   using Reply = Bytes;
 
-  static constexpr size_t kBytesMax = 512 << 10;
+  static constexpr size_t kBytesMax = 1 << 20;
 
   std::string directory;
   uint64_t identity;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lsm/file_writer.h"
 #include "lsm/messages.h"
 #include "lsm/upkeep.h"
 
@@ -15,43 +16,6 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kCheckTimeout = 10min;
 constexpr Duration kLogWaitStep = 20ms;
 constexpr Duration kLogWaitMax = 2s;
-
-// A follower may never read the file, so it bypasses the page cache, which also halves the cost of writing.
-class Copy {
- public:
-  explicit Copy(ComponentPtr component) : component_(std::move(component)) {}
-
-  uint32_t checksum() const { return checksum_; }
-
-  // Only the last piece may have a size that is not a multiple of kDirectAlignment.
-  void append(std::string_view bytes) {
-    checksum_ = millrace::checksum(bytes, checksum_);
-    if (const size_t whole = bytes.size() / kDirectAlignment * kDirectAlignment; whole > 0) {
-      if (!direct_) direct_ = create(OpenMode::kDirect);
-      Buffer room;
-      char* start = room.extend(whole + kDirectAlignment);
-      start += -reinterpret_cast<uintptr_t>(start) % kDirectAlignment;
-      std::memcpy(start, bytes.data(), whole);
-      direct_->write(size_, {start, whole});
-      size_ += whole;
-      bytes.remove_prefix(whole);
-    }
-    if (size_ + bytes.size() < component_->info.bytes) return;
-    const std::shared_ptr<File> file = create(OpenMode::kWrite);
-    if (!bytes.empty()) file->write(size_, bytes);
-    file->sync();
-  }
-
- private:
-  std::shared_ptr<File> create(OpenMode mode) const {
-    return component_->folder->create(component_->info.file, mode);
-  }
-
-  ComponentPtr component_;
-  std::shared_ptr<File> direct_;
-  uint64_t size_ = 0;
-  uint32_t checksum_ = 0;
-};
 
 }  // namespace
 
@@ -178,13 +142,17 @@ Task<Components> Mirror::gather(Address source, const Manifest& manifest) {
 Task<ComponentPtr> Mirror::fetch(Address source, ComponentInfo info) {
   std::shared_ptr<void> turn = co_await courier_.take_fetch_turn();
   const ComponentPtr component = contents_.store().new_copy(info);
-  const auto copy = std::make_shared<Copy>(component);
+  const auto copy = std::make_shared<FileWriter>(component->folder, component->info.file);
   bool whole = true;
   for (uint64_t offset = 0; whole && offset < info.bytes; offset += ReadComponent::kBytesMax) {
     const ReadComponent request{directory_, info.identity, offset};
     const Bytes bytes = or_throw(co_await courier_.rpc().call(source, request, kCallTimeout));
     whole = bytes.size() == std::min<uint64_t>(ReadComponent::kBytesMax, info.bytes - offset);
-    if (whole) co_await offload(runtime_, Priority::kFlush, [copy, bytes] { copy->append(bytes.view()); });
+    if (whole)
+      co_await offload(runtime_, Priority::kFlush, [component, copy, bytes] {
+        copy->append(bytes.view());
+        copy->size() < component->info.bytes ? copy->write_some() : void(copy->finish());
+      });
   }
   if (whole && copy->checksum() == info.checksum) {
     runtime_.metrics()["lsm_copied_bytes_total"] += info.bytes;

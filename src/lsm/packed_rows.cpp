@@ -5,6 +5,14 @@
 
 namespace millrace::lsm {
 
+namespace {
+
+void prefetch(std::span<const std::byte> bytes) {
+  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
+}
+
+}  // namespace
+
 Column PackedRows::View::read_within_chunk(uint32_t column, size_t begin, size_t end) const {
   if (begin >= packed_rows()) {
     const Column part = tail_.columns[column].slice(begin - packed_rows(), end - packed_rows());
@@ -114,10 +122,15 @@ void PackedRows::load(size_t row, Record& record) const {
   if (row >= packed_rows_) {
     record.batch = tail_.borrow();
     record.row = row - packed_rows_;
+    for (const Column& column : record.batch.columns) {
+      __builtin_prefetch(column.values.data() + record.row * column.type.width());
+      if (!column.nulls.empty()) __builtin_prefetch(column.nulls.data() + record.row);
+    }
     return;
   }
   const Chunk& chunk = *elements<const Chunk* const>(chunk_addresses_)[row / chunk_rows_];
   row %= chunk_rows_;
+  prefetch(std::as_bytes(std::span(chunk)));
   for (const PackedColumn& column : chunk) column.prefetch(row);
   record.cells.resize(chunk.size());
   record.batch.columns.clear();

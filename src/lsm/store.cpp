@@ -169,7 +169,7 @@ Task<> Store::install(Bytes meta, std::vector<std::string> paths) {
     const ComponentPtr component = components.emplace_back(new_copy(manifest.components[i]));
     const auto file = co_await offload(runtime_, Priority::kFlush, [component, path = paths[i]] {
       component->folder->move_in(path, component->info.file);
-      return component->folder->open(component->info.file);
+      return component->folder->open(component->info.file, true);
     });
     if (co_await checksum_of(runtime_, file) != component->info.checksum) {
       throw Error(sqlstate::kDamaged, "the copy {} fails its checksum", paths[i]);

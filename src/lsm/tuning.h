@@ -11,16 +11,17 @@ inline constexpr Duration kSliceWidth = 10s;
 
 // The defaults suit real tables. Tests shrink them to reach every path with few rows.
 struct Tuning {
-  size_t slice_rows_min = 8192;         // A period of event time gets its own slice from this many rows.
-  size_t stray_rows_max = 256 << 10;    // Rows outside those slices are flushed at this many.
-  size_t carried_rows_max = 16 << 10;   // Up to this many of them are saved in the manifest instead.
-  size_t block_rows = 4096;             // The unit of encoding, checksums and pruning.
-  size_t page_blocks = 32;              // The blocks that one page of a component's index describes.
-  size_t merge_inputs_max = 64;         // The widest merge.
-  size_t settled_rows_min = 4 << 20;    // A merged component this large is not merged again.
-  uint64_t free_bytes_min = 256 << 20;  // With less free disk than this, there is no room.
+  size_t slice_rows_min = 8192;            // A period of event time gets its own slice from this many rows.
+  size_t stray_rows_max = 256 << 10;       // Rows outside those slices are flushed at this many.
+  size_t carried_rows_max = 16 << 10;      // Up to this many of them are saved in the manifest instead.
+  size_t block_rows = 4096;                // The unit of encoding, checksums and pruning.
+  size_t page_blocks = 32;                 // The blocks that one page of a component's index describes.
+  size_t merge_inputs_max = 64;            // The widest merge.
+  size_t settled_rows_min = 4 << 20;       // A merged component this large is not merged again.
+  size_t fresh_file_bytes_max = 16 << 20;  // A flush up to this size is also kept in memory for a while.
+  uint64_t free_bytes_min = 256 << 20;     // With less free disk than this, there is no room.
 
-  static Tuning tiny() { return {8, 64, 8, 16, 3, 4, 1024, 0}; }
+  static Tuning tiny() { return {8, 64, 8, 16, 3, 4, 1024, 1500, 0}; }
 };
 
 }  // namespace millrace::lsm

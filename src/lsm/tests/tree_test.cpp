@@ -28,6 +28,7 @@ class TreeTest : public testing::Test {
     Tuning tuning = Tuning::tiny();
     tuning.merge_inputs_max = 64;
     tuning.settled_rows_min = 2000;
+    tuning.fresh_file_bytes_max = 0;  // Or damage to the disk would go unseen.
     return tuning;
   }
 
