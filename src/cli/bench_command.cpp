@@ -20,6 +20,7 @@ struct Options {
   int queries = 600;
   std::optional<int> subscribers;
   std::optional<int64_t> sample_every;
+  std::optional<int> retention_seconds;
   std::string share;
   std::optional<int64_t> start_at;
   std::string csv_file;
@@ -55,10 +56,16 @@ void complete(Options& options) {
   // A past hour ends a third of the way in, so that hourly views publish, and no speed overtakes the clock.
   constexpr int64_t kSlide = 10 * kSecond;
   const auto span = static_cast<int64_t>(run.pace.event_seconds(options.seconds)) * kSecond;
-  const int64_t hour_end =
-      ((run.start_at ? micros(*run.start_at) : wall_micros()) - span - 10 * kMinute) / kHour * kHour;
+  const int64_t start = run.start_at ? micros(*run.start_at) : wall_micros();
+  const int64_t hour_end = (start - span - 10 * kMinute) / kHour * kHour;
   run.workload.begin = hour_end - span / 3 / kSlide * kSlide;
   run.workload.end = run.workload.begin + std::max(span, kSecond);
+  if (options.retention_seconds) {
+    // Retention goes by the wall clock, so it has to cover the shift into the past as well.
+    const int64_t seconds = (start - run.workload.begin) / kSecond + *options.retention_seconds;
+    run.table_options +=
+        fmt::format("{}retention = '{} seconds'", run.table_options.empty() ? "" : ", ", seconds);
+  }
   run.sample_every = options.sample_every.value_or(1 + (span - 1) / (5 * kMinute));
   run.subscribers = options.subscribers.value_or(std::min(400, options.queries));
 }
@@ -158,6 +165,8 @@ void add_load_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   add("--sender-threads", run.sender_threads, "For native feeds; by default as the rate needs")
       ->check(CLI::Range(1, 1000));
+  add("--retention", options.retention_seconds, "Let the first records expire after this many seconds")
+      ->check(CLI::Range(60, 86'400));
   add("--table-options", run.table_options, "More of them, such as \"partitions = 640\"");
   CLI::Option* start_at = add("--start-at", options.start_at, "When to start sending, in seconds since 1970");
   add("--share", options.share, "I/N: be one of N processes that load --cluster, counted from 0")
