@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import gc
 import sys
 import time
 from pathlib import Path
@@ -25,6 +26,7 @@ def record(options: argparse.Namespace) -> None:
 
 def judge(options: argparse.Namespace) -> None:
     """Judge the files of a history against the promises."""
+    gc.disable()   # Millions of objects and no cycles.
     verdict = check(History.load(options.histories), options.enforce_delay)
     print(verdict)
     sys.exit(bool(verdict.violations))
@@ -33,8 +35,8 @@ def judge(options: argparse.Namespace) -> None:
 def nemesis(options: argparse.Namespace) -> None:
     """Start a local cluster, break it for a while, and keep it running until Enter is pressed."""
     from .local import breakable_cluster   # Here, since `record` and `check` need only the standard library.
-    with breakable_cluster(options.directory, options.nodes, options.seed) as (victims, breaker):
-        print("--http", ",".join(victims.client.addresses), flush=True)
+    with breakable_cluster(options.directory, options.nodes, options.seed, options.only) as breaker:
+        print("--http", ",".join(breaker.victims.client.addresses), flush=True)
         breaker.run(options.seconds)
         input("The faults are over. Press Enter to stop the cluster. ")
 
@@ -43,7 +45,7 @@ def run(options: argparse.Namespace) -> None:
     """Do nemesis, record and check in one."""
     from .local import fault_run
     options.histories = fault_run(options.directory, options.nodes, options.seed, options.seconds,
-                                  options.rate)
+                                  options.rate, options.only)
     judge(options)
 
 
@@ -58,13 +60,15 @@ def main() -> None:
         commands[name].add_argument("--seconds", type=float, default=120)
         commands[name].add_argument("--seed", type=int, default=1)
     for name in ("record", "run"):
-        commands[name].add_argument("--rate", type=int, default=500, help="records a second")
+        commands[name].add_argument("--rate", type=int, default=500,
+                                    help="records a second, beside the 900 of one dense meter")
     for name in ("nemesis", "run"):
         commands[name].add_argument("directory", type=Path, help="new; for data, logs and the history")
         commands[name].add_argument("--nodes", type=int, default=3)
+        commands[name].add_argument("--only", nargs="+", metavar="FAULT", help="use only these kinds")
     for name in ("check", "run"):
         commands[name].add_argument("--enforce-delay", action="store_true",
-                                    help="fail if a final takes over 5 s, rather than only report it")
+                                    help="also fail if a final or a refusal comes later than promised")
     commands["record"].add_argument("history", type=Path)
     commands["record"].add_argument("--http", required=True, metavar="H:P,...", help="the nodes' HTTP ports")
     commands["record"].add_argument("--ca-file", type=Path, help="use TLS, and trust this authority")

@@ -22,7 +22,7 @@ class Run:
     client: Client
     recorder: Recorder
     seed: int
-    rate: int                                                             # Records a second, of all feeds.
+    rate: int                                                             # Records a second, over all meters.
     began: int = field(default_factory=now_ms)
     load_over: threading.Event = field(default_factory=threading.Event)   # Feeds and readers stop.
     given_up: threading.Event = field(default_factory=threading.Event)    # So do those who insist.

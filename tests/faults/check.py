@@ -30,4 +30,6 @@ def check(history: History, enforce_delay: bool = False) -> Verdict:
     for each in CHECKS:
         each(ledger, verdict)
     check_faults.check_delays(ledger, verdict, enforce_delay)
+    if enforce_delay:
+        check_faults.check_refusal_times(ledger, verdict)
     return verdict

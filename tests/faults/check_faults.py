@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
-import math
-from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import accumulate
+from collections.abc import Iterator
 
-from .history import Breakdown, Count, Fault, Outage, Progress, Refusal, Subscription, TableRead, Window
-from .ledger import Ledger
+from .history import (Breakdown, Count, Fault, Outage, Progress, Refusal, Subscription, TableRead, Window,
+                      Write)
+from .ledger import Ledger, Rise
 from .verdict import Verdict
 
 FINAL_DELAY_MOST_S = 5
+WRITE_REFUSAL_MOST_S, READ_REFUSAL_MOST_S = 5, 10
 
 
 def check_outages(ledger: Ledger, verdict: Verdict) -> None:
@@ -49,19 +48,6 @@ def check_health(ledger: Ledger, verdict: Verdict) -> None:
         verdict.expect("6: no node ends by itself, and the cluster heals", False, breakdown)
 
 
-class Rise:
-    """When a value that never falls first reached each level."""
-
-    def __init__(self, sightings: Iterable[tuple[float, int]]) -> None:
-        ordered = sorted(sightings)
-        self._times = [at for at, _ in ordered]
-        self._levels = list(accumulate((level for _, level in ordered), max))
-
-    def reached(self, level: int) -> float:
-        index = bisect_left(self._levels, level)
-        return self._times[index] if index < len(self._times) else math.inf
-
-
 def final_delays(ledger: Ledger) -> Iterator[tuple[float, str]]:
     """For each final of a subscriber that stays on one node, how long it took while nothing excused it.
 
@@ -86,6 +72,21 @@ def final_delays(ledger: Ledger) -> Iterator[tuple[float, str]]:
                     if excuse.start < min(window.at, due + FINAL_DELAY_MOST_S):
                         due = max(due, excuse.end)
                 yield max(0, window.at - due), f"window {window.end} on node {window.node}, due at {due:.1f}"
+
+
+def check_refusal_times(ledger: Ledger, verdict: Verdict) -> None:
+    """A node that runs answers in time, if only to refuse. Clients of INSERT give up before its limit."""
+    history = ledger.history
+    requests: list[tuple[Write | Refusal, int]] = [
+        *((write, WRITE_REFUSAL_MOST_S) for write in ledger.writes if write.error and write.feed != "sql"),
+        *((read, READ_REFUSAL_MOST_S) for read in history.all(Refusal) if read.what.startswith("SELECT"))]
+    silences = [fault for fault in history.all(Fault) if fault.silences]
+    for request, most_s in requests:
+        if not any(request.node in fault.nodes and fault.start < request.end and request.start < fault.end
+                   for fault in silences):
+            took = request.end - request.start
+            verdict.expect("4: a refusal comes in time", took <= most_s, f"{took:.1f} s from {request.start}",
+                           "on node", request.node, getattr(request, "what", "a write"), request.error)
 
 
 def check_delays(ledger: Ledger, verdict: Verdict, enforce: bool) -> None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from typing import Any
 
 from .history import Progress, Subscription, View, ViewRead, Window
-from .ledger import Ledger, window_ends
+from .ledger import Ledger, Rise, window_ends
 from .verdict import Verdict
 
 CLOSED = ("final", "restated")
@@ -20,20 +20,27 @@ def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any
     groups = ledger.groups(view, window_end)
     got = {row[0]: row[1:] for row in rows}
     found = ["a group is repeated"] if len(got) < len(rows) else []
-    for group in sorted({*groups, *got}):
-        bounds = ledger.bounds(groups.get(group, []), start, end, final)
-        if not bounds.admits(got.get(group)):
-            found.append(f"group {group} has {got.get(group)}, not {bounds}")
+    for member in sorted({*groups, *got}):
+        group, row = groups.get(member), got.get(member)
+        if group and row == group.aggregates and group.possible <= end:
+            continue
+        bounds = ledger.bounds(group.records if group else [], start, end, final)
+        if not bounds.admits(row):
+            found.append(f"group {member} has {row}, not {bounds}")
     return found
 
 
 def check_view_reads(ledger: Ledger, verdict: Verdict) -> None:
+    """A window must be there once an acknowledged record is within one slide of its end, or later."""
+    event_time = Rise((fate.acknowledged, record.ts) for record, fate in ledger.fates.items())
     for read in ledger.history.all(ViewRead):
         view = ledger.views[read.view]
         got = {end: (status, rows) for end, status, rows in read.windows}
         where = f"{read.view} on node {read.node} at {read.start}:"
         verdict.expect("5: a view has one status for a window", len(got) == len(read.windows), where)
-        for end in {*window_ends(view, read.since, read.until), *got}:
+        due = [end for end in window_ends(view, read.since, read.until)
+               if event_time.reached(end - view.slide) < read.start]
+        for end in {*due, *got}:
             status, rows = got.get(end, ("absent", []))
             wrong = differences(ledger, view, end, rows, read.start, read.end, status in CLOSED)
             verdict.expect("5: a view sees what was acknowledged", not wrong, where, status, end, wrong)

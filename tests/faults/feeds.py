@@ -41,6 +41,9 @@ class Feed(Actor):
 
     def next_batch(self) -> list[Record]:
         self.batch_since, self.made_until = self.made_until, min(now_ms(), self.made_until + BATCH_MS_MOST)
+        return self.new_records()
+
+    def new_records(self) -> list[Record]:
         count = 5 + self.rate * (self.made_until - self.batch_since) // 1000
         return [self.record_at(self.random.randint(self.batch_since - DISORDER_MS, self.made_until))
                 for _ in range(count)]
@@ -113,12 +116,22 @@ class UntidyFeed(Feed):
 
     def next_batch(self) -> list[Record]:
         batch = super().next_batch()
-        self.earlier.append(batch[0])
+        self.earlier.extend(batch[:1])
         again = self.random.choice(self.earlier)
         odd = [again, again, again._replace(value=self.random.randrange(VALUES)),
                self.record_at(self.made_until - self.random.randrange(30_000)),
                self.record_at(self.made_until + 1000 * MAX_AHEAD_MS)]
         return [*batch, self.random.choice(odd)]
+
+
+class DenseFeed(UntidyFeed):
+    """Gives one meter 900 records a second, since only so dense a partition writes components."""
+
+    def new_records(self) -> list[Record]:
+        return [self.record_at(ts) for ts in range(self.batch_since, self.made_until) if ts % 10]
+
+    def record_at(self, ts: int) -> Record:
+        return super().record_at(ts)._replace(meter=0)
 
 
 class FrailFeed(Feed):

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import json
 import threading
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -170,8 +171,9 @@ class Fault:
     start: float
     end: float
     name: str
-    nodes: list[int]      # Those whose own clients may have to wait.
+    nodes: list[int]       # Those whose own clients may have to wait.
     detail: str = ""
+    silences: bool = True  # Whether those nodes may even fail to refuse a request.
 
 
 @dataclass
@@ -210,6 +212,9 @@ class Recorder:
 class History:
     def __init__(self, events: Iterable[object]) -> None:
         self.events = list(events)
+        self._by_kind: dict[type, list[Any]] = defaultdict(list)
+        for event in self.events:
+            self._by_kind[type(event)].append(event)
 
     @staticmethod
     def load(paths: Iterable[Path]) -> History:
@@ -217,4 +222,4 @@ class History:
         return History(KINDS[fields.pop("kind")](**fields) for fields in objects)
 
     def all(self, kind: type[E]) -> list[E]:
-        return [event for event in self.events if isinstance(event, kind)]
+        return self._by_kind[kind]

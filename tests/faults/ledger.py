@@ -7,29 +7,22 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Any
+from itertools import accumulate
+from typing import Any, NamedTuple
 
 from .history import Call, History, Record, Stored, View, Write
 from .schema import aggregate
 
 
-@dataclass
+@dataclass(slots=True)
 class Fate:
     sent: float = math.inf
     acknowledged: float = math.inf
     late: float = math.inf           # When it was first called late.
     restating: float = math.inf      # When the first restatement that may have moved it began.
     restated: float = math.inf       # When the first one that had to move it returned.
-
-    @property
-    def promised(self) -> float:
-        """From when every read must see it."""
-        return min(self.acknowledged, self.restated)
-
-    @property
-    def possible(self) -> float:
-        """From when a read may see it."""
-        return self.sent if self.late == math.inf else max(self.sent, self.restating)
+    promised: float = math.inf       # From when every read must see it.
+    possible: float = math.inf       # From when a read may see it.
 
 
 @dataclass
@@ -51,6 +44,26 @@ class Bounds:
         return f"{aggregate(self.required) if self.required else 'no row'} and {len(self.optional)} optional"
 
 
+class Group(NamedTuple):
+    """The stored records of one row of a window."""
+    records: list[Record]
+    aggregates: list[Any]
+    possible: float        # From when an answer may have them all.
+
+
+class Rise:
+    """When a value that never falls first reached each level."""
+
+    def __init__(self, sightings: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(sightings)
+        self._times = [at for at, _ in ordered]
+        self._levels = list(accumulate((level for _, level in ordered), max))
+
+    def reached(self, level: int) -> float:
+        index = bisect_left(self._levels, level)
+        return self._times[index] if index < len(self._times) else math.inf
+
+
 class Ledger:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -61,8 +74,12 @@ class Ledger:
         self.fates: dict[Record, Fate] = defaultdict(Fate)
         self._by_time = sorted(self.table.values(), key=lambda record: record.ts)
         self._times = [record.ts for record in self._by_time]
+        self._groups: dict[tuple[str, int], dict[int, Group]] = {}
         self._enter_writes()
         self._enter_restatements()
+        for fate in self.fates.values():
+            fate.promised = min(fate.acknowledged, fate.restated)
+            fate.possible = fate.sent if fate.late == math.inf else max(fate.sent, fate.restating)
 
     def _enter_writes(self) -> None:
         for write in self.writes:
@@ -106,12 +123,16 @@ class Ledger:
                 bounds.optional.append(record)
         return bounds
 
-    def groups(self, view: View, window_end: int) -> dict[int, list[Record]]:
-        groups = defaultdict(list)
-        for record in self.between(window_end - view.size, window_end):
-            if record.value >= view.least_value:
-                groups[getattr(record, view.group)].append(record)
-        return groups
+    def groups(self, view: View, window_end: int) -> dict[int, Group]:
+        if (view.name, window_end) not in self._groups:
+            members = defaultdict(list)
+            for record in self.between(window_end - view.size, window_end):
+                if record.value >= view.least_value:
+                    members[getattr(record, view.group)].append(record)
+            self._groups[view.name, window_end] = {
+                member: Group(records, aggregate(records), max(self.fates[each].possible for each in records))
+                for member, records in members.items()}
+        return self._groups[view.name, window_end]
 
 
 def window_ends(view: View, after: int, through: int) -> range:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .actor import Run
 from .history import Recorder
-from .nemesis import Nemesis
+from .nemesis import KINDS, Nemesis
 from .record import Clients
 from .victims import Victims
 
@@ -16,20 +16,22 @@ HISTORY, FAULTS = "history.jsonl", "faults.jsonl"
 
 
 @contextmanager
-def breakable_cluster(directory: Path, size: int, seed: int) -> Iterator[tuple[Victims, Nemesis]]:
+def breakable_cluster(directory: Path, size: int, seed: int, kinds: list[str] | None) -> Iterator[Nemesis]:
+    """Without `kinds`, its nemesis uses every kind of fault."""
+    if not set(kinds or []) <= set(KINDS):
+        raise ValueError(f"the kinds of fault are {', '.join(KINDS)}")
     directory.mkdir(parents=True)
     recorder = Recorder(directory / FAULTS)
     with closing(Victims(directory.resolve(), size, recorder)) as victims:
         victims.form()
-        yield victims, Nemesis(victims, recorder, seed)
+        yield Nemesis(victims, recorder, seed, kinds or KINDS)
 
 
-def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int = 500) -> list[Path]:
+def fault_run(directory: Path, size: int, seed: int, seconds: float, rate: int = 500,
+              kinds: list[str] | None = None) -> list[Path]:
     """Returns the files of the history."""
-    with breakable_cluster(directory, size, seed) as (victims, nemesis):
-        clients = Clients(Run(victims.client, Recorder(directory / HISTORY), seed, rate))
-        nemesis.heal()
-        nemesis.placement = victims.placement()
+    with breakable_cluster(directory, size, seed, kinds) as nemesis:
+        clients = Clients(Run(nemesis.victims.client, Recorder(directory / HISTORY), seed, rate))
         nemesis.run(seconds)
         clients.finish()
     return [directory / HISTORY, directory / FAULTS]

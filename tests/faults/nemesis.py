@@ -7,7 +7,6 @@ import shutil
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
-from itertools import combinations
 from pathlib import Path
 
 from .history import Breakdown, Fault, Outage, Recorder
@@ -17,7 +16,8 @@ from .victims import Victims
 PROCESS_FAULTS = ["kill", "reboot", "pause", "kill_all", "reboot_all", "kill_two", "pause_two"]
 NETWORK_FAULTS = ["isolate", "mute", "deafen", "cut_link", "cut_one_way", "isolate_all", "delay"]
 CLOCK_FAULTS = ["wrong_clock", "jumping_clock"]
-DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest"]
+DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest",
+               "amnesia"]
 KINDS = PROCESS_FAULTS + NETWORK_FAULTS + CLOCK_FAULTS + DISK_FAULTS
 FILES = {"flip_log": "log/*[0-9a-f]", "flip_component": "tables/**/*.component",
          "flip_manifest": "tables/**/manifest"}
@@ -30,14 +30,14 @@ class Nemesis:
     The seed fixes which faults strike which nodes for how long. Faults are dealt from a shuffled deck.
     """
 
-    def __init__(self, victims: Victims, recorder: Recorder, seed: int) -> None:
-        self.victims, self.recorder = victims, recorder
+    def __init__(self, victims: Victims, recorder: Recorder, seed: int, kinds: list[str]) -> None:
+        self.victims, self.recorder, self.kinds = victims, recorder, kinds
         self.random = random.Random(seed)
         self.damage = random.Random(seed)      # Draws whose number depends on what is on a disk.
         self.everyone = list(range(len(victims.nodes)))
-        self.placement = {frozenset(nodes) for nodes in combinations(self.everyone, 3)}
+        self.placement = set[frozenset[int]]()
         self.deck: list[str] = []
-        self.undealt = set(KINDS)
+        self.undealt = set(kinds)
         self.unvouched: set[int] = set()       # Rebooted or given a bad disk since the cluster was healthy.
         self.flipped: int | None = None        # Damage may lie unnoticed, so this stays the one bad disk.
         self.outage: tuple[float, str] | None = None
@@ -45,6 +45,10 @@ class Nemesis:
     def run(self, seconds: float) -> None:
         """Goes on for longer if some kind of fault has not had its turn."""
         deadline = time.time() + seconds
+        self.heal()
+        while not (placement := self.victims.placement()):   # The clients have yet to create their table.
+            time.sleep(0.5)
+        self.placement = placement
         while time.time() < deadline or self.undealt:
             self.episode()
         self.heal()
@@ -52,10 +56,9 @@ class Nemesis:
     def episode(self) -> None:
         time.sleep(self.random.uniform(0.5, 4))
         names = self.deal(self.random.choice([1, 1, 2, 2, 3]))
+        targets = self.random.sample(self.everyone, len(self.everyone))
         if names[0] in DISK_FAULTS:
             self.heal()
-        targets = self.random.sample(self.everyone, len(self.everyone))
-        if names[0] in DISK_FAULTS and self.flipped is not None:
             targets.sort(key=lambda node: node != self.flipped)
         active = []
         for name, node in zip(names, targets):
@@ -72,7 +75,7 @@ class Nemesis:
     def deal(self, count: int) -> list[str]:
         """At most one disk fault, which comes first."""
         if len(self.deck) < count:
-            self.deck += self.random.sample(KINDS, len(KINDS))
+            self.deck += self.random.sample(self.kinds, len(self.kinds))
         names: list[str] = []
         for name in list(self.deck):
             families = (DISK_FAULTS, CLOCK_FAULTS)
@@ -97,14 +100,19 @@ class Nemesis:
 
     @contextmanager
     def recorded(self, name: str, node: int) -> Iterator[None]:
-        fault = Fault(time.time(), 0, name, [])
-        with self.strike(fault, node):
+        fault = Fault(time.time(), 0, name, [], silences=name not in NETWORK_FAULTS)
+        with self.watched(self.strike(fault, node)):
+            yield
+        fault.end = time.time()
+        self.recorder.add(fault)
+
+    @contextmanager
+    def watched(self, fault: AbstractContextManager[None]) -> Iterator[None]:
+        with fault:
             self.note_outage()
             yield
             self.note_outage(certain=False)
         self.note_outage()
-        fault.end = time.time()
-        self.recorder.add(fault)
 
     def note_outage(self, certain: bool = True) -> None:
         """An outage is called certain only from after a fault has struck until before one is undone."""
@@ -138,6 +146,8 @@ class Nemesis:
             return self.cut(cuts[fault.name])
         if fault.name in CLOCK_FAULTS:
             return self.shifted(fault, node)
+        if fault.name == "amnesia":
+            return self.amnesia(fault, node)
         if fault.name in DISK_FAULTS:
             return self.bad_disk(fault, node)
         if fault.name == "delay":
@@ -200,25 +210,51 @@ class Nemesis:
 
     @contextmanager
     def bad_disk(self, fault: Fault, node: int) -> Iterator[None]:
-        data = self.victims.nodes[node].data
-        copy = data.with_suffix(".copy")
         if fault.name.startswith("old_disk"):
-            with self.paused([node]):
-                time.sleep(0.1)
-                shutil.copytree(data, copy)
+            self.copy_disk(node)
             time.sleep(self.random.uniform(1, 8))
-        self.unvouched.add(node)
         with self.down([node], reboot=fault.name == "old_disk_and_reboot"):
             if fault.name in FILES:
                 self.flipped = node
-                fault.detail = self.flip_bit(sorted(data.glob(FILES[fault.name])))
+                self.unvouched.add(node)
+                fault.detail = self.flip_bit(sorted(self.victims.nodes[node].data.glob(FILES[fault.name])))
             else:
-                shutil.rmtree(data)
-            if fault.name == "empty_disk":
-                self.flipped = None
-            elif copy.exists():
-                copy.rename(data)
+                self.swap_disk(node)
             yield
+
+    @contextmanager
+    def amnesia(self, fault: Fault, node: int) -> Iterator[None]:
+        """Two replicas acknowledge writes alone. Then one is down, and the other has forgotten them."""
+        groups = sorted(sorted(replicas - {node}) for replicas in self.placement if node in replicas)
+        behind, holder = self.random.sample(self.random.choice(groups), 2)
+        disk = self.random.choice(["empty_disk", "old_disk", "old_disk_and_reboot"])
+        fault.nodes, fault.detail = [node, behind, holder], disk
+        if disk != "empty_disk":
+            self.copy_disk(node)
+        with ExitStack() as meanwhile:
+            with self.watched(self.down([behind], reboot=False)):
+                time.sleep(3)
+                meanwhile.enter_context(self.watched(self.down([holder], reboot=False)))
+                with self.watched(self.down([node], reboot=disk == "old_disk_and_reboot")):
+                    self.swap_disk(node)
+            time.sleep(3)
+            yield
+
+    def copy_disk(self, node: int) -> None:
+        data = self.victims.nodes[node].data
+        with self.paused([node]):
+            time.sleep(0.1)
+            shutil.copytree(data, data.with_suffix(".copy"))
+
+    def swap_disk(self, node: int) -> None:
+        """For the copy if there is one, else for an empty disk."""
+        data = self.victims.nodes[node].data
+        shutil.rmtree(data)
+        self.unvouched.add(node)
+        if data.with_suffix(".copy").exists():
+            data.with_suffix(".copy").rename(data)
+        else:
+            self.flipped = None
 
     def flip_bit(self, files: list[Path]) -> str:
         """Flips one bit, outside of padding, in each of up to three of the files."""

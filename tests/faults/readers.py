@@ -41,10 +41,11 @@ class Reader(Actor):
         return self.attempt(self.node, statement, self.random.choice([1, 1, 1, 15]))
 
     def read_meter(self) -> None:
-        self.read_table("meter", self.random.randrange(METERS), *self.period(20_000))
+        meter = self.random.choice([0, self.random.randrange(METERS), self.random.randrange(METERS)])
+        self.read_table("meter", meter, *self.period(20_000 if meter else 1300))
 
     def read_site(self) -> None:
-        self.read_table("site", self.random.randrange(SITES), *self.period(2500))
+        self.read_table("site", self.random.randrange(SITES), *self.period(1500))
 
     def read_table(self, column: str, value: int, since: int, until: int) -> None:
         start = time.time()

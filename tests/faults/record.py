@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable, Iterable
 
 from .actor import Run, now_ms
-from .feeds import Feed, FrailFeed, SqlFeed, UntidyFeed
+from .feeds import DenseFeed, Feed, FrailFeed, SqlFeed, UntidyFeed
 from .history import Breakdown, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
 from .readers import Reader, Sleeper, Subscriber, record_of
@@ -25,7 +25,8 @@ class Clients:
         self._caller = Caller(run, "main")
         nodes = range(len(run.client.addresses))
         feeds = [kind(run, name, run.rate // 5) for kind, name in [
-            (Feed, "north"), (Feed, "south"), (SqlFeed, "sql"), (UntidyFeed, "untidy"), (FrailFeed, "frail")]]
+            (Feed, "north"), (Feed, "south"), (SqlFeed, "sql"), (UntidyFeed, "untidy"), (FrailFeed, "frail"),
+            (DenseFeed, "dense")]]
         self._patiently(lambda: self._create(feeds))
         self._load = self._start([*feeds, ViewMaker(run, "views"), Restater(run, "restater"),
                                   Sealer(run, "sealer"), *(Reader(run, f"reader_{n}", n) for n in nodes)])

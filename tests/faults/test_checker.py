@@ -87,6 +87,7 @@ def test_an_honest_history_passes() -> None:
     ("3: a final comes within 5 s", change("next_final", at=107.2)),
     ("4: nothing turns final", add(Outage(101.7, 103, "some"))),
     ("4: writes are refused", add(Outage(101.7, 102.2, "all"))),
+    ("4: a refusal comes in time", add(Refusal(101, 112, 0, "SELECT", 503, "57P03"))),
     ("4: no read is answered", add(Outage(101.45, 101.7, "some"))),
     ("5: a read sees what was acknowledged", change("read", records=[A])),
     ("5: a read sees only what stays stored", change("read", records=[A, B, B])),
