@@ -93,8 +93,20 @@ void Scheduler::start_flushes() {
   }
 }
 
+// The smallest merge goes first, since it removes as many components as a large one. Merges yield to all
+// other work until some tree is a whole merge behind. From then until none is due, they take turns with
+// scans.
 void Scheduler::start_merges() {
-  while (!merges_held_ && merges_running_ < std::max<size_t>(1, runtime_.worker_count() / 2)) {
+  size_t most_due = 0;
+  for (Member* member : members_) most_due = std::max(most_due, member->merges_due());
+  const MergePolicy policy = storage_->tuning.merge_policy;
+  behind_ = policy == MergePolicy::kBacklogDriven && most_due > (behind_ ? 0 : 1);
+  runtime_.metrics()["lsm_merges_behind"] = behind_;
+  const size_t workers = runtime_.worker_count();
+  const size_t merges_max = policy == MergePolicy::kFair ? members_.size()
+                            : behind_                    ? 4 * workers
+                                                         : (workers + 1) / 2;
+  while (!merges_held_ && merges_running_ < merges_max) {
     Member* smallest = nullptr;
     uint64_t smallest_bytes = spare_disk_bytes();
     for (Member* member : members_) {

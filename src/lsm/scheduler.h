@@ -38,12 +38,16 @@ class Scheduler {
     // What flushing could free. Zero while it cannot start.
     virtual size_t flushable_bytes() const = 0;
     virtual void flush(Turn turn, bool to_free_memory) = 0;
+    // How many merges are due, a running one included.
+    virtual size_t merges_due() = 0;
     // The size of the smallest merge that could start, or zero.
     virtual uint64_t next_merge_bytes() = 0;
     virtual void merge(Turn turn) = 0;
   };
 
   const std::shared_ptr<Storage>& storage() const { return storage_; }
+  // For the next step of a merge.
+  Priority merge_priority() const { return behind_ ? Priority::kScan : Priority::kMerge; }
   // How much may be written before the old is deleted.
   uint64_t spare_disk_bytes() const { return free_disk_bytes_ / 2; }
   // Until the returned handle is destroyed.
@@ -69,6 +73,7 @@ class Scheduler {
   size_t flushes_running_ = 0;
   size_t merges_running_ = 0;
   bool merges_held_ = false;
+  bool behind_ = false;
   Timer poke_;
   Timer tick_;
 };

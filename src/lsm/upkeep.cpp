@@ -201,6 +201,8 @@ const std::vector<Components>& Upkeep::due_merges() {
   return due_merges_;
 }
 
+size_t Upkeep::merges_due() { return pauses_ > 0 || leader_merges_ ? 0 : due_merges().size(); }
+
 uint64_t Upkeep::merge_backlog_bytes() {
   if (leader_merges_) return 0;
   uint64_t bytes = 0;
@@ -244,9 +246,10 @@ Task<> Upkeep::run_merge(Components inputs) {
   Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
   auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
                                      contents_.memory().shape(), edit.cutoff);
-  while (co_await offload(runtime_, Priority::kMerge, [job] { return job->step(); })) {
+  while (co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); })) {
   }
-  if (ComponentPtr output = co_await offload(runtime_, Priority::kMerge, [job] { return job->finish(); }))
+  if (ComponentPtr output =
+          co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); }))
     edit.added.push_back(std::move(output));
   co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];

@@ -28,6 +28,7 @@ class Upkeep final : public Scheduler::Member {
   bool flush_due() override;
   size_t flushable_bytes() const override;
   void flush(Scheduler::Turn turn, bool to_free_memory) override;
+  size_t merges_due() override;
   uint64_t next_merge_bytes() override;
   void merge(Scheduler::Turn turn) override;
 
