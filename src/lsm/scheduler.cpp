@@ -10,6 +10,8 @@ namespace millrace::lsm {
 namespace {
 
 constexpr Duration kTick = 500ms;
+constexpr size_t kMergeBytes =
+    32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 
 }  // namespace
 
@@ -78,7 +80,7 @@ Scheduler::Turn Scheduler::take_turn(size_t& running) {
   });
 }
 
-// A flush spends much of its time in syncs, so one more runs than there are workers to keep busy.
+// Flushes leave about half of the workers to panes, whose finals are waited for.
 void Scheduler::start_flushes() {
   const size_t flushes_max = runtime_.worker_count() / 2 + 1;
   for (size_t asked = 0; asked < members_.size() && flushes_running_ < flushes_max; ++asked) {
@@ -99,13 +101,12 @@ void Scheduler::start_flushes() {
 void Scheduler::start_merges() {
   size_t most_due = 0;
   for (Member* member : members_) most_due = std::max(most_due, member->merges_due());
-  const MergePolicy policy = storage_->tuning.merge_policy;
-  behind_ = policy == MergePolicy::kBacklogDriven && most_due > (behind_ ? 0 : 1);
+
+  behind_ = most_due > (behind_ ? 0 : 1);
   runtime_.metrics()["lsm_merges_behind"] = behind_;
   const size_t workers = runtime_.worker_count();
-  const size_t merges_max = policy == MergePolicy::kFair ? members_.size()
-                            : behind_                    ? 4 * workers
-                                                         : (workers + 1) / 2;
+  const size_t affordable = runtime_.memory().limit_bytes() / 16 / kMergeBytes + 1;
+  const size_t merges_max = std::min(behind_ ? 4 * workers : (workers + 1) / 2, affordable);
   while (!merges_held_ && merges_running_ < merges_max) {
     Member* smallest = nullptr;
     uint64_t smallest_bytes = spare_disk_bytes();

@@ -9,12 +9,6 @@ namespace millrace::lsm {
 
 inline constexpr Duration kSliceWidth = 10s;
 
-enum class MergePolicy : uint8_t {
-  kGreedy,         // The smallest merge first, a few at a time, behind all other work.
-  kFair,           // Every tree's next merge at once, taking steps in turn.
-  kBacklogDriven,  // Greedy, but with more turns and a place among the scans once a tree falls behind.
-};
-
 // The defaults suit real tables. Tests shrink them to reach every path with few rows.
 struct Tuning {
   size_t slice_rows_min = 8192;            // A period of event time gets its own slice from this many rows.
@@ -26,8 +20,6 @@ struct Tuning {
   size_t settled_rows_min = 4 << 20;       // A merged component this large is not merged again.
   size_t fresh_file_bytes_max = 16 << 20;  // A flush up to this size is also kept in memory for a while.
   uint64_t free_bytes_min = 256 << 20;     // With less free disk than this, there is no room.
-
-  MergePolicy merge_policy = MergePolicy::kBacklogDriven;
 
   static Tuning tiny() { return {8, 64, 8, 16, 3, 4, 1024, 1500, 0}; }
 };
