@@ -18,7 +18,7 @@ BATCH_SECONDS_MAX = 600
 # A run of this many seeds must reach each of these, or it has stopped testing what it is meant to.
 COVERAGE_SEEDS = 1000
 RARE_PATHS = """
-    ambushes catalog_copies_damaged_total catalog_moves_finished_total log_damaged_total
+    ambushes catalog_copies_damaged_total catalog_moves_finished_total disks_wiped_in_turn log_damaged_total
     log_entries_damaged_total log_entries_moved_total log_starts_behind_witness_total lsm_adoptions_total
     lsm_damage_found_total lsm_expired_components_total lsm_failed_writes_total lsm_merges_total
     query_attempts_failed_total raft_handovers_total raft_log_truncations_total raft_membership_changes_total

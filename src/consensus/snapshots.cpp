@@ -127,12 +127,11 @@ Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::functi
 
 std::optional<ReceivedSnapshot> Snapshots::complete(GroupId group, const Offer& offer,
                                                     const StateMachine& machine) {
-  ReceivedSnapshot received{offer.index, offer.meta, staging_directory(group)};
+  ReceivedSnapshot received{offer.index, offer.meta};
   for (const auto& [name, size] : offer.files) {
     const bool staged = staged_[group].sizes.contains(name);
     if (!staged && !machine.holds(name)) return std::nullopt;
     runtime_.metrics()["raft_snapshot_files_held_total"] += staged ? 0 : 1;
-    received.names.push_back(name);
     received.paths.push_back(staged ? fmt::format("{}/{}", staging_directory(group), name) : "");
   }
   return received;

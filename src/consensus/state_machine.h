@@ -28,9 +28,7 @@ struct Snapshot {
 struct ReceivedSnapshot {
   LogIndex index = 0;
   Bytes meta;
-  std::string directory;
-  std::vector<std::string> names;
-  std::vector<std::string> paths;  // One for each name. Empty for a file that the machine holds().
+  std::vector<std::string> paths;  // In the order of Snapshot::files. Empty for one that the machine holds().
 };
 
 // Called on the loop, and never from inside a call to the Group or the Host. It may call the Group.

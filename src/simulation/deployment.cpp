@@ -81,7 +81,8 @@ std::string Deployment::trouble() const {
       text += fmt::format("\n  n{} is down: {}", index, machine(index).halt_reason());
       continue;
     }
-    if (!running->ready()) text += fmt::format("\n  n{} is not ready", index);
+    if (!running->ready() || !running->catalog.has_synced())
+      text += fmt::format("\n  n{} is not ready", index);
     for (const consensus::GroupId id : running->groups.groups()) {
       const consensus::Group* group = running->groups.find(id);
       if (group == nullptr) continue;

@@ -64,9 +64,24 @@ void Faults::tick() {
     stage_.nodes.start(node);
     stage_.sound_since[node] = now;
   }
-  if (stage_.healed || now < next_at_) return;
+  if (stage_.healed) return;
+  choose_another_bad_disk();
+  if (now < next_at_) return;
   next_at_ = now + stage_.random.between(0s, 2 * stage_.scenario.fault_gap);
   stage_.random.chance(0.25) ? lay_ambush() : strike(aim());
+}
+
+// As an operator might replace disks one after another, the moment that the cluster says that it is whole.
+void Faults::choose_another_bad_disk() {
+  if (stage_.scenario.mild || has_flipped_bits_ || !endings_.empty() || !stage_.nodes.trouble().empty())
+    return;
+  const bool was_wiped = std::exchange(just_wiped_, false);
+  if (!was_wiped && !stage_.random.chance(0.1)) return;
+  bad_disk_ = other_than(bad_disk_);
+  copy_disk(bad_disk_);
+  if (!was_wiped) return;
+  ++stage_.counters["disks_wiped_in_turn"];
+  wipe_disk(bad_disk_);
 }
 
 void Faults::heal() {
@@ -249,6 +264,7 @@ void Faults::fail_reads(size_t /*node*/) {
 }
 
 void Faults::flip_bit(size_t /*node*/) {
+  has_flipped_bits_ = true;
   for (size_t flips = 1 + stage_.random.below(4); flips > 0; --flips) {
     spdlog::warn("a bit flips in n{}'s {}", bad_disk_, machine(bad_disk_).flip_bit().value_or("nothing"));
   }
@@ -256,6 +272,8 @@ void Faults::flip_bit(size_t /*node*/) {
 }
 
 void Faults::wipe_disk(size_t /*node*/) {
+  spdlog::warn("n{}'s disk is wiped", bad_disk_);
+  just_wiped_ = stage_.random.chance(0.7);
   machine(bad_disk_).wipe_disk();
   afflict(bad_disk_);
 }

@@ -34,6 +34,7 @@ class Faults {
   void strike(size_t node);
   void on_cue(Stage::Cue cue);
   void lay_ambush();
+  void choose_another_bad_disk();
   // Marks the node as faulty, and schedules the end of the fault.
   void afflict(size_t node, Callback undo = [] {}, std::optional<Duration> length = {});
   size_t other_than(size_t node);
@@ -73,9 +74,10 @@ class Faults {
   std::vector<size_t> afflictions_;
   std::multiset<std::pair<size_t, size_t>> cuts_;
   sim::Volume copy_;
-  // The promises cover one bad disk and one wrong clock, and a flipped bit may lie unnoticed for the whole
-  // run.
-  const size_t bad_disk_;
+  // The promises cover one bad disk at a time, and one wrong clock.
+  size_t bad_disk_;
+  bool just_wiped_ = false;
+  bool has_flipped_bits_ = false;  // They may lie unnoticed for the whole run.
   const size_t bad_clock_;
 };
 

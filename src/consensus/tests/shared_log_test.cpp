@@ -1,0 +1,143 @@
+#include "consensus/log/shared_log.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace millrace::consensus {
+namespace {
+
+constexpr GroupId kFirst{1, 0};
+constexpr GroupId kSecond{1, 1};
+
+class SharedLogTest : public testing::Test {
+ protected:
+  SharedLogTest() {
+    restart();
+    for (const GroupId id : {kFirst, kSecond}) log->group(id).set_ballot({1, "", Standing::kTrusted});
+    sync();
+  }
+
+  void restart() {
+    machine.start();
+    log = &machine.emplace<SharedLog>(machine.runtime(), 16 << 10, [](GroupId) {});
+  }
+
+  void sync() {
+    for (const GroupId id : {kFirst, kSecond}) log->note_change(id);
+    log->write();
+    world.run_for(100ms);
+  }
+
+  void append(GroupId id, std::string_view data, Term term = 1) {
+    log->group(id).append({term, Entry::Kind::kCommand, Bytes::copy_of(data)});
+  }
+
+  std::string read(GroupId id) {
+    const GroupLog& group = log->group(id);
+    std::string all;
+    for (const Entry& entry :
+         world.run(log->load(id, group.base().last.index + 1, group.last_index())).entries) {
+      all += entry.data.view();
+    }
+    return all;
+  }
+
+  void damage(std::string_view text) {
+    for (const auto& [path, inode] : machine.volume().files()) {
+      if (const size_t at = inode->bytes().find(text); at != std::string::npos) inode->flip_bit(at * 8);
+    }
+  }
+
+  Standing standing(GroupId id) { return log->group(id).ballot().standing; }
+
+  sim::World world;
+  sim::Machine& machine = world.add_node("a:1");
+  SharedLog* log = nullptr;
+};
+
+TEST_F(SharedLogTest, ALaterEntryVoidsThoseFromItsIndexOn) {
+  for (const char* data : {"a", "b", "c"}) append(kFirst, data);
+  sync();
+  log->group(kFirst).truncate_from(2);
+  append(kFirst, "x");
+  sync();
+  restart();
+  EXPECT_EQ(read(kFirst), "ax");
+  EXPECT_EQ(standing(kFirst), Standing::kTrusted);
+}
+
+TEST_F(SharedLogTest, MoreThanOneFrameHoldsIsWrittenInSeveral) {
+  const std::string large(5 << 20, 'x');
+  for (int i = 0; i < 3; ++i) append(kFirst, large);
+  append(kSecond, "small");
+  sync();
+  restart();
+  EXPECT_EQ(read(kFirst).size(), 3 * large.size());
+  EXPECT_EQ(read(kSecond), "small");
+}
+
+TEST_F(SharedLogTest, ATornWriteIsNotDamage) {
+  append(kFirst, "kept");
+  sync();
+  const Bytes witness = *machine.runtime().disk().read_witness();
+  append(kFirst, "torn");
+  sync();
+  machine.runtime().disk().write_witness(witness.view());
+  damage("torn");
+  for (int starts = 0; starts < 2; ++starts) {
+    restart();
+    EXPECT_EQ(read(kFirst), "kept");
+    EXPECT_EQ(standing(kFirst), Standing::kTrusted);
+  }
+}
+
+TEST_F(SharedLogTest, DamageCostsOnlyTheEntriesThatDependOnItAndIsReportedOnce) {
+  for (const auto& [id, data] :
+       {std::pair{kFirst, "one"}, {kFirst, "two"}, {kSecond, "other"}, {kFirst, "three"}}) {
+    append(id, data);
+    sync();
+  }
+  damage("two");
+  restart();
+  EXPECT_EQ(machine.runtime().metrics()["log_damaged_total"], 1);
+  EXPECT_EQ(read(kFirst), "one");
+  EXPECT_EQ(read(kSecond), "other");
+  EXPECT_EQ(standing(kSecond), Standing::kRecovering);
+  restart();
+  EXPECT_EQ(machine.runtime().metrics()["log_damaged_total"], 0);
+}
+
+TEST_F(SharedLogTest, ReleasingASegmentMovesWhatIsLiveAndReusesTheFile) {
+  append(kSecond, "idle");
+  for (int round = 0; round < 40; ++round) {
+    append(kFirst, "busy");
+    sync();
+    GroupLog& busy = log->group(kFirst);
+    busy.commit_through(busy.last_index());
+    busy.compact_through(busy.last_index() - 1);
+    if (log->oldest_segment() != nullptr) EXPECT_FALSE(world.run(log->release_oldest_segment()));
+  }
+  EXPECT_LE(machine.volume().list(kLogDirectory).size(), 3);
+  restart();
+  EXPECT_EQ(log->group(kFirst).last_index(), 40);
+  EXPECT_EQ(read(kSecond), "idle");
+  EXPECT_EQ(standing(kSecond), Standing::kTrusted);
+}
+
+TEST_F(SharedLogTest, ANewerFormatIsRefused) {
+  const auto& inode = machine.volume().files().begin()->second;
+  auto header = Reader(Bytes::copy_of(inode->bytes())).get<FrameHeader>();
+  ++header.version;
+  header.checksum = checksum(to_bytes(header).view().substr(sizeof header.checksum));
+  inode->write(0, to_bytes(header).view());
+  try {
+    restart();
+    ADD_FAILURE() << "it was opened";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.message(), "the log has format 2, and this release reads up to 1");
+  }
+}
+
+}  // namespace
+}  // namespace millrace::consensus
