@@ -37,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--millrace", type=Path, default=HERE.parent / "build/release/bin/millrace")
     parser.add_argument("--duckdb", type=Path, default=Path("duckdb"), help="its command-line program")
     parser.add_argument("--work", type=Path, required=True, help="keeps the records for later runs")
-    parser.add_argument("--meters", type=int, default=5000, help="each has 30,240 records")
+    parser.add_argument("--meters", type=int, default=3000, help="each reports every 20 s")
+    parser.add_argument("--seconds", type=int, default=7 * 86400, help="of event time, up to a week")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--only", default="", help="a pattern for the names of queries")
     parser.add_argument("--base-port", type=int, default=27400)
@@ -105,7 +106,7 @@ def run_duckdb(options: argparse.Namespace, query: str, times: int) -> list[Run]
 
 def load(options: argparse.Namespace, millrace: Millrace) -> None:
     generate = [options.millrace, "gen", "--seed", "1", "--clean", "--meters", str(options.meters),
-                "--from", "2026-01-01T00:00:00Z", "--seconds", str(7 * 86400)]
+                "--from", "2026-01-01T00:00:00Z", "--seconds", str(options.seconds)]
     table = subprocess.check_output([options.millrace, "gen", "--format", "sql", "--queries", "0"], text=True)
     columns = table[table.index("("):table.index(", PRIMARY KEY")].replace("timestamptz", "timestamp") + ")"
     into_duckdb = f"""{DUCKDB_SETUP} CREATE TEMP TABLE arrived {columns};

@@ -7,6 +7,7 @@
 #include "column/builder.h"
 #include "column/decimals.h"
 #include "column/flags.h"
+#include "column/json_fields.h"
 
 namespace millrace {
 namespace {
@@ -142,6 +143,39 @@ Buffer decode_slots(Type type, size_t rows, Reader& in) {
   }
 }
 
+// The number of fields that are kept apart; each one's key and values, both with their size; then the rest.
+void encode_jsonb(const Column& column, Effort effort, Buffer& out) {
+  const std::optional<JsonFields> fields =
+      effort == Effort::kThorough ? JsonFields::split(column) : std::nullopt;
+  out.put(static_cast<uint8_t>(fields ? fields->keys.size() : 0));
+  for (size_t i = 0; fields && i < fields->keys.size(); ++i) {
+    Buffer values;
+    encode_strings(fields->values[i], effort, values);
+    encode(out, fields->keys[i]);
+    encode(out, values.view());
+  }
+  encode_strings(fields ? fields->rest : column, effort, out);
+}
+
+Column decode_plain(Type type, size_t rows, Reader& in) {
+  const Buffer values = decode_slots(type, rows, in);
+  if (type.layout() != Layout::kString) return {type, values.share()};
+  return {type, values.share(), {}, decode_entries(elements<uint32_t>(values), in)};
+}
+
+Column decode_jsonb(Type type, size_t rows, Reader& in, std::string_view wanted) {
+  std::vector<Reader> stored;
+  for (auto left = in.get<uint8_t>(); left > 0; --left) {
+    const auto key = decode<Bytes>(in);
+    Reader& values = stored.emplace_back(decode<Bytes>(in));
+    if (!wanted.empty() && key.view() == wanted)
+      return objects_with(wanted, decode_plain(type, rows, values));
+  }
+  JsonFields fields{.rest = decode_plain(type, rows, in)};
+  for (Reader& values : stored) fields.values.push_back(decode_plain(type, rows, values));
+  return stored.empty() ? std::move(fields.rest) : fields.join();
+}
+
 }  // namespace
 
 void encode_values(const Column& column, Effort effort, Buffer& out) {
@@ -168,24 +202,23 @@ void encode_values(const Column& column, Effort effort, Buffer& out) {
     case Layout::kDouble:
       return encode_doubles(filled.as<double>(), column.type.id == TypeId::kReal, effort, out);
     case Layout::kString:
-      return encode_strings(without_unused_strings(filled), effort, out);
+      return (column.type.id == TypeId::kJsonb ? encode_jsonb : encode_strings)(
+          without_unused_strings(filled), effort, out);
   }
 }
 
-Column decode_values(Type type, size_t rows, Reader& in) {
-  Column column{type};
-  if (rows == 0) return column;
+Column decode_values(Type type, size_t rows, Reader& in, std::string_view field) {
+  if (rows == 0) return {type};
   const Buffer nulls = decode_row_numbers(rows, in);
-  const Buffer values = decode_slots(type, rows, in);
-  if (type.layout() == Layout::kString) column.strings = decode_entries(elements<uint32_t>(values), in);
-  column.values = values.share();
+  Column column =
+      type.id == TypeId::kJsonb ? decode_jsonb(type, rows, in, field) : decode_plain(type, rows, in);
   if (nulls.empty()) return column;
 
   Buffer flags;
   char* is_null = flags.extend(rows);
   std::memset(is_null, 0, rows);
   with_slot_type(type.layout(), [&]<class T>(T) {
-    T* slots = elements<T>(values).data();
+    T* slots = const_cast<T*>(column.as<T>().data());  // Just decoded, so nobody else has them.
     for (const uint32_t row : elements<uint32_t>(nulls)) {
       is_null[row] = 1;
       slots[row] = 0;

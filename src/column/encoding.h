@@ -10,6 +10,8 @@ namespace millrace {
 void encode_values(const Column& column, Effort effort, Buffer& out);
 
 // Throws kDamaged. Whatever the bytes, what it returns is safe to read.
-Column decode_values(Type type, size_t rows, Reader& in);
+// Given a `field`, which is a key written as a JSON string, jsonb may come back as objects with no other
+// field.
+Column decode_values(Type type, size_t rows, Reader& in, std::string_view field = {});
 
 }  // namespace millrace

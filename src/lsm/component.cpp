@@ -118,15 +118,15 @@ std::shared_ptr<const Index> ComponentReader::page(const Index& root, size_t ent
   return index_at(root.locations[entry]);
 }
 
-Column ComponentReader::decode_column(const Bytes& bytes, const Index& page, size_t block,
-                                      uint32_t column) const {
+Column ComponentReader::decode_column(const Bytes& bytes, const Index& page, size_t block, uint32_t column,
+                                      std::string_view field) const {
   return checked(bytes, location_of(page, block, column), [&](Reader& in) {
-    return decode_values(page.zones.columns[column].type, page.rows[block], in);
+    return decode_values(page.zones.columns[column].type, page.rows[block], in, field);
   });
 }
 
 Batch ComponentReader::read(const Index& page, size_t block, std::span<const uint32_t> columns,
-                            std::span<const Type> types) {
+                            std::span<const Type> types, const decltype(ScanSpec::fields)& fields) {
   const size_t stored_columns = page.zones.columns.size();
   std::vector<std::pair<uint32_t, size_t>> wanted;  // In file order, each with its place in the result.
   wanted.reserve(columns.size());
@@ -152,8 +152,10 @@ Batch ComponentReader::read(const Index& page, size_t block, std::span<const uin
       }
       span = read_bytes(span_offset, end - span_offset, kReadAheadBytes);
     }
+    const auto field = fields.find(place);
     batch.columns[place] =
-        decode_column(span.slice(location.offset - span_offset, location.size), page, block, column);
+        decode_column(span.slice(location.offset - span_offset, location.size), page, block, column,
+                      field == fields.end() ? std::string_view() : field->second);
   }
   return batch;
 }

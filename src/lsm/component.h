@@ -48,7 +48,8 @@ class ComponentReader {
   std::shared_ptr<const Index> page(const Index& root, size_t entry);
 
   // Some columns of a block. `types` are the tree's, which may have grown since.
-  Batch read(const Index& page, size_t block, std::span<const uint32_t> columns, std::span<const Type> types);
+  Batch read(const Index& page, size_t block, std::span<const uint32_t> columns, std::span<const Type> types,
+             const decltype(ScanSpec::fields)& fields = {});
   // One stored column of a block, through the cache.
   std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
 
@@ -56,7 +57,8 @@ class ComponentReader {
   Bytes read_bytes(uint64_t offset, size_t size, size_t ahead_bytes = 0);
   template <class Decode>
   auto checked(const Bytes& bytes, Location location, Decode decode) const;
-  Column decode_column(const Bytes& bytes, const Index& page, size_t block, uint32_t column) const;
+  Column decode_column(const Bytes& bytes, const Index& page, size_t block, uint32_t column,
+                       std::string_view field = {}) const;
   std::shared_ptr<const Index> index_at(Location location);
 
   ComponentPtr component_;

@@ -101,11 +101,11 @@ class ComponentCursor final : public Cursor {
   Batch read_block() {
     const Shape& shape = scan_->shape;
     if (covers(extent_, page_->extent(block_, shape.time)))
-      return reader_->read(*page_, block_, spec().columns, shape.types);
+      return reader_->read(*page_, block_, spec().columns, shape.types, spec().fields);
     std::vector<uint32_t> columns = spec().columns;
     const size_t time_at = std::ranges::find(columns, shape.time) - columns.begin();
     if (time_at == columns.size()) columns.push_back(shape.time);
-    Batch batch = reader_->read(*page_, block_, columns, shape.types);
+    Batch batch = reader_->read(*page_, block_, columns, shape.types, spec().fields);
     const Rows selected = rows_within(batch.columns[time_at], extent_);
     batch.columns.resize(spec().columns.size());
     return batch.take(selected);

@@ -1,6 +1,7 @@
 // Reading a tree, away from the event loop.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -28,6 +29,10 @@ struct ScanSpec {
   std::vector<Bound> bounds;
   // Exact: only rows that were logged after this position. See Snapshot::can_scan_after.
   std::optional<Position> after;
+  // Hints, by place in `columns`: of this jsonb only the top-level field with this key, written as a JSON
+  // string, is of interest. Other fields may be left out, and a value that is no object may become an empty
+  // one.
+  std::map<uint32_t, std::string> fields;
 };
 
 // Reads one part of a snapshot, which it keeps alive. Use it on one thread at a time.

@@ -11,7 +11,7 @@ COMPARISONS = ["=", "<>", "<", "<=", ">", ">="]
 
 # In these templates, {kind} is any expression of that kind.
 FUNCTIONS = {
-    "int": ["({int} % 5 + {int} % 7)", "({int} / 2)", "({int} % 3 * {int} % 4)", "length({text})",
+    "int": ["({int} % 5 + {int} % 7)", "({int} / 2)", "({int} % 3 * ({int} % 4))", "length({text})",
             "({int} % 100 / nullif({int}, 0))", "({bool})::int", "strpos({text}, {text})",
             "extract(hour FROM {ts})::int", "abs({int} % 9)"],
     "big": ["({int}::bigint * {int})", "({big} % 1000 - {int})", "({big} / 3)", "({big} % 10)",

@@ -226,6 +226,7 @@ Fragment split_off_fragment(Plan& plan, const std::function<bool(const Join&)>& 
                     .partitions = scan.table->partition_ids()};
   if (!scan.aside) narrow_scan(plan, scan, fragment);
   fragment.scan.columns = scan.columns;
+  fragment.scan.fields = scan.fields;
   fragment.scan_types = types_of(plan.source_columns);
 
   Lineage lineage(scan);

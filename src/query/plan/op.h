@@ -174,6 +174,10 @@ using ExprVisitor = std::function<void(Expr&)>;
 void for_each_expr(Op& op, const ExprVisitor& visit);
 void for_each_expr(expr::State& state, const ExprVisitor& visit);
 
+inline bool makes_new_columns(const Op& op) {
+  return std::holds_alternative<Project>(op) || std::holds_alternative<Aggregate>(op);
+}
+
 std::vector<Type> types_after(const Op& op, std::vector<Type> input);
 std::vector<Type> types_of_values(std::span<const Expr> values);
 

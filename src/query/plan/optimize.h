@@ -14,6 +14,8 @@ void push_down_filters(Plan& plan);
 void aggregate_panes_first(Plan& plan);
 // Tells each sort how many rows a later LIMIT needs.
 void push_down_limits(Plan& plan);
+// Has a scan read the fields that are picked from a jsonb column as columns of their own.
+void scan_fields_apart(Plan& plan);
 // Drops the columns that nothing reads.
 void prune_columns(Plan& plan);
 
@@ -25,6 +27,7 @@ inline void optimize(Plan& plan) {
   push_down_filters(plan);
   aggregate_panes_first(plan);
   push_down_limits(plan);
+  scan_fields_apart(plan);
   prune_columns(plan);
 }
 

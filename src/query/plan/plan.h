@@ -12,7 +12,8 @@ struct Run;
 struct TableScan {
   partition::TablePtr table;
   std::vector<uint32_t> columns;
-  bool aside = false;  // Reads the records that were set aside instead.
+  bool aside = false;                      // Reads the records that were set aside instead.
+  std::map<uint32_t, std::string> fields;  // As in lsm::ScanSpec.
 };
 
 struct ViewScan {

@@ -8,10 +8,6 @@ namespace {
 
 using Needed = std::set<uint32_t>;
 
-bool makes_new_columns(const Op& op) {
-  return std::holds_alternative<Project>(op) || std::holds_alternative<Aggregate>(op);
-}
-
 // Whether an operator copies every column that it is given.
 bool copies_rows(const Op& op) {
   return !makes_new_columns(op) && !std::holds_alternative<Filter>(op) && !std::holds_alternative<Limit>(op);
@@ -88,16 +84,21 @@ class Rebuilder {
   bool narrow_source(const Needed& needed) {
     if (auto* scan = std::get_if<TableScan>(&plan_.source)) {
       std::vector<uint32_t> columns;
-      for (const uint32_t index : needed) columns.push_back(scan->columns[index]);
+      std::map<uint32_t, std::string> fields;
+      for (const uint32_t index : needed) {
+        if (scan->fields.contains(index)) fields[columns.size()] = scan->fields[index];
+        columns.push_back(scan->columns[index]);
+      }
+      scan->fields = std::move(fields);
       scan->columns = std::move(columns);
     } else if (const auto* append = std::get_if<Append>(&plan_.source)) {
       for (const Subplan& input : append->inputs) input->add(selection(*input, needed));
     } else {
       return false;
     }
-    Schema fields;
-    for (const uint32_t index : needed) fields.push_back(plan_.source_columns[index]);
-    plan_.source_columns = std::move(fields);
+    Schema kept;
+    for (const uint32_t index : needed) kept.push_back(plan_.source_columns[index]);
+    plan_.source_columns = std::move(kept);
     return true;
   }
 

@@ -74,6 +74,26 @@ TEST(Distribution, AReadOnAnotherNodeSeesWhatWasAcknowledged) {
   }
 }
 
+TEST(Distribution, FieldsOfJsonbReadTheSameFromMemoryAndFromDisk) {
+  SqlCluster cluster;
+  cluster.tuning.block_rows = 256;
+  for (size_t node = 0; node < 3; ++node) cluster.restart(node);
+  cluster.sql(
+      "CREATE TABLE t (id int, ts timestamptz, extra jsonb, PRIMARY KEY (id, ts)) WITH (event_time = ts, "
+      "partitions = 1)");
+  cluster.sql(
+      R"(INSERT INTO t SELECT i, '2025-12-01', ('{"n": ' || i || ', "k": {"é": ' || i % 3 || '}, "r' || i || '": 1}')::jsonb
+                 FROM generate_series(1, 900) i)");
+  const std::string query =
+      R"(SELECT extra -> 'k' ->> 'é', sum((extra ->> 'n')::int), count(extra -> 'r8'), max(extra::text), count(step)
+                               FROM t, generate_series(1, 1) step WHERE extra ->> 'n' <> '1' GROUP BY 1 ORDER BY 1 DESC LIMIT 1)";
+  const auto answer = ElementsAre(R"(2 | 135150 | 1 | {"k": {"é": 2}, "n": 98, "r98": 1} | 300)");
+  EXPECT_THAT(cluster.sql(query), answer);
+  cluster.world.run_for(60s);
+  ASSERT_THAT(cluster.sql("SELECT components > 0 FROM millrace.tables"), ElementsAre("t"));
+  EXPECT_THAT(cluster.sql(query), answer);
+}
+
 TEST(Distribution, ALargeResultStreamsWithinALittleMemory) {
   SqlCluster cluster;
   load(cluster, 1000);

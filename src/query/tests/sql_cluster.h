@@ -60,8 +60,7 @@ class SqlCluster {
   Node& operator[](size_t node) { return *nodes_[node]; }
 
   void restart(size_t node) {
-    const node::Options options{.catalog = {.join = {address(0), address(1), address(2)}},
-                                .trees = lsm::Tuning::tiny()};
+    const node::Options options{.catalog = {.join = {address(0), address(1), address(2)}}, .trees = tuning};
     machine(node).start();
     nodes_[node] = &machine(node).emplace<Node>(machine(node).runtime(), options);
   }
@@ -72,6 +71,7 @@ class SqlCluster {
   }
 
   sim::World world;
+  lsm::Tuning tuning = lsm::Tuning::tiny();
 
  private:
   std::vector<Node*> nodes_;
