@@ -50,18 +50,24 @@ class BitPacking {
   static constexpr size_t kLanes = kWordBytes / sizeof(U);
   static constexpr unsigned kBits = 8 * sizeof(U);
 
-  static size_t bytes(size_t count, unsigned width) {
-    return (steps(count) * width + kBits - 1) / kBits * kWordBytes;
-  }
+  // A step is one value in each lane.
+  static size_t steps(size_t count) { return (count + kLanes - 1) / kLanes; }
+  static size_t bytes_for(size_t lane_bits) { return (lane_bits + kBits - 1) / kBits * kWordBytes; }
+  static size_t bytes(size_t count, unsigned width) { return bytes_for(steps(count) * width); }
 
   // Writes the low `width` bits of each value less `base`. The width is not zero.
   static void pack(std::span<const U> values, U base, unsigned width, char* out) {
+    pack_varied(values, base, [width](size_t) { return width; }, out);
+  }
+
+  // Likewise, with `width_of(step)` bits in each step.
+  template <class WidthOf>
+  static void pack_varied(std::span<const U> values, U base, WidthOf width_of, char* out) {
     vectorized([=]() mutable {
-      const U mask = mask_of(width);
       Word word = 0;
       unsigned shift = 0;
-      const auto add = [&](const Word& next) {
-        const Word bits = (next - base) & mask;
+      const auto add = [&](const Word& next, unsigned width) {
+        const Word bits = (next - base) & mask_of(width);
         word |= bits << static_cast<U>(shift);
         std::memcpy(out, &word, kWordBytes);
         const bool full = shift + width >= kBits;
@@ -73,12 +79,12 @@ class BitPacking {
       Word next;
       for (; done + kLanes <= values.size(); done += kLanes) {
         std::memcpy(&next, &values[done], kWordBytes);
-        add(next);
+        add(next, width_of(done / kLanes));
       }
       if (done < values.size()) {
         next = base;
         std::memcpy(&next, &values[done], (values.size() - done) * sizeof(U));
-        add(next);
+        add(next, width_of(done / kLanes));
       }
       if (shift != 0) std::memcpy(out, &word, kWordBytes);
     });
@@ -86,17 +92,24 @@ class BitPacking {
 
   // May write up to a word past the end of `out`.
   static void unpack(const char* in, U base, unsigned width, std::span<U> out) {
+    if (width == 0) return vectorized([=] { fill(out.data(), out.size(), base); });
+    unpack_varied(in, base, [width](size_t) { return width; }, out);
+  }
+
+  template <class WidthOf>
+  static void unpack_varied(const char* in, U base, WidthOf width_of, std::span<U> out) {
     vectorized([=] {
-      if (width == 0) return fill(out.data(), out.size(), base);
-      const U mask = mask_of(width);
-      for (size_t step = 0, bit = 0; step < steps(out.size()); ++step, bit += width) {
+      for (size_t step = 0, bit = 0; step < steps(out.size()); ++step) {
+        const unsigned width = width_of(step);
         Word low;
         Word high;
         std::memcpy(&low, in + bit / kBits * kWordBytes, kWordBytes);
         std::memcpy(&high, in + (bit + width - 1) / kBits * kWordBytes, kWordBytes);
         const unsigned shift = bit % kBits;
-        const Word values =
-            ((low >> static_cast<U>(shift) | high << 1 << static_cast<U>(kBits - 1 - shift)) & mask) + base;
+        const Word values = ((low >> static_cast<U>(shift) | high << 1 << static_cast<U>(kBits - 1 - shift)) &
+                             mask_of(width)) +
+                            base;
+        bit += width;
         std::memcpy(out.data() + step * kLanes, &values, kWordBytes);
       }
     });
@@ -117,6 +130,13 @@ class BitPacking {
     return ((low >> shift | high << 1 << (kBits - 1 - shift)) & mask_of(width)) + base;
   }
 
+  // Those that are set in any value of one step.
+  static U any_bits(const U* values) {
+    Word word;
+    std::memcpy(&word, values, kWordBytes);
+    return __builtin_reduce_or(word);
+  }
+
   // Sets at least `count` values, and up to a word more.
   static void fill(U* out, size_t count, U value) {
     const Word word = value;
@@ -130,7 +150,6 @@ class BitPacking {
  private:
   using Word = U __attribute__((ext_vector_type(kLanes)));
 
-  static size_t steps(size_t count) { return (count + kLanes - 1) / kLanes; }
   static U mask_of(unsigned width) { return static_cast<U>(-1) >> (kBits - width); }
 };
 

@@ -12,10 +12,11 @@ namespace millrace {
 namespace {
 
 // These numbers are stored. An encoding holds arrays only in those of lower number, which bounds the nesting.
-enum class Encoding : uint8_t { kPlain, kPacked, kPatched, kSteps, kScaled, kRuns };
+enum class Encoding : uint8_t { kPlain, kPacked, kPatched, kVaried, kSteps, kScaled, kRuns };
 
 constexpr size_t kThoroughCountMin = 48;
 constexpr size_t kSamples = 64;
+constexpr double kPatchesOverheadBits = 512;
 constexpr double kRowNumberBits = 10;  // About what it takes to say where a run or an outlier is.
 
 template <class T>
@@ -54,11 +55,11 @@ void put_quickly(std::span<const T> values, Buffer& out) {
   if (!values.empty()) put_packed(values, frame_of(values), out);
 }
 
-// Where a sample suggests that most values lie: within `width` bits around `centre`.
+// Where a sample suggests that most values lie.
 template <class T>
 struct Cluster {
   T centre;
-  unsigned width;
+  Frame<T> offsets;       // From the centre.
   double bits_per_value;  // Outliers included.
 
   static Unsigned<T> zigzag(T offset) {
@@ -74,15 +75,20 @@ struct Cluster {
 
     unsigned widest = counts.size() - 1;
     while (counts[widest] == 0) --widest;
-    Cluster best{centre, widest, static_cast<double>(widest)};
+    unsigned best_width = widest;
+    double best_bits = widest;
     size_t outliers = 0;
     for (unsigned width = widest; width-- > 0 && outliers < kSamples / 4;) {
       outliers += counts[width + 1];
       // An outlier also costs time, so patching must save a whole bit.
       const double bits = width + 1 + outliers * (widest + kRowNumberBits) / kSamples;
-      if (bits < best.bits_per_value) best = {centre, width, bits};
+      if (bits < best_bits) std::tie(best_width, best_bits) = std::pair(width, bits);
     }
-    return best;
+    const auto offset_at = [&](size_t i) {
+      const T offset = minus(sample[i], centre);
+      return zigzag(offset) >> (best_width / 2) >> (best_width - best_width / 2) == 0 ? offset : 0;
+    };
+    return {centre, frame_of<T>(kSamples, offset_at), best_bits};
   }
 };
 
@@ -94,28 +100,79 @@ std::array<T, kSamples> sample_of(size_t count, ValueAt value_at) {
   return sample;
 }
 
+// A frame for most of some values, and what they would take with the rest stored apart.
 template <class T>
-void put_clustered(std::span<const T> values, Frame<T> whole, Cluster<T> cluster, Buffer& out) {
-  if (cluster.width + 1 >= whole.width()) return put_packed(values, whole, out);
-  // One more bit than the sample asks for takes in its unseen tails, and the frame is then drawn tight.
-  const T centre = cluster.centre;
-  const Unsigned<T> reach = cluster.width == 0 ? 0 : (Unsigned<T>{2} << cluster.width) - 1;
-  const auto is_outlier = [=](size_t i) { return Cluster<T>::zigzag(minus(values[i], centre)) > reach; };
-  const auto offsets =
-      frame_of<T>(values.size(), [=](size_t i) { return is_outlier(i) ? 0 : minus(values[i], centre); });
-  const Frame<T> inner{minus(centre, minus(T{0}, offsets.low)), minus(centre, minus(T{0}, offsets.high))};
-  const Rows outliers = rows_where(values.size(), is_outlier);
-  const double outlier_bits = outliers.size() * (whole.width() + kRowNumberBits) + 512;
-  if (values.size() * inner.width() + outlier_bits >= values.size() * whole.width()) {
-    return put_packed(values, whole, out);
+struct Patching {
+  Frame<T> frame;
+  size_t outliers;
+  double bits;
+
+  bool is_outlier(T value) const {
+    return static_cast<Unsigned<T>>(minus(value, frame.low)) >
+           static_cast<Unsigned<T>>(minus(frame.high, frame.low));
   }
 
-  std::vector<T> patches(outliers.size());
-  for (size_t i = 0; i < outliers.size(); ++i) patches[i] = values[outliers[i]];
-  out.put(Encoding::kPatched);
-  put_packed(values, inner, out);
-  encode_row_numbers(outliers, out);
-  put_quickly<T>(patches, out);
+  // Tries the width that the sample needs, and one more for the tails that it missed.
+  static Patching best(std::span<const T> values, Frame<T> whole, const Cluster<T>& cluster) {
+    using U = Unsigned<T>;
+    Patching best{whole, 0, 1.0 * values.size() * whole.width()};
+    const unsigned least = cluster.offsets.width();
+    for (unsigned width = least; width < std::min(least + 2, whole.width()); ++width) {
+      const U span = (U{1} << width) - 1;
+      const U slack = span - static_cast<U>(minus(cluster.offsets.high, cluster.offsets.low));
+      const U low = static_cast<U>(cluster.centre) + cluster.offsets.low - slack / 2;
+      Patching next{{static_cast<T>(low), static_cast<T>(low + span)}};
+      next.outliers = vectorized([=] {
+        U count = 0;
+        for (const T value : values) count += next.is_outlier(value);
+        return count;
+      });
+      next.bits =
+          values.size() * width + next.outliers * (whole.width() + kRowNumberBits) + kPatchesOverheadBits;
+      if (next.bits < best.bits) best = next;
+      if (next.outliers * (whole.width() + kRowNumberBits) < values.size()) break;
+    }
+    return best;
+  }
+
+  void put(std::span<const T> values, Buffer& out) const {
+    if (outliers == 0) return put_packed(values, frame, out);
+    const Rows rows = rows_where(values.size(), [*this, values](size_t i) { return is_outlier(values[i]); });
+    std::vector<T> patches(rows.size());
+    for (size_t i = 0; i < rows.size(); ++i) patches[i] = values[rows[i]];
+    out.put(Encoding::kPatched);
+    put_packed(values, frame, out);
+    encode_row_numbers(rows, out);
+    put_quickly<T>(patches, out);
+  }
+};
+
+// Gives each few values a width of their own, which suits calm and lively series that share a block. Does
+// nothing unless that takes fewer bits than `bits_max`.
+template <class T>
+bool try_varied(std::span<const T> values, T centre, double bits_max, Buffer& out) {
+  using U = Unsigned<T>;
+  using Packing = BitPacking<U>;
+  std::vector<int32_t> widths(Packing::steps(values.size()));
+  Buffer buffer;
+  U* offsets = buffer.extend<U>(widths.size() * Packing::kLanes);
+  const size_t lane_bits = vectorized([=, widths = std::span(widths)] {
+    for (size_t i = 0; i < values.size(); ++i) offsets[i] = Cluster<T>::zigzag(minus(values[i], centre));
+    Packing::fill(offsets + values.size(), 0, 0);
+    size_t sum = 0;
+    for (size_t step = 0; step < widths.size(); ++step)
+      sum += widths[step] = std::bit_width(Packing::any_bits(offsets + step * Packing::kLanes) | 1);
+    return sum;
+  });
+  if (lane_bits * Packing::kLanes + widths.size() * frame_of<int32_t>(widths).width() >= bits_max)
+    return false;
+  out.put(Encoding::kVaried);
+  out.put(centre);
+  put_quickly<int32_t>(widths, out);
+  Packing::pack_varied(
+      {offsets, values.size()}, 0, [at = widths.data()](size_t step) { return at[step]; },
+      out.extend(Packing::bytes_for(lane_bits)));
+  return true;
 }
 
 // A common factor, such as that of timestamps in whole milliseconds, is taken out of the offsets from `low`.
@@ -199,7 +256,11 @@ void put_steps(std::span<const T> values, Cluster<T> cluster, Buffer& out) {
   steps[0] = cluster.centre;
   out.put(Encoding::kSteps);
   out.put(minus(values[0], steps[0]));
-  put_clustered<T>(steps, frame_of<T>(steps), cluster, out);
+  const auto patching = Patching<T>::best(steps, frame_of<T>(steps), cluster);
+  // Varied widths are slower to read, so they must save half a bit a value.
+  const double bits_max = patching.bits - steps.size() / 2.0;
+  if (bits_max < 2.0 * steps.size() || !try_varied<T>(steps, cluster.centre, bits_max, out))
+    patching.put(steps, out);
 }
 
 template <class T>
@@ -214,10 +275,10 @@ void put_thoroughly(std::span<const T> values, Encoding most, Buffer& out) {
   const auto cluster = Cluster<T>::of(sample);
   const auto steps = Cluster<T>::of(
       sample_of<T>(values.size() - 1, [values](size_t i) { return minus(values[i + 1], values[i]); }));
-  if (steps.bits_per_value + 1 < std::min<double>(cluster.bits_per_value, frame.width())) {
+  if (steps.bits_per_value + 1 <= std::min<double>(cluster.bits_per_value, frame.width())) {
     return put_steps(values, steps, out);
   }
-  put_clustered(values, frame, cluster, out);
+  Patching<T>::best(values, frame, cluster).put(values, out);
 }
 
 template <class T>
@@ -254,9 +315,28 @@ Buffer get_patched(size_t count, Reader& in) {
 }
 
 template <class T>
+Buffer get_varied(size_t count, Reader& in) {
+  using U = Unsigned<T>;
+  using Packing = BitPacking<U>;
+  const auto centre = in.get<U>();
+  const Buffer buffer = get<int32_t>(Packing::steps(count), Encoding::kPacked, in);
+  const auto widths = elements<const int32_t>(buffer);
+  const Frame<int32_t> range = frame_of(widths);
+  check_encoding(range.low > 0 && range.high <= static_cast<int32_t>(Packing::kBits));
+  const char* packed =
+      in.view(Packing::bytes_for(std::accumulate(widths.begin(), widths.end(), size_t{0}))).data();
+  Buffer values = uninitialised<T>(count);
+  Packing::unpack_varied(packed, 0, [widths](size_t step) { return widths[step]; }, as_unsigned<T>(values));
+  vectorized([centre, all = as_unsigned<T>(values)] {
+    for (U& value : all) value = (value >> 1 ^ -(value & 1)) + centre;
+  });
+  return values;
+}
+
+template <class T>
 Buffer get_steps(size_t count, Reader& in) {
   const auto sum = in.get<Unsigned<T>>();
-  Buffer values = get<T>(count, Encoding::kPatched, in);
+  Buffer values = get<T>(count, Encoding::kVaried, in);
   // Running sums, eight at a time. The last eight may reach into the padding.
   vectorized([sum, count, data = as_unsigned<T>(values).data()] {
     using Eight = Unsigned<T> __attribute__((ext_vector_type(8)));
@@ -314,6 +394,8 @@ Buffer get(size_t count, Encoding most, Reader& in) {
       return get_packed<T>(count, in);
     case Encoding::kPatched:
       return get_patched<T>(count, in);
+    case Encoding::kVaried:
+      return get_varied<T>(count, in);
     case Encoding::kSteps:
       return get_steps<T>(count, in);
     case Encoding::kScaled:

@@ -224,6 +224,8 @@ const Bytes& Tree::note() const { return impl_->contents.latest().note; }
 
 Position Tree::durable_position() const { return impl_->store.checkpoint().durable.position; }
 
+Position Tree::seen_through() const { return std::max(position(), impl_->store.checkpoint().through); }
+
 void Tree::flush_before(Timestamp time) { impl_->upkeep.flush_before(time); }
 
 void Tree::persist_through(Position position) { impl_->upkeep.persist_through(position); }

@@ -99,6 +99,9 @@ class Tree {
   const Bytes& note() const;
   // A restart needs the log only after this.
   Position durable_position() const;
+  // Rows under positions up to this are taken for ones that have been seen before. It is beyond the end of
+  // the log only if entries were given up for lost: stage nothing new until the log has passed it again.
+  Position seen_through() const;
 
   // Few rows before `time` are expected any more, so their slices may go to disk. Only a hint.
   void flush_before(Timestamp time);

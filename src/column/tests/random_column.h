@@ -22,8 +22,13 @@ inline std::vector<int64_t> random_integers(std::mt19937_64& random, size_t coun
   const uint64_t run = random() % 3 == 0 ? 30 : 1;
   const uint64_t outlier_every = random() % 2 == 0 ? 40 : 1 << 30;
   std::vector<int64_t> values;
+  const int calm = random() % 3 == 0 ? 8 : 0;  // By how many bits, most of the time.
+  const auto step = [&] {
+    const uint64_t range = values.size() / 40 % 3 == 0 ? mask : mask >> calm;
+    return (random() & range) - range / 2;
+  };
   for (uint64_t value = base; values.size() < count;) {
-    if (random() % run == 0) value = (walks ? value : base) + ((random() & mask) - mask / 2) * factor;
+    if (random() % run == 0) value = (walks ? value : base) + step() * factor;
     values.push_back(random() % outlier_every == 0 ? random() : value);
   }
   return values;
