@@ -3,8 +3,10 @@
 import json
 import re
 import socket
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
 from decimal import Decimal
+from typing import Any
 
 import pytest
 
@@ -119,6 +121,27 @@ def test_a_dropped_view_ends_its_subscription_with_an_error(node: Node) -> None:
         assert list(messages) == []
     assert node.http(f"/v1/subscribe?view={meters.view}").status == 404
     assert node.http("/v1/subscribe").status == 400
+
+
+def test_a_subscriber_that_stops_reading_slows_nobody_and_misses_nothing(node: Node) -> None:
+    meters = Meters(node)
+    ends = [at(second) for second in range(10, 90, 10)]
+
+    def rows_by_window(messages: Iterator[Any]) -> Counter[str]:
+        rows: Counter[str] = Counter()
+        while rows[ends[-1]] < 20_000:
+            message = next_with(messages, status="final")
+            assert ("cursor" in message) != message["more"]
+            rows[message["window_end"]] += len(message["rows"])
+        return rows
+
+    with (subscribe(node, view=meters.view, since=at(0)) as stalled,
+          subscribe(node, view=meters.view, since=at(0)) as eager):
+        for second in range(0, 80, 10):
+            body = "meter,ts\n" + "".join(f"{meter},{at(second)}\n" for meter in range(20_000))
+            assert meters.post(body, "text/csv", feed="north", progress=at(second + 10)).status == 200
+        for messages in eager, stalled:
+            assert list(rows_by_window(messages).items()) == [(end, 20_000) for end in ends]
 
 
 def test_a_subscriber_that_leaves_is_forgotten(node: Node) -> None:

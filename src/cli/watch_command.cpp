@@ -69,7 +69,7 @@ class Printer {
 int watch(const Options& options) {
   const std::optional<Timestamp> from = parse_time_option(options.from);
   ViewClient client(options.client, options.view);
-  server::WatchRequest request{0, client.view().id, options.emit == "final", options.after, from};
+  server::WatchRequest request{0, false, client.view().id, options.emit == "final", options.after, from};
   Printer printer;
   std::vector<window::EventPtr>
       parts;  // A window is printed once it is whole, so a failover repeats nothing.
@@ -79,6 +79,7 @@ int watch(const Options& options) {
     if (std::exchange(connected, events.has_value()) && !connected) {
       fmt::print(stderr, "{}; trying another node\n", client.last_failure());
     }
+    request.continues = connected;
     if (!events) {
       ++request.id;
       parts.clear();

@@ -16,6 +16,8 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
   std::unique_ptr<window::Subscription> subscription;
   if (const auto resting = resting_.extract(key)) {
     subscription = std::move(resting.mapped().subscription);
+  } else if (request.continues) {
+    throw Error(sqlstate::kUnavailable, "the subscription has lapsed");
   } else {
     subscription = services_.windows.subscribe(
         {{co_await find_view(request.view)}, request.finals_only, request.after, request.from, true});

@@ -15,6 +15,7 @@ struct WatchRequest {
   using Reply = std::vector<window::EventPtr>;
 
   uint64_t id = 0;
+  bool continues = false;  // An earlier call with this id has been answered.
   uint32_t view = 0;
   bool finals_only = false;
   std::vector<std::string> after;

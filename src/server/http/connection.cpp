@@ -90,6 +90,10 @@ Task<bool> Connection::receive(size_t bytes_max, Instant deadline) {
 
 Task<Request> Connection::read_request() {
   parser_ = std::make_unique<Parser>();
+  if (parsed_ == input_.size()) {  // An idle connection holds no buffer.
+    input_ = {};
+    parsed_ = 0;
+  }
   state_ = State::kReading;
   keep_alive_ = false;
   const Instant deadline = runtime_.now() + kIdleTime;

@@ -22,13 +22,17 @@ struct Phrase {
 
 // Tried in order, each over the whole text.
 constexpr Phrase kPhrases[] = {
-    // What Millrace has none of: policies, statistics objects, publications, inheritance, functions, foreign
-    // keys.
+    // What Millrace has none of: policies, statistics, publications, inheritance, functions, other
+    // constraints.
     {"SELECT pol.polname, ___ pol.polrelid = _1 ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT oid, stxrelid ___ ORDER BY nsp, stxname", "SELECT 1 WHERE false"},
     {"SELECT pubname ___ pg_catalog.pg_relation_is_publishable(_1) ORDER BY 1", "SELECT 1 WHERE false"},
     {"SELECT c.oid::pg_catalog.regclass FROM ___ ORDER BY inhseqno", "SELECT 1 WHERE false"},
     {"SELECT c.oid::pg_catalog.regclass, ___ 'DEFAULT', c.oid::pg_catalog.regclass::pg_catalog.text",
+     "SELECT 1 WHERE false"},
+    {"SELECT c.conname, a.attname, c.connoinherit, ___ ORDER BY a.attnum", "SELECT 1 WHERE false"},
+    {"SELECT true as sametable, ___ ORDER BY conname", "SELECT 1 WHERE false"},
+    {"SELECT conname, conrelid::pg_catalog.regclass AS ontable, ___ ORDER BY conname",
      "SELECT 1 WHERE false"},
     {"SELECT n.nspname as \"Schema\", p.proname ___ ORDER BY 1, 2, 4",
      "SELECT '' AS \"Schema\", '' AS \"Name\", '' AS \"Type\" WHERE false"},
@@ -47,6 +51,7 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.format_type(_1.atttypid, _1.atttypmod)", "_1.atttypname"},
     {"pg_catalog.array_to_string(c.reloptions || ___ x), ', ')", "c.reloptions"},
     {"pg_catalog.array_to_string(_1._2, E'\\n')", "NULL::text"},
+    {"pg_catalog.array_length(_1._2, 1) = 0", "false"},
     {"pg_catalog.pg_size_pretty(___))", "NULL::text"},
     {"CASE WHEN pg_catalog.has_database_privilege(___ END", "NULL::text"},
     {"pg_catalog.obj_description(___)", "NULL::text"},

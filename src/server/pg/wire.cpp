@@ -6,7 +6,7 @@ namespace millrace::server::pg {
 namespace {
 
 // A buffer that has grown beyond this is given back once it is empty.
-constexpr size_t kKeptBytesMax = size_t{1} << 20;
+constexpr size_t kKeptBytesMax = size_t{256} << 10;
 
 }  // namespace
 
