@@ -9,7 +9,25 @@
 namespace millrace {
 namespace {
 
-enum class Kind : uint8_t { kRequest, kReply, kFailure, kCancel, kMessage, kPing, kPong };
+enum class Kind : uint8_t {
+  kRequest,
+  kReply,
+  kFailure,
+  kCancel,
+  kMessage,
+  kPing,
+  kPong,
+  kForward,
+  kForwarded
+};
+
+// The body of a kForward, which asks a node to make a call for the sender, and of the kForwarded that it
+// makes.
+struct Forwarding {
+  Address peer;  // The one to call, or the one called for.
+  Duration timeout;
+  Bytes request;
+};
 
 struct Header {
   uint64_t call = 0;
@@ -21,6 +39,10 @@ struct Header {
 // Silence is counted in ticks and not in time, so that a node that was itself paused blames nobody.
 constexpr int kSilentTicksMax = 5;
 constexpr Duration kTick = Rpc::kSilenceMax / kSilentTicksMax;
+// A peer that talks but does not answer may be behind a one-way cut, or just have much to send first.
+constexpr int kUnansweredTicksMax = 8;
+// Others notice a dead peer within this of each other, so after it their word that it lives is good.
+constexpr Duration kDetourAfter = 400ms;
 // How long a peer is probed after suspects() has asked about it, and remembered after its link broke.
 constexpr Duration kInterest = 10s;
 
@@ -46,6 +68,21 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   Task<Result<Bytes>> call(Address to, Frame frame, Duration timeout) {
+    const auto peer = peers_.find(to);
+    if (peer == peers_.end() || peer->second.via.empty())
+      return call_directly(std::move(to), Kind::kRequest, std::move(frame), timeout);
+    return call_through(peer->second.via, std::move(to), std::move(frame), timeout);
+  }
+
+  Task<Result<Bytes>> call_through(Address via, Address to, Frame frame, Duration timeout) {
+    suspects(to);
+    frame.bytes = with_header_room(Forwarding{to, timeout, frame.bytes.share().slice(kHeaderBytes)});
+    Result<Bytes> outcome = co_await call_directly(std::move(via), Kind::kForward, std::move(frame), timeout);
+    if (!outcome && outcome.error().is(sqlstate::kUnavailable)) watch(to).via.clear();
+    co_return outcome;
+  }
+
+  Task<Result<Bytes>> call_directly(Address to, Kind kind, Frame frame, Duration timeout) {
     const uint64_t id = next_call_++;
     const Future<Result<Bytes>> outcome(runtime_);
     watch(to).calls.emplace(id, outcome);
@@ -53,7 +90,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const Timer timer = runtime_.after(timeout, [outcome, &to] {
       outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
     });
-    transmit(to, {id, frame.method, Kind::kRequest}, std::move(frame.bytes));
+    transmit(to, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
   }
 
@@ -85,7 +122,20 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     if (address == network_.self()) return false;
     Peer& peer = watch(address);
     peer.probed_until = runtime_.now() + kInterest;
-    return peer.suspected;
+    return peer.suspected_since.has_value();
+  }
+
+  bool can_reach(const Address& address) const {
+    const auto peer = peers_.find(address);
+    return peer == peers_.end() || !peer->second.suspected_since || !peer->second.via.empty();
+  }
+
+  void detour(const Address& address, const Address& via) {
+    if (!suspects(address) || network_.self().empty() || via == network_.self() || suspects(via)) return;
+    Peer& peer = watch(address);
+    if (runtime_.now() - *peer.suspected_since < kDetourAfter) return;
+    ++runtime_.metrics()["rpc_detours_total"];
+    peer.via = via;
   }
 
   void set_cluster(uint64_t id) { cluster_ = 1 + id % 0xffffff; }
@@ -102,7 +152,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     Instant probed_until;
     Instant remembered_until;
     int silent_ticks = 0;
-    bool suspected = false;
+    int unanswered_ticks = 0;
+    std::optional<Instant> suspected_since;
+    bool pinged = false;  // In this tick.
+    Address via;          // The node that makes its calls, while it is suspected.
   };
 
   // A call that this process is answering.
@@ -131,19 +184,32 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void receive(const Address& from, const Bytes& message) {
-    if (const auto peer = peers_.find(from); peer != peers_.end()) {
-      peer->second.silent_ticks = 0;
-      peer->second.suspected = false;
-    }
     try {
       Reader in(message);
       const auto header = in.get<Header>();
       if (cluster_ != 0 && header.cluster != 0 && header.cluster != cluster_) return warn_of_stranger(from);
+      if (const auto peer = peers_.find(from); peer != peers_.end()) hear(from, peer->second, header.kind);
       dispatch(from, header, in.bytes(in.remaining()));
     } catch (const Error& error) {
       ++runtime_.metrics()["rpc_messages_refused_total"];
       spdlog::warn("dropped a message from {}: {}", from, error.message());
     }
+  }
+
+  // Only an answer shows that messages pass both ways.
+  void hear(const Address& address, Peer& peer, Kind kind) {
+    peer.silent_ticks = 0;
+    if (kind == Kind::kReply || kind == Kind::kFailure || kind == Kind::kPong) {
+      peer.unanswered_ticks = 0;
+      peer.suspected_since.reset();
+      peer.via.clear();
+    } else if (peer.suspected_since && !std::exchange(peer.pinged, true)) {
+      transmit(address, {.kind = Kind::kPing});
+    }
+  }
+
+  void suspect(Peer& peer) const {
+    if (!peer.suspected_since) peer.suspected_since = runtime_.now();
   }
 
   void warn_of_stranger(const Address& from) {
@@ -154,7 +220,16 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   void dispatch(const Address& from, Header header, Bytes body) {
     switch (header.kind) {
       case Kind::kRequest:
-        return start_answer(from, header, std::move(body));
+        return serve_request(from, header, from, std::move(body));
+      case Kind::kForward:
+        or_throw(pass_gate(from, std::nullopt));
+        return start_answer(from, header,
+                            forward(from, header.method, from_bytes<Forwarding>(std::move(body))));
+      case Kind::kForwarded: {
+        or_throw(pass_gate(from, std::nullopt));
+        auto forwarded = from_bytes<Forwarding>(std::move(body));
+        return serve_request(from, header, forwarded.peer, std::move(forwarded.request));
+      }
       case Kind::kReply:
         return finish_call(from, header.call, std::move(body));
       case Kind::kFailure:
@@ -175,14 +250,27 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     }
   }
 
-  void start_answer(const Address& from, Header header, Bytes body) {
+  Task<Buffer> forward(Address from, uint32_t method, Forwarding asked) {
+    Frame frame{method, with_header_room(Forwarding{std::move(from), asked.timeout, asked.request})};
+    const Bytes reply =
+        or_throw(co_await call_directly(asked.peer, Kind::kForwarded, std::move(frame), asked.timeout));
+    Buffer bytes = with_header_room(std::monostate{});
+    bytes.append(reply.view());
+    co_return bytes;
+  }
+
+  void serve_request(const Address& from, Header header, const Address& caller, Bytes body) {
     const auto server = servers_.find(header.method);
     if (server == servers_.end()) return refuse(from, header.call, not_ready());
+    start_answer(from, header, server->second(caller, std::move(body)));
+  }
+
+  void start_answer(const Address& from, Header header, Task<Buffer> handler) {
     const auto [place, is_new] = answers_.try_emplace({from, header.call});
     if (!is_new) return;
     Answer& answer = place->second;
     answer.method = header.method;
-    answer.scope.spawn(run_answer(place->first, answer, server->second(from, std::move(body))));
+    answer.scope.spawn(run_answer(place->first, answer, std::move(handler)));
   }
 
   Task<> run_answer(const AnswerKey& key, Answer& answer, Task<Buffer> handler) {
@@ -232,7 +320,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   void link_broke(const Address& address) {
     Peer& peer = watch(address);
-    peer.suspected = true;
+    suspect(peer);
     peer.remembered_until = runtime_.now() + kInterest;
     for (const auto& [id, call] : std::exchange(peer.calls, {})) {
       call.set(fail(sqlstate::kUnavailable, "no connection to node {}", address));
@@ -257,6 +345,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     for (auto next = peers_.begin(); next != peers_.end();) {
       auto& [address, peer] = *next;
       const bool watched = !peer.calls.empty() || now < peer.probed_until;
+      peer.pinged = false;
       if (watched && address != network_.self()) probe(address, peer);
       next = watched || now < peer.remembered_until ? std::next(next) : peers_.erase(next);
     }
@@ -264,10 +353,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void probe(const Address& address, Peer& peer) {
-    if (++peer.silent_ticks > 1) transmit(address, {.kind = Kind::kPing});
-    if (peer.silent_ticks <= kSilentTicksMax) return;
-    peer.suspected = true;
-    peer.silent_ticks = 1;
+    ++peer.unanswered_ticks;
+    if (++peer.silent_ticks > 1 || peer.unanswered_ticks > 2) transmit(address, {.kind = Kind::kPing});
+    if (peer.silent_ticks <= kSilentTicksMax && peer.unanswered_ticks <= kUnansweredTicksMax) return;
+    suspect(peer);
+    peer.remembered_until = runtime_.now() + kInterest;
+    peer.silent_ticks = peer.unanswered_ticks = 1;
     for (const auto& [id, call] : peer.calls) {
       call.set(fail(sqlstate::kUnavailable, "node {} is silent", address));
     }
@@ -291,6 +382,10 @@ Rpc::Rpc(Runtime& runtime) : runtime_(runtime), impl_(std::make_shared<Impl>(run
 Rpc::~Rpc() = default;
 
 bool Rpc::suspects(const Address& peer) { return impl_->suspects(peer); }
+
+bool Rpc::can_reach(const Address& peer) const { return impl_->can_reach(peer); }
+
+void Rpc::detour(const Address& peer, const Address& via) { impl_->detour(peer, via); }
 
 std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> handler) {
   return impl_->on_link_broken(std::move(handler));

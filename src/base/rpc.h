@@ -68,6 +68,12 @@ class Rpc {
   // keeps the peer probed for a while, so that the answer follows its going down and coming back.
   bool suspects(const Address& peer);
 
+  // Says that the node `via` hears `peer`. If this node has suspected `peer` for a while, only their link is
+  // at fault, and calls go through `via` until it heals or one of them fails.
+  void detour(const Address& peer, const Address& via);
+  // False if `peer` is suspected and there is no detour to it. Asking costs no probes.
+  bool can_reach(const Address& peer) const;
+
   // Calls `handler` when a link breaks, which is the earliest sign of a killed process.
   [[nodiscard]] std::shared_ptr<void> on_link_broken(std::function<void(const Address& peer)> handler);
 

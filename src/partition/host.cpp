@@ -33,16 +33,10 @@ Host::~Host() = default;
 template <class Request>
 void Host::serve_clock() {
   using Reply = Request::Reply;
-  Rpc& rpc = router_.rpc();
-  handlers_.push_back(rpc.serve<ToClock<Request>>([this, &rpc](Caller /*caller*/,
-                                                               ToClock<Request> sent) -> Task<Reply> {
-    const std::shared_ptr<ClockReplica> clock = find(sent.request.table)->clock_replica();
+  handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
+    const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
     if (!clock) co_return Reply{};
-    Reply reply = co_await clock->serve(sent.request);
-    const Address& leader = reply.leader;
-    if (!std::exchange(sent.relay, false) || leader.empty() || leader == rpc.self() || rpc.suspects(leader))
-      co_return reply;
-    co_return or_throw(co_await rpc.call(leader, sent, sent.kTimeout));
+    co_return co_await clock->serve(std::move(request));
   }));
 }
 

@@ -21,7 +21,9 @@ Address& Router::guess(const TableDef& table, PartitionId partition) {
 }
 
 const Address& Router::leader(const TableDef& table, PartitionId partition) {
-  return guess(table, partition);
+  Address& current = guess(table, partition);
+  if (!rpc_.can_reach(current)) current = next_replica(table.replicas(partition), current);
+  return current;
 }
 
 void Router::redirect(const TableDef& table, const Address& asked, const Redirect& redirect) {
@@ -29,17 +31,18 @@ void Router::redirect(const TableDef& table, const Address& asked, const Redirec
   if (current != asked) return;  // Another request has learned something since.
 
   // A follower names a dead leader until it elects another, and asking that one would cost a timeout.
-  if (!redirect.leader.empty() && !rpc_.suspects(redirect.leader)) {
-    current = redirect.leader;
-    return;
-  }
-  const Replicas& replicas = table.replicas(redirect.partition);
-  const auto place = static_cast<size_t>(std::ranges::find(replicas, asked) - replicas.begin());
+  if (!redirect.leader.empty()) rpc_.detour(redirect.leader, asked);
+  const bool credible = !redirect.leader.empty() && rpc_.can_reach(redirect.leader);
+  current = credible ? redirect.leader : next_replica(table.replicas(redirect.partition), asked);
+}
+
+const Address& Router::next_replica(const Replicas& replicas, const Address& last) {
+  const auto place = static_cast<size_t>(std::ranges::find(replicas, last) - replicas.begin());
   for (size_t step = 1; step <= replicas.size(); ++step) {
-    current = replicas[(place + step) % replicas.size()];
-    if (!rpc_.suspects(current)) return;
+    const Address& replica = replicas[(place + step) % replicas.size()];
+    if (!rpc_.suspects(replica)) return replica;
   }
-  current = replicas[(place + 1) % replicas.size()];
+  return replicas[(place + 1) % replicas.size()];
 }
 
 namespace {

@@ -37,6 +37,7 @@ class Router {
 
  private:
   Address& guess(const TableDef& table, PartitionId partition);
+  const Address& next_replica(const Replicas& replicas, const Address& last);
 
   Rpc& rpc_;
   Lookup lookup_;

@@ -65,6 +65,7 @@ class FeedTest : public testing::Test {
   void start(sim::Machine& machine, bool founding = false) {
     if (!founding) machine.start();
     auto& router = route(machine);
+    routers_[machine.address()] = &router;
     auto& groups = machine.emplace<consensus::Host>(router.rpc());
     if (founding) groups.found();
     auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning::tiny());
@@ -121,6 +122,7 @@ class FeedTest : public testing::Test {
   TablePtr table_;
   sim::World world_;
   std::map<Address, partition::Host*> hosts_;
+  std::map<Address, partition::Router*> routers_;
   partition::Router* router_;
   Client* client_;
 };
@@ -185,6 +187,19 @@ TEST_F(FeedTest, TheSealReachesALeaderThatIsCutOffFromTheClocks) {
   world_.run_for(1s);
   EXPECT_THAT(clock().unavailable, testing::IsEmpty());
   EXPECT_THAT(write(all_meters(20)), Each(kLate));
+}
+
+TEST_F(FeedTest, ANodeWritesAroundAOneWayCutToALeader) {
+  Client on_b(*routers_["b:1"]);
+  write(all_meters(5));
+  world_.cut("b:1", "a:1");
+  Request request = on_b.begin(table_, "south");
+  EXPECT_THAT(world_.run(request.write(batch_of(*table_, all_meters(50)), 4s)),
+              Each(testing::AnyOf(kSaved, kDuplicate)));
+  world_.run(request.finish({Progress::Kind::kStated, at(50)}));
+  world_.run(partition::close_feed(*router_, 1, "north"));
+  world_.run_for(1s);
+  EXPECT_EQ(hosts_["b:1"]->clock(1)->reading().marks.watermark, at(50));
 }
 
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {

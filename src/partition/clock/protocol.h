@@ -1,8 +1,6 @@
 // Requests to a table clock's leader.
 #pragma once
 
-#include <algorithm>
-
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
 #include "partition/router.h"
@@ -44,25 +42,6 @@ template <class Answer>
 struct FromLeader {
   std::optional<Answer> answer;  // Empty if the node does not lead.
   Address leader;
-};
-
-// A request to the clock, as it is sent.
-template <class Request>
-struct ToClock {
-  static constexpr std::string_view kName = Request::kName;
-  static constexpr Duration kTimeout = 2s;
-  using Reply = Request::Reply;
-
-  Request request;
-  // The sender may be cut off from just the leader, so a follower should pass this on rather than redirect
-  // it.
-  bool relay = false;
-
-  Permission permission() const
-    requires requires { request.permission(); }
-  {
-    return request.permission();
-  }
 };
 
 struct ReportFeed {
@@ -130,14 +109,10 @@ struct ClockCommand {
 template <class MakeRequest, class Request = std::invoke_result_t<MakeRequest&>>
 Task<decltype(Request::Reply::answer)> ask_clock(Router& router, TableId table, Duration patience,
                                                  MakeRequest make_request) {
+  constexpr Duration kTimeout = 2s;
   decltype(Request::Reply::answer) answer;
   const auto attempt = [&](Address node, std::vector<PartitionId> /*clock*/) -> Task<Result<Redirects>> {
-    // Suspicion takes probes, so it is not asked about while the preferred leader answers.
-    const auto is_suspect = [&](const Address& replica) { return router.rpc().suspects(replica); };
-    const TablePtr def = router.table(table);
-    const bool relay = node != def->clock.front() && std::ranges::any_of(def->clock, is_suspect);
-    const ToClock<Request> request{make_request(), relay};
-    auto reply = co_await router.rpc().call(std::move(node), request, request.kTimeout);
+    auto reply = co_await router.rpc().call(std::move(node), make_request(), kTimeout);
     if (!reply) co_return std::unexpected(reply.error());
     answer = std::move(reply->answer);
     co_return answer ? Redirects{} : Redirects{{kClock, reply->leader}};
