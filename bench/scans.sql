@@ -27,6 +27,9 @@ SELECT count(*), sum(load_kw) FROM (SELECT DISTINCT ON (meter_id) load_kw FROM r
 -- steps in a district
 SELECT max(step) FROM (SELECT load_kw - lag(load_kw) OVER (PARTITION BY meter_id ORDER BY ts) AS step
   FROM readings WHERE district_id = 7) steps;
+-- moving sum in a district
+SELECT max(total) FROM (SELECT sum(load_kw) OVER (PARTITION BY meter_id ORDER BY ts ROWS 44 PRECEDING) AS total
+  FROM readings WHERE district_id = 7) totals;
 -- one day
 SELECT tariff, max(load_kw) FROM readings WHERE ts >= '2026-01-03' AND ts < '2026-01-04' GROUP BY 1 ORDER BY 1;
 -- one meter

@@ -60,8 +60,8 @@ void Binder::infer_parameters(Plan& plan) {
 }
 
 Schema Query::columns() const {
-  Schema columns;
-  for (size_t i = 0; i < names.size(); ++i) columns.push_back({names[i], plan.types[i]});
+  Schema columns(names.size());
+  for (size_t i = 0; i < names.size(); ++i) columns[i] = {names[i], plan.types[i]};
   return columns;
 }
 

@@ -118,7 +118,7 @@ class ExprBinder {
     return negated ? level_.call("not", {std::move(value)}) : value;
   }
 
-  const Expr& again(const Expr& value) const {
+  Expr again(const Expr& value) const {
     level_.binder.note_copy(node_count(value));
     return value;
   }
@@ -279,9 +279,8 @@ Expr compare_rows(const Level& level, const std::string& name, std::vector<Expr>
   }
   const bool needs_all = name == "=" || name == "is not distinct from";
   if (needs_all || name == "<>" || name == "is distinct from") {
-    std::vector<Expr> terms;
-    for (size_t i = 0; i < a.size(); ++i) terms.push_back(level.call(name, {a[i], b[i]}));
-    return level.call(needs_all ? "and" : "or", std::move(terms));
+    for (size_t i = 0; i < a.size(); ++i) a[i] = level.call(name, {a[i], b[i]});
+    return level.call(needs_all ? "and" : "or", std::move(a));
   }
   if (name != "<" && name != "<=" && name != ">" && name != ">=")
     unsupported(fmt::format("operator {} on rows", name));

@@ -13,8 +13,8 @@ void keep_first(Plan& plan, int64_t rows) { plan.add(Limit{.count = expr::consta
 
 // Sets the keys or the condition of the join for `tested` ANY (subquery).
 void add_comparison(Level& level, Plan& plan, const Level::Subquery& subquery, Join& join) {
-  std::vector<Expr> tested;
-  for (const Expr& value : subquery.tested) tested.push_back(lower(level, plan, value));
+  std::vector<Expr> tested = subquery.tested;
+  for (Expr& value : tested) value = lower(level, plan, value);
   std::vector<Expr> candidates;
   for (const Expr& column : join.right->columns()) candidates.push_back(shift_columns(column, plan.width()));
   join.right->add(Distinct{join.right->columns()});

@@ -159,6 +159,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   rows.plan.add(Hop{time->value, window::Windows(spec).spec()});
 
   std::vector<std::string> columns;
+  columns.reserve(rows.plan.width());
   for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
   columns.insert(columns.end(), {"window_start", "window_end"});
   Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);

@@ -22,7 +22,7 @@ std::string first_words(const Statement& statement) {
   const std::string_view text = statement.text();
   if (!absl::ascii_isalpha(text.front())) return describe(statement.tree());
   constexpr std::string_view kSpace = " \t\r\n(";
-  const std::string first = absl::AsciiStrToUpper(std::string(text.substr(0, text.find_first_of(kSpace))));
+  std::string first = absl::AsciiStrToUpper(std::string(text.substr(0, text.find_first_of(kSpace))));
   if (first != "CREATE" && first != "ALTER" && first != "DROP") return first;
   const size_t second = text.find_first_not_of(kSpace, first.size());
   return fmt::format(

@@ -141,6 +141,7 @@ void check_constraints(const catalog::ReferenceTable& table) {
   if (table.key.empty() || rows.rows == 0) return;
   Batch keys{.rows = rows.rows};
   std::vector<Type> types;
+  types.reserve(table.key.size());
   for (const uint32_t column : table.key)
     types.push_back(keys.columns.emplace_back(rows.columns[column]).type);
   expr::GroupTable distinct(std::move(types));

@@ -20,6 +20,7 @@ class CorrelatedJoin : public Stream {
         right_(std::move(join.right)),
         holding_(run.memory) {
     std::vector<Expr> values;
+    values.reserve(correlations_.size());
     for (const Join::Correlation& correlation : correlations_) values.push_back(correlation.value);
     outer_values_ = expr::Projection(values);
     value_types_ = types_of_values(values);

@@ -60,10 +60,7 @@ WindowFunction::WindowFunction(const WindowCall& call, const WindowBlock& block)
     const Expr key = expr::assign(block.order.front().value, offsets_[is_end].type);
     edge_keys_[is_end] = expr::Evaluator(key).evaluate(block.rows);
   }
-  for (const expr::State& state : call.states) {
-    running_.emplace_back(state);
-    leaving_.emplace_back(state);
-  }
+  for (const expr::State& state : call.states) over_last_frame_.emplace_back(state).grow(1);
 }
 
 Column WindowFunction::compute(uint32_t begin, uint32_t end) {
@@ -77,12 +74,12 @@ Column WindowFunction::compute(uint32_t begin, uint32_t end) {
   return out.view();
 }
 
-WindowFunction::Span WindowFunction::partition(uint32_t row) const {
+Span WindowFunction::partition(uint32_t row) const {
   const uint32_t number = block_.partition_of[row];
   return {block_.partition_starts[number], block_.partition_starts[number + 1]};
 }
 
-WindowFunction::Span WindowFunction::frame(uint32_t row) const {
+Span WindowFunction::frame(uint32_t row) const {
   const uint32_t begin = frame_edge(row, false);
   return {begin, std::max(begin, frame_edge(row, true))};
 }
@@ -181,42 +178,20 @@ void WindowFunction::add_from_frame(uint32_t row, ColumnBuilder& out) const {
 }
 
 Column WindowFunction::aggregate(uint32_t begin, uint32_t end) {
-  std::vector<ColumnBuilder> states;
-  for (const expr::State& state : call_.states) states.emplace_back(state.type());
-  Rows frame_of_row;
+  std::vector<Span> frames{last_frame_};
+  Rows frame_of_row(end - begin);
   for (uint32_t row = begin; row < end; ++row) {
-    const Span rows = frame(row);
-    if (row == begin || rows.begin != covered_.begin || rows.end != covered_.end) {
-      for (size_t i = 0; i < states.size(); ++i) {
-        slide(i, covered_, rows);
-        states[i].append(running_[i].finish(), 0, 1);
-      }
-      covered_ = rows;
-    }
-    frame_of_row.push_back(states.front().size() - 1);
+    if (const Span rows = frame(row); rows != frames.back()) frames.push_back(rows);
+    frame_of_row[row - begin] = frames.size() - 1;
   }
-  Batch finished{.rows = states.front().size()};
-  for (const ColumnBuilder& state : states) finished.columns.push_back(state.view());
+  last_frame_ = frames.back();
+  Batch finished{.rows = frames.size()};
+  for (expr::Accumulator& last : over_last_frame_) {
+    const expr::Accumulator all = over_frames(block_.rows, frames, last);
+    last = all.take(Rows(1, frames.size() - 1));
+    finished.columns.push_back(all.finish());
+  }
   return expr::Evaluator(call_.result).evaluate(finished).take(frame_of_row);
-}
-
-// Changes a running state from covering one span of rows to covering another.
-void WindowFunction::slide(size_t state, Span from, Span to) {
-  expr::Accumulator& running = running_[state];
-  const auto add = [&](expr::Accumulator& into, uint32_t begin, uint32_t end) {
-    into.grow(1);
-    if (begin < end) into.update(block_.rows.slice(begin, end), Rows(end - begin, 0));
-  };
-  const bool moves_on = to.begin >= from.begin && to.begin < from.end && to.end >= from.end;
-  if (!moves_on || (to.begin > from.begin && !running.state().invertible())) {
-    running.clear();
-    return add(running, to.begin, to.end);
-  }
-  add(running, from.end, to.end);
-  if (to.begin == from.begin) return;
-  leaving_[state].clear();
-  add(leaving_[state], from.begin, to.begin);
-  running.subtract(leaving_[state]);
 }
 
 }  // namespace millrace::query

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "column/builder.h"
-#include "expr/accumulator.h"
+#include "query/exec/frames.h"
 #include "query/exec/stage.h"
 
 namespace millrace::query {
@@ -31,12 +31,6 @@ class WindowFunction {
   Column compute(uint32_t begin, uint32_t end);
 
  private:
-  // Rows of the block: [begin, end).
-  struct Span {
-    uint32_t begin = 0;
-    uint32_t end = 0;
-  };
-
   Span partition(uint32_t row) const;
   Span frame(uint32_t row) const;
   uint32_t frame_edge(uint32_t row, bool is_end) const;
@@ -47,7 +41,6 @@ class WindowFunction {
   void add_from_frame(uint32_t row, ColumnBuilder& out) const;
   Column neighbours(uint32_t begin, uint32_t end) const;
   Column aggregate(uint32_t begin, uint32_t end);
-  void slide(size_t state, Span from, Span to);
 
   const WindowCall& call_;
   const WindowBlock& block_;
@@ -55,10 +48,9 @@ class WindowFunction {
   std::array<Column, 2> offsets_;    // Of the frame's start and end.
   std::array<Column, 2> edge_keys_;  // For RANGE: the ordering key in the type of each offset.
 
-  // For an aggregate: each state over the rows of `covered_`, and over those that are leaving it.
-  std::vector<expr::Accumulator> running_;
-  std::vector<expr::Accumulator> leaving_;
-  Span covered_;
+  // For an aggregate: the frame of the last row so far, and each state over it.
+  Span last_frame_;
+  std::vector<expr::Accumulator> over_last_frame_;
 };
 
 }  // namespace millrace::query

@@ -47,8 +47,8 @@ class SqlCluster {
   };
 
   explicit SqlCluster(size_t size = 3, uint64_t seed = 1) : world(seed), nodes_(size) {
-    std::vector<Address> addresses;
-    for (size_t i = 0; i < size; ++i) addresses.push_back(world.add_node(address(i)).address());
+    std::vector<Address> addresses(size);
+    for (size_t i = 0; i < size; ++i) addresses[i] = world.add_node(address(i)).address();
     for (size_t i = 0; i < size; ++i) restart(i);
     sim::Machine& laptop = world.add_client();
     or_throw(world.run(catalog::found_cluster(laptop.emplace<Rpc>(laptop.runtime()), {addresses})));
