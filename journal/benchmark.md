@@ -1,0 +1,48 @@
+# The benchmark's design
+
+Figures here are from a 32-core virtual machine that was running other work at a load of 35 to 85, so they are rough.
+
+## Checking after the load, not during it
+
+A checker that follows the load competes with the servers for caches and memory, and has to be told of every record. So every
+reading is a pure function of the seed, the meter and the time it is due, and the checker generates them all again once the
+servers have stopped. Subscribers keep only their finals' rows (3 million for 75 s at the full rate).
+
+It still has to know which records were saved. A bitmap of outcomes would do on one machine, but with the load spread over many,
+each would need the others' bitmaps. Instead, wrong clocks belong to meters and are far from any boundary (at most 5 minutes
+ahead, or at least a day out), and the table is sealed before the first record. Then every outcome can be predicted, each sender
+only has to confirm its own, and any machine can check any view. A surprise is recorded, used in the recomputation, and fails the run.
+
+The first checker kept one row list per district over columns in arrival order. Its hash updates missed the cache on every column
+and were 41% of the whole process's profile. Each district now has columns of its own. At 30M meters, checking took 0.13 to 0.5 s
+per million records before; at 6M meters it takes 0.06 to 0.19 s after. The fleets and the machine's load differ, so this is only a hint.
+
+The generator first looked up a transformer's feeder in a table of 1.2M entries, which was 73% of `millrace gen`. A table per 32
+transformers and one comparison took 7.2M records from 1.8 s to 1.0 s.
+
+## What it found
+
+`hard` was wrong on its first run: a view whose filters on one column contradict each other (`district_id = 23 AND district_id = 25`)
+published rows. Nobody would have written that query by hand. Contradictions stay in the grammar.
+
+The first run at the full rate was right, and showed acknowledgements stalling for a second whenever a new time slice opened: 14% of
+all CPU was the kernel zeroing fresh pages.
+
+## A wrong guess
+
+Event time is shifted into the past, and retention goes by the wall clock. With `retention = '2 minutes'` every record came back
+`expired`. `--retention` now adds the shift.
+
+## Folding for Flink
+
+| hand-folded job, 60 s of the full fleet | records per CPU-second |
+|---|---|
+| Feeder and substation queries over the same panes | 80k |
+| Substations rolled up into panes of their own | 141k |
+| And 16 GB of managed memory in place of 1 GB | 203k, 220k |
+
+When two queries have the same `HOP` over the same input, the planner shares that operator and no longer slices: it copies each pane
+row into every window. With little managed memory, the local aggregation's buffer is flushed before 21,000 feeders repeat. What
+remains is mostly the source threads serializing each row once for each of three groupings.
+
+Grouping ClickHouse's feeder panes by feeder alone, without substation and district, changed nothing (1.06M, then 1.09M).
