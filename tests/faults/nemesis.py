@@ -213,11 +213,14 @@ class Nemesis:
         if fault.name.startswith("old_disk"):
             self.copy_disk(node)
             time.sleep(self.random.uniform(1, 8))
+        if fault.name in FILES:
+            self.await_files(fault.name)
+            fault.start = time.time()
         with self.down([node], reboot=fault.name == "old_disk_and_reboot"):
             if fault.name in FILES:
                 self.flipped = node
                 self.unvouched.add(node)
-                fault.detail = self.flip_bit(sorted(self.victims.nodes[node].data.glob(FILES[fault.name])))
+                fault.detail = self.flip_bit(self.files(fault.name, node))
             else:
                 self.swap_disk(node)
             yield
@@ -255,6 +258,15 @@ class Nemesis:
             data.with_suffix(".copy").rename(data)
         else:
             self.flipped = None
+
+    def files(self, name: str, node: int) -> list[Path]:
+        return sorted(self.victims.nodes[node].data.glob(FILES[name]))
+
+    def await_files(self, name: str) -> None:
+        """A young table has none yet, and only the dense partition's nodes get components."""
+        deadline = time.time() + HEALING_MOST_S
+        while time.time() < deadline and sum(bool(self.files(name, node)) for node in self.everyone) < 3:
+            time.sleep(0.5)
 
     def flip_bit(self, files: list[Path]) -> str:
         """Flips one bit, outside of padding, in each of up to three of the files."""

@@ -1,0 +1,27 @@
+"""Every kind of fault, on real processes under load. docs/promises.md says how to run longer."""
+
+import os
+import shutil
+from pathlib import Path
+
+from faults.check import check
+from faults.history import Fault, History
+from faults.local import fault_run
+from faults.nemesis import FILES, KINDS
+
+SEED, SECONDS = 1, 150
+
+
+def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
+    history = History.load(fault_run(directory, 3, SEED, SECONDS))
+    # A loaded machine can miss the 5 seconds with no fault at all, so by default the delays are only printed.
+    verdict = check(history, enforce_delay="MILLRACE_ENFORCE_DELAY" in os.environ)
+    print(verdict)
+    assert not verdict.violations, f"the history, logs and data are in {directory}"
+    assert {fault.name for fault in history.all(Fault)} == set(KINDS)
+    assert all(fault.detail for fault in history.all(Fault) if fault.name in FILES), "no bit was flipped"
+    for rule in ("1: an acknowledged record is stored", "3: a final equals the recomputation",
+                 "4: writes are refused without a majority", "5: a read sees what was acknowledged"):
+        assert verdict.checks[rule], f"nothing tested that {rule}"
+    shutil.rmtree(directory)
