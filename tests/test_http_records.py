@@ -166,6 +166,8 @@ def test_without_a_majority_rows_are_unacknowledged_and_safe_to_send_again(clust
     assert time.monotonic() - began < 15, "the promise is 5 s; this leaves room for a busy machine"
     assert (reply.status, reply.json()["unacknowledged"]) == (503, list(range(1, 21)))
     assert "Retry-After" in reply.headers and reply.json()["error"]["code"] == "57P03"
+    reply = meters.send(feed="north", progress=at(5))
+    assert (reply.status, reply.json()["unacknowledged"]) == (503, [])
     cluster[1].start()
     cluster[2].start()
     eventually(lambda: meters.send(*records).status == 200)

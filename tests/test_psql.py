@@ -40,6 +40,7 @@ def test_a_relation_is_described(meters: Meters) -> None:
     assert "event_time=ts, partitions=4, lateness=00:00:05" in psql(meters.node, rf"\d+ {meters.table}")
     view = psql(meters.node, rf"\d+ {meters.view}")
     assert "window_status|text" in view and "TUMBLE" in view.upper()
+    assert f'primary key, lsm, for table "public.{meters.table}"' in psql(meters.node, r"\d+ public.*")
     assert "holds_watermark|boolean" in psql(meters.node, r"\d millrace.feeds")
 
 

@@ -17,6 +17,8 @@ using format::Syntax;
 
 // A reply that lists unacknowledged rows is due within 5 s.
 constexpr Duration kPatience = 4s;
+constexpr Duration kReplyTime = 4500ms;
+constexpr Duration kMoment = 500ms;
 constexpr size_t kCausesMax = 100;
 
 // Nothing if the body is of a kind that cannot be read.
@@ -112,7 +114,7 @@ class RecordsCall {
   Task<> run(feed::Progress progress) {
     std::optional<Error> error = co_await failure_of(load());
     co_await upload_.drain();
-    if (!error) error = co_await failure_of(upload_.finish(progress));
+    if (!error) error = co_await failure_of(finish(progress));
 
     Response response = error ? response_for(*error) : Response{};
     const feed::Tally& tally = upload_.tally();
@@ -130,7 +132,10 @@ class RecordsCall {
 
  private:
   Task<> load() {
-    while (std::optional<format::Records> records = co_await stream_.next()) {
+    while (true) {
+      std::optional<format::Records> records = co_await stream_.next();
+      if (!records) co_return;
+      reply_due_ = call_.services.runtime.now() + kReplyTime;
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
       }
@@ -138,6 +143,19 @@ class RecordsCall {
       const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
       co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience);
     }
+  }
+
+  // The rows and the progress share one deadline, though progress always gets a moment.
+  Task<> finish(feed::Progress progress) {
+    Runtime& runtime = call_.services.runtime;
+    Signal ended(runtime);
+    Running finishing(upload_.finish(progress), ended);
+    if (!finishing.done()) co_await ended.wait_until(std::max(reply_due_, runtime.now() + kMoment));
+    if (finishing.done()) co_return finishing.take();
+    // The report goes on without us. Only a sender that stated its progress needs to know.
+    if (progress.kind == feed::Progress::Kind::kFromRecords) co_return;
+    throw Error(sqlstate::kUnavailable,
+                "every row has its outcome, but the progress is not recorded yet; state it again");
   }
 
   Task<> reply(Response response, std::optional<Error> error) {
@@ -168,6 +186,7 @@ class RecordsCall {
 
   const Call& call_;
   bool expects_aside_;
+  Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
   UnsavedRows unsaved_;
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
   RecordStream stream_;

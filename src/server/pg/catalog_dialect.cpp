@@ -64,6 +64,9 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.pg_get_viewdef(_1::pg_catalog.oid, true)",
      "reldefinition FROM pg_catalog.pg_class WHERE oid = _1"},
     {"pg_catalog.pg_get_indexdef(i.indexrelid, 0, true)", "i.inddefinition"},
+    {"pg_catalog.pg_get_indexdef(a.attrelid, a.attnum, true)", "a.attname"},
+    {"a.attnum <= (SELECT i.indnkeyatts ___)", "true"},
+    {"(NOT i.indimmediate) AND EXISTS (___) AS _1", "false AS _1"},
     {"pg_catalog.pg_get_constraintdef(_1.oid, true)", "_1.condefinition"},
 
     // JDBC

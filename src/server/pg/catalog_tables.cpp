@@ -96,16 +96,6 @@ Definition pg_class() {
       }};
 }
 
-// One row for each column of each relation.
-template <std::vector<Value> (*kRow)(const Relation&, size_t column)>
-Table by_column(const Sight& sight) {
-  Table rows;
-  for (const Relation& one : sight.relations) {
-    for (size_t column = 0; column < one.columns.size(); ++column) rows.push_back(kRow(one, column));
-  }
-  return rows;
-}
-
 // One row for each relation that has a primary key.
 template <std::vector<Value> (*kRow)(const Relation&)>
 Table by_key(const Sight& sight) {
@@ -131,10 +121,6 @@ Table schemas(const Sight&) {
   return rows;
 }
 
-bool is_required(const Relation& one, size_t column) {
-  return one.columns[column].not_null || one.key_position(column);
-}
-
 Definition pg_attribute() {
   return {"pg_catalog",
           "pg_attribute",
@@ -154,18 +140,21 @@ Definition pg_attribute() {
            {{"attstorage", kText}, "p"},
            {{"attcompression", kText}, ""},
            {{"attstattarget", kInt}, -1}},
-          by_column<[](const Relation& one, size_t column) -> std::vector<Value> {
-            const auto& [name, type, not_null] = one.columns[column];
-            return {one.oid,
-                    name,
-                    column + 1,
-                    wire_type_of(type).oid,
-                    modifier_of(type),
-                    wire_type_of(type).size,
-                    is_required(one, column),
-                    type.name(),
-                    one.key_position(column)};
-          }>};
+          [](const Sight& sight) {
+            Table rows;
+            for (const Relation& one : sight.relations) {
+              for (size_t column = 0; const auto& [name, type, not_null] : one.columns) {
+                const std::optional<int64_t> in_key = one.key_position(column++);
+                const auto add = [&](int64_t relation, int64_t number) {
+                  rows.push_back({relation, name, number, wire_type_of(type).oid, modifier_of(type),
+                                  wire_type_of(type).size, not_null || in_key, type.name(), in_key});
+                };
+                add(one.oid, column);
+                if (in_key) add(one.key_oid(), *in_key);
+              }
+            }
+            return rows;
+          }};
 }
 
 Definition pg_index() {
@@ -176,7 +165,8 @@ Definition pg_index() {
            {{"indisunique", kBool}, true},
            {{"indisvalid", kBool}, true},
            {{"indisclustered", kBool}, false},
-           {{"indisreplident", kBool}, false}},
+           {{"indisreplident", kBool}, false},
+           {{"indnullsnotdistinct", kBool}, false}},
           by_key<[](const Relation& one) -> std::vector<Value> {
             return {one.oid, one.key_oid(),
                     fmt::format("CREATE UNIQUE INDEX {} ON {} USING lsm {}", one.key_name(), one.name,
@@ -267,33 +257,33 @@ Definition information_tables() {
 }
 
 Definition information_columns() {
-  return {"information_schema",
-          "columns",
-          {{"table_schema", kText},
-           {"table_name", kText},
-           {"column_name", kText},
-           {"ordinal_position", kInt},
-           {"is_nullable", kText},
-           {"data_type", kText},
-           {"udt_name", kText},
-           {"numeric_precision", kInt},
-           {"numeric_scale", kInt}},
-          {{{"table_catalog", kText}, "millrace"},
-           {{"column_default", kText}},
-           {{"character_maximum_length", kInt}}},
-          by_column<[](const Relation& one, size_t column) -> std::vector<Value> {
-            const auto& [name, type, not_null] = one.columns[column];
+  return {
+      "information_schema",
+      "columns",
+      {{"table_schema", kText},
+       {"table_name", kText},
+       {"column_name", kText},
+       {"ordinal_position", kInt},
+       {"is_nullable", kText},
+       {"data_type", kText},
+       {"udt_name", kText},
+       {"numeric_precision", kInt},
+       {"numeric_scale", kInt}},
+      {{{"table_catalog", kText}, "millrace"},
+       {{"column_default", kText}},
+       {{"character_maximum_length", kInt}}},
+      [](const Sight& sight) {
+        Table rows;
+        for (const Relation& one : sight.relations) {
+          for (size_t column = 0; const auto& [name, type, not_null] : one.columns) {
+            const bool required = one.key_position(column++) || not_null;
             const auto if_bounded = [&](int digits) { return type.precision > 0 ? Value(digits) : Value(); };
-            return {one.schema,
-                    one.name,
-                    name,
-                    column + 1,
-                    is_required(one, column) ? "NO" : "YES",
-                    Type{type.id}.name(),
-                    wire_type_of(type).name,
-                    if_bounded(type.precision),
-                    if_bounded(type.scale)};
-          }>};
+            rows.push_back({one.schema, one.name, name, column, required ? "NO" : "YES", Type{type.id}.name(),
+                            wire_type_of(type).name, if_bounded(type.precision), if_bounded(type.scale)});
+          }
+        }
+        return rows;
+      }};
 }
 
 std::vector<Definition> definitions() {

@@ -1,0 +1,25 @@
+# Records are cut first, and parsed a column at a time
+
+**Problem.** Seven syntaxes must agree on limits, errors and the open column, and parse a ten-column record in about 250 ns.
+
+**Choice.** A syntax only cuts text into fields (`Splitter`). One class, `Cells`, parses them column by column, so each inner loop sees one
+type, and an invalid value costs nothing until it happens. JSON goes through simdjson one record at a time rather than as a stream of
+documents, because a bad record must not take its neighbours with it.
+
+**Measured**, in ns of CPU a `grid` record, best of five over 2 million, on a shared machine:
+
+| | CSV | NDJSON | JSON array |
+|---|--:|--:|--:|
+| A whole megabyte cut, then parsed | 339 | 420 | 1,055 |
+| Parsed every 64 records; an array's brackets sought 16 bytes at a time | 254 | 342 | 389 |
+
+The first guess was that long column loops are best. They spent 30% of the time missing the cache, striding through 3 MB of fields. Comparing keys
+without `memcmp` then took that call (8%) out of the profile, but the machine was too busy to show it in the total. What is left is flat: no function
+has more than a fifth. JSON misses the aim.
+
+**What is not guessed.** About 170 respellings of three small files gave the same rows or an error naming the line, with three exceptions that
+are now accepted (a space after each separator, `101.0` for an integer, `NaN` in JSON) and one that stays: in a file that quotes everything,
+`""` in a text column is the empty string, as in PostgreSQL. Decimal commas are refused, since `1,234` has two meanings.
+
+**Fuzzing** checks that cutting the input anywhere changes nothing. Within a minute it found a header with a stray quote, for which the choice
+of separator depended on how much of the file had arrived.
