@@ -17,9 +17,9 @@ The first guess was that long column loops are best. They spent 30% of the time 
 without `memcmp` then took that call (8%) out of the profile, but the machine was too busy to show it in the total. What is left is flat: no function
 has more than a fifth. JSON misses the aim.
 
-**What is not guessed.** About 170 respellings of three small files gave the same rows or an error naming the line, with three exceptions that
-are now accepted (a space after each separator, `101.0` for an integer, `NaN` in JSON) and one that stays: in a file that quotes everything,
-`""` in a text column is the empty string, as in PostgreSQL. Decimal commas are refused, since `1,234` has two meanings.
+**What is not guessed.** Of 172 respellings of three small files, two silently gave other rows. A space after each separator is now understood. The
+other stays: in a file that quotes everything, `""` in a text column is the empty string, as in PostgreSQL. Two that were refused are common enough
+to accept: `101.0` for an integer, and `NaN` in JSON. Decimal commas are refused, since `1,234` has two meanings.
 
 **Fuzzing** checks that cutting the input anywhere changes nothing. Within a minute it found a header with a stray quote, for which the choice
 of separator depended on how much of the file had arrived.

@@ -17,15 +17,7 @@ class Running {
 
  private:
   Task<> run(Task<T> task, Signal& wake) {
-    try {
-      if constexpr (std::is_void_v<T>) {
-        co_await task;
-      } else {
-        outcome_.return_value(co_await task);
-      }
-    } catch (...) {
-      outcome_.unhandled_exception();
-    }
+    co_await task_detail::capture(std::move(task), outcome_);
     done_ = true;
     wake.notify();
   }
