@@ -29,7 +29,7 @@ class Service::Impl {
       : catalog(catalog),
         context(partitions, router),
         roster(rpc, catalog),
-        pane_handlers(serve_panes(context)),
+        pane_server(context),
         merger(context, roster, catalog.changes()),
         relay(context, roster),
         describe_handler(rpc.serve<DescribeViews>([this](Caller, DescribeViews) { return describe(); })) {}
@@ -61,7 +61,7 @@ class Service::Impl {
   catalog::Service& catalog;
   Context context;
   Roster roster;
-  std::vector<std::shared_ptr<void>> pane_handlers;
+  PaneServer pane_server;
   Merger merger;
   Relay relay;
   std::shared_ptr<void> describe_handler;

@@ -30,31 +30,32 @@ bool can_fail(const ViewPlan& plan) {
   return can_fail;
 }
 
-// Cheap enough to keep for records that only other views want.
-bool is_light(const expr::State& state) { return !state.distinct && state.kind <= expr::State::Kind::kMax; }
-
 // A group for each of the table's entities: there are probably very many.
 bool groups_by_identity(const ViewPlan& plan, const partition::TableDef& table) {
   std::set<uint32_t> columns;
   for (const Expr& key : plan.keys) expr::add_columns_used(key, columns);
   return std::ranges::all_of(table.key, [&](uint32_t column) {
-    return column == table.event_time ? table.key.size() > 1 || columns.contains(column) : columns.contains(column);
+    return column == table.event_time ? table.key.size() > 1 || columns.contains(column)
+                                      : columns.contains(column);
   });
 }
 
-// If a view wants only each group's maximum, and only if that is above a threshold, then the records below the
-// threshold do not matter. Likewise for a minimum. Alarms then keep only the few groups that trip them.
+// If a view wants only each group's maximum, and only if that is above a threshold, then the records below
+// the threshold do not matter. Likewise for a minimum. Alarms then keep only the few groups that trip them.
 std::optional<Expr> term_implied_by_having(const ViewPlan& plan) {
   using enum expr::Bound::Relation;
   if (!plan.having || plan.states.size() != 1 || can_fail(plan) || expr::can_fail(*plan.having)) return {};
   const expr::State& state = plan.states[0];
   for (const Expr& term : expr::conjuncts(*plan.having)) {
     const std::optional<expr::Bound> bound = expr::as_bound(term);
-    if (!bound || bound->column != ViewPlan::kFirstKey + plan.keys.size() || bound->relation == kEqual) continue;
+    if (!bound || bound->column != ViewPlan::kFirstKey + plan.keys.size() || bound->relation == kEqual)
+      continue;
     const bool is_floor = bound->relation == kGreater || bound->relation == kGreaterOrEqual;
     if (state.kind != (is_floor ? expr::State::Kind::kMax : expr::State::Kind::kMin)) continue;
     if (state.type() != state.inputs[0].type) continue;
-    return expr::rewrite(term, [&](const Expr& node) { return node.is_column() ? std::optional(state.inputs[0]) : std::nullopt; });
+    return expr::rewrite(term, [&](const Expr& node) {
+      return node.is_column() ? std::optional(state.inputs[0]) : std::nullopt;
+    });
   }
   return {};
 }
@@ -78,7 +79,8 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   }
   encode(traits, costly);
   // Huge groupings gain more from being spread over mergers than from sharing a scan.
-  if (is_fragile || (groups_by_identity(plan, table) && !term_implied_by_having(plan))) encode(traits, view.terms);
+  if (is_fragile || (groups_by_identity(plan, table) && !term_implied_by_having(plan)))
+    encode(traits, view.terms);
   if (view.depends_on_window) encode(traits, view.id());
   return XXH3_64bits(traits.data(), traits.size());
 }
@@ -128,7 +130,8 @@ SharedView for_one_window(const View& view, TimeRange window, const partition::T
   for_each_input(plan, [&](Expr& input) {
     input = expr::rewrite(input, [&](const Expr& node) -> std::optional<Expr> {
       if (!node.is_column() || node.index < plan.table_columns) return {};
-      return expr::constant(expr::kTimestamp, micros(node.index == plan.table_columns ? window.begin : window.end));
+      return expr::constant(expr::kTimestamp,
+                            micros(node.index == plan.table_columns ? window.begin : window.end));
     });
   });
   return std::make_shared<View>(view.def, std::move(plan), table);

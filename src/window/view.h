@@ -18,6 +18,11 @@ using FamilyId = uint64_t;
 // Panes that are still filling are no wider than this, so that little is lost with a merger.
 inline constexpr Duration kLivePaneMax = 10s;
 
+// Cheap enough to keep for records that only other views want.
+inline bool is_light(const expr::State& state) {
+  return !state.distinct && state.kind <= expr::State::Kind::kMax;
+}
+
 // Immutable, and safe on any thread.
 struct View {
   View(std::shared_ptr<const catalog::ViewDef> def, ViewPlan plan, const partition::TableDef& table);

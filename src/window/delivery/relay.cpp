@@ -8,7 +8,8 @@
 namespace millrace::window {
 namespace {
 
-constexpr Duration kTick = 250ms;
+// Mergers are chosen again this often, and at once when one fails to answer.
+constexpr Duration kTick = 1s;
 constexpr Duration kHeartbeat = 1500ms;
 constexpr Duration kRetryDelay = 100ms;
 
@@ -20,11 +21,14 @@ Relay::Relay(const Context& context, Roster& roster)
   tasks_.spawn(beat());
 }
 
-std::shared_ptr<Channel> Relay::join(const SharedView& view, bool wants_revisions, const partition::Marks& marks) {
+std::shared_ptr<Channel> Relay::join(const SharedView& view, bool wants_revisions,
+                                     const partition::Marks& marks) {
   Followed& followed = followed_[view->id()];
   if (!followed.channel) {
     const Timestamp closed = closed_through(view->windows, marks.seal());
-    followed.channel = std::make_shared<Channel>(context_.runtime, view, closed_through(view->windows, std::max(closed - 1us, kBeginningOfTime)), restatements_done(marks));
+    followed.channel = std::make_shared<Channel>(
+        context_.runtime, view, closed_through(view->windows, std::max(closed - 1us, kBeginningOfTime)),
+        restatements_done(marks));
     if (view->depends_on_window) followed.tasks.spawn(revise_here(followed.channel));
   }
   const std::shared_ptr<Channel> channel = followed.channel;
@@ -100,20 +104,24 @@ Task<> Relay::follow(Address merger, const Line& line) {
   Instant fine_at = runtime.now();
   while (true) {
     Follow request;
-    for (const auto& [id, revisions] : line.views) request.views.push_back(followed_.at(id).channel->bulletin().seen(id, revisions));
+    for (const auto& [id, revisions] : line.views)
+      request.views.push_back(followed_.at(id).channel->bulletin().seen(id, revisions));
     const Result<Follow::Reply> reply = co_await context_.rpc.call(merger, request, kMergerTimeout);
     // If the merger goes on missing what the rest of the cluster can reach, the fault is the merger's.
-    if (reply && std::ranges::none_of(reply->cut_off, [&](partition::TableId table) { return can_reach(table); })) {
+    if (reply &&
+        std::ranges::none_of(reply->cut_off, [&](partition::TableId table) { return can_reach(table); })) {
       fine_at = runtime.now();
-    } else if (runtime.now() - fine_at > kWaitMax + kTick) {
+    } else if (runtime.now() - fine_at > kWaitMax + kRetryDelay) {
       ++runtime.metrics()["window_mergers_avoided_total"];
       roster_.avoid(merger);
+      wake();
     }
     if (!reply) {
       wake();
       co_await sleep(runtime, kRetryDelay);
     } else if (!reply->news.empty()) {
-      std::vector<News> all_news = co_await offload(runtime, Priority::kPane, [bytes = reply->news] { return from_bytes<std::vector<News>>(bytes); });
+      std::vector<News> all_news = co_await offload(
+          runtime, Priority::kPane, [bytes = reply->news] { return from_bytes<std::vector<News>>(bytes); });
       for (News& news : all_news) followed_.at(news.view).channel->apply(std::move(news));
     }
   }
@@ -123,9 +131,11 @@ Task<> Relay::follow(Address merger, const Line& line) {
 Task<> Relay::revise_here(std::shared_ptr<Channel> channel) {
   const SharedView view = channel->view();
   const Bulletin& bulletin = channel->bulletin();
-  for (co_await sleep(context_.runtime, kRetryDelay);; co_await sleep(context_.runtime, view->revise_every())) {
+  for (co_await sleep(context_.runtime, kRetryDelay);;
+       co_await sleep(context_.runtime, view->revise_every())) {
     if (channel->revision_subscribers == 0) continue;
-    WindowReader reader(context_, roster_, view, {view->def, {.begin = bulletin.through() + 1us}, true, false, true});
+    WindowReader reader(context_, roster_, view,
+                        {view->def, {.begin = bulletin.through() + 1us}, true, false, true});
     News news{view->id(), bulletin.through(), bulletin.through(), bulletin.restated()};
     try {
       while (news.provisional.size() < Bulletin::kProvisionalMax) {

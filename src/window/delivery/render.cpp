@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint32_t kNoRow = expr::GroupTable::kNoGroup;
 
+constexpr size_t kRowBytesExpectedMax = 512;
+
 bool have_same_slots(const Column& a, const Column& b) {
   const bool same_strings = a.strings.offsets == b.strings.offsets && a.strings.chars == b.strings.chars;
   return a.values == b.values && a.nulls == b.nulls && same_strings;
@@ -43,7 +45,8 @@ Changes changes_between(const WindowResult& before, const WindowResult& now) {
   const auto is_unchanged = [&](uint32_t row) {
     // Aggregates tend to come last, and to differ.
     for (size_t column = now.rows.columns.size(); column-- > 0;) {
-      if (!identical_values(now.rows.columns[column], row, before.rows.columns[column], matches[row])) return false;
+      if (!identical_values(now.rows.columns[column], row, before.rows.columns[column], matches[row]))
+        return false;
     }
     return true;
   };
@@ -93,7 +96,16 @@ class JsonLine {
 
   void rows(std::string_view name, const format::RowWriter& writer, const Batch& batch) {
     field(name).append("[");
-    if (batch.rows > 0) writer.write_rows(out_, batch);
+    if (batch.rows > 0) {
+      // The first row tells how much room to make, which saves growing the buffer step by step.
+      const size_t before = out_.size();
+      writer.write_row(out_, batch, 0);
+      const size_t row_bytes = out_.size() - before + 1;
+      out_.truncate(before);
+      out_.reserve(before + std::min(row_bytes + row_bytes / 8, kRowBytesExpectedMax) * batch.rows +
+                   kRowBytesExpectedMax);
+      writer.write_rows(out_, batch);
+    }
     out_.append("]");
   }
 
@@ -116,7 +128,8 @@ Bytes window_json(const View& view, const Event& event) {
   line.rows("removed", view.json, event.removed);
   line.texts("missing_feeds", event.missing_feeds);
   if (event.error) {
-    line.field("error").append(fmt::format(R"({{"code":{},"message":{}}})", format::to_json_string(event.error->code()),
+    line.field("error").append(fmt::format(R"({{"code":{},"message":{}}})",
+                                           format::to_json_string(event.error->code()),
                                            format::to_json_string(event.error->message())));
   }
   line.field("more").append(event.more ? "true" : "false");

@@ -193,7 +193,7 @@ Task<> Keeper::add_sealed(std::vector<PackedPane> panes, TimeRange sealed) {
   if (charge_.is_excessive()) throw outgrown();
 }
 
-Task<Keeper::Refresh> Keeper::pull_open_panes() {
+Task<Keeper::Refresh> Keeper::pull_open_panes(Priority priority) {
   co_await check_missing();
   const uint64_t epoch = epoch_;
   const Timestamp from = holding_.sealed.end;
@@ -202,7 +202,7 @@ Task<Keeper::Refresh> Keeper::pull_open_panes() {
                                        .live = {from, floor_to(from + kLiveSpan, kLivePaneMax)},
                                        .level = {.confirmed = true},
                                        .left_out = missing_,
-                                       .priority = Priority::kRevision})};
+                                       .priority = priority})};
 }
 
 Task<Keeper::Outcome> Keeper::absorb(Refresh refresh) {

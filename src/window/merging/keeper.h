@@ -57,7 +57,7 @@ class Keeper {
     Result<Pulled> pulled;
   };
   // This one alone may run beside the other tasks, so that it never holds up a seal.
-  Task<Refresh> pull_open_panes();
+  Task<Refresh> pull_open_panes(Priority priority);
   enum class Outcome : uint8_t { kRefreshed, kOutdated, kTooLarge };
   Task<Outcome> absorb(Refresh refresh);
 

@@ -16,6 +16,9 @@ constexpr Duration kLookBack = 20s;
 constexpr Duration kLagMax = 10min;
 // Larger pulls than this are a backlog, and give way to other sets' finals.
 constexpr Duration kLiveLagMax = 1min;
+// A set whose refreshes read this many records keeps in step with other sets, so as to share their scans.
+constexpr uint64_t kHeavyRecords = 50'000;
+constexpr Duration kPrefetchStep = 250ms;
 
 }  // namespace
 
@@ -47,7 +50,7 @@ void LiveSet::on_clock_changed() {
   const bool is_steady = is_warm_ && keeper_.sealable(watermark()) == target_ &&
                          reading.marks.restatements.size() == keeper_.holding().restated &&
                          reading.unavailable.empty() && !publisher_.is_incomplete();
-  if (!is_steady || (!round_ && should_prefetch())) wake();
+  if (!is_steady || (!round_ && prefetch_at_ == kNever && should_prefetch())) wake();
 }
 
 void LiveSet::stop() {
@@ -174,6 +177,8 @@ Task<Instant> LiveSet::act() {
 
   if (round_ && round_->refresh) co_await finish_round();
   const bool is_behind = !is_stuck && holding.sealed.end < keeper_.sealable(watermark());
+  if (!round_ && prefetch_at_ == kNever && should_prefetch())
+    prefetch_at_ = cadence().next(now(), kPrefetchStep);
   if (!round_ && (is_warm_ || !is_behind) && refresh_due() <= now()) tasks_.spawn(start_round());
   co_return is_behind ? now()
                       : std::min(round_ ? kNever : refresh_due(), is_stuck ? now() + kRetryDelay : kNever);
@@ -182,7 +187,7 @@ Task<Instant> LiveSet::act() {
 Instant LiveSet::refresh_due() const {
   if (now() < unrefreshed_until_) return unrefreshed_until_;
   if (refreshes_done_ < refreshes_asked_) return {};
-  Instant due = should_prefetch() ? Instant() : kNever;
+  Instant due = prefetch_at_;
   if (const std::optional<Instant> revisions = publisher_.revisions_due()) {
     due = std::min(due, *revisions);
     // A partition that is lost or back changes the status of every window, which should not wait its turn.
@@ -203,10 +208,17 @@ bool LiveSet::should_prefetch() const {
   return refreshed_event_time_ < nearly_full && clock_->reading().event_time >= nearly_full;
 }
 
+Cadence LiveSet::cadence() const {
+  return {is_heavy_ ? std::optional(clock_->now().time_since_epoch() - now().time_since_epoch())
+                    : std::nullopt};
+}
+
 Task<> LiveSet::start_round() {
   round_ = {now(), refreshes_asked_, clock_->reading().event_time.value_or(kBeginningOfTime)};
+  prefetch_at_ = kNever;
   try {
-    Keeper::Refresh refresh = co_await keeper_.pull_open_panes();
+    Keeper::Refresh refresh = co_await keeper_.pull_open_panes(
+        refreshes_done_ < refreshes_asked_ ? Priority::kPane : Priority::kRevision);
     round_->refresh = std::move(refresh);
   } catch (const Error& error) {
     spdlog::debug("pane set {} could not be refreshed: {}", set_->name(), error.message());
@@ -219,6 +231,8 @@ Task<> LiveSet::start_round() {
 Task<> LiveSet::finish_round() {
   Round round = *std::exchange(round_, std::nullopt);
   const bool is_whole = round.refresh->pulled && round.refresh->pulled->missing.empty();
+  if (round.refresh->pulled && round.asked == refreshes_done_)
+    is_heavy_ = round.refresh->pulled->records_read >= kHeavyRecords;
   const Keeper::Outcome outcome = co_await keeper_.absorb(std::move(*round.refresh));
   refreshed_at_ = now();
   if (outcome == Keeper::Outcome::kOutdated) co_return;
@@ -232,7 +246,8 @@ Task<> LiveSet::finish_round() {
     co_return;
   }
   co_await publisher_.publish_revisions(keeper_.holding(), std::max(round.event_time, watermark()),
-                                        is_whole ? Status::kProvisional : Status::kIncomplete, round.started);
+                                        is_whole ? Status::kProvisional : Status::kIncomplete, round.started,
+                                        cadence());
 }
 
 Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows request) {

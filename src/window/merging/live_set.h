@@ -57,6 +57,7 @@ class LiveSet {
   Task<> start_round();
   Task<> finish_round();
   bool should_prefetch() const;
+  Cadence cadence() const;
 
   Timestamp watermark() const { return clock_->reading().marks.seal(); }
   Instant now() const { return context_.runtime.now(); }
@@ -75,6 +76,8 @@ class LiveSet {
   Timestamp target_ = kBeginningOfTime;  // Where sealing could go at the last step.
   std::optional<Round> round_;
   Instant refreshed_at_;
+  Instant prefetch_at_ = Instant::max();
+  bool is_heavy_ = false;
   Timestamp refreshed_event_time_ = kBeginningOfTime;
   // Readers count up the first, and wait for a refresh to bring the second that far.
   uint64_t refreshes_asked_ = 0;

@@ -8,7 +8,7 @@ constexpr Duration kLease = 2 * kWaitMax + 1s;
 // A node that is no longer needed keeps its panes this long, for the merger that comes back to copy.
 constexpr Duration kLinger = 15s;
 // Results come in bursts, and one answer can carry many.
-constexpr Duration kNewsLinger = 10ms;
+constexpr Duration kNewsLinger = 20ms;
 constexpr size_t kPeersAsked = 3;
 constexpr size_t kReplyRowsMax = 1 << 20;
 
@@ -36,7 +36,8 @@ Task<> Merger::run(Signal& catalog_changes) {
       review(id, post);
       if (post.family) post.family->tick();
     }
-    if (co_await catalog_changes.wait_for(posts_.empty() ? Duration(1h) : kTick)) co_await sleep(context_.runtime, 10ms);
+    if (co_await catalog_changes.wait_for(posts_.empty() ? Duration(1h) : kTick))
+      co_await sleep(context_.runtime, 10ms);
   }
 }
 
@@ -123,10 +124,12 @@ Task<Follow::Reply> Merger::answer(Follow request) {
 
   Follow::Reply reply;
   for (const FamilyId id : families) {
-    if (const Family* family = find(id); family != nullptr && family->is_cut_off()) reply.cut_off.push_back(family->table());
+    if (const Family* family = find(id); family != nullptr && family->is_cut_off())
+      reply.cut_off.push_back(family->table());
   }
   if (all_news.empty()) co_return reply;
-  reply.news = co_await offload(context_.runtime, Priority::kPane, [all_news = std::move(all_news)] { return to_bytes(all_news); });
+  reply.news = co_await offload(context_.runtime, Priority::kPane,
+                                [all_news = std::move(all_news)] { return to_bytes(all_news); });
   co_return reply;
 }
 

@@ -9,6 +9,9 @@ namespace {
 // How soon to look again after finding that nothing has changed.
 constexpr Duration kIdleRound = 1s;
 
+// Rounds that follow the cluster's clock are a period apart only give or take a little.
+Duration nearly(Duration period) { return period - period / 32; }
+
 const View& view_of(const Served& served) { return *served.binding->view; }
 
 std::vector<SharedBinding> bindings_of(std::span<const Served> views) {
@@ -20,7 +23,8 @@ std::vector<SharedBinding> bindings_of(std::span<const Served> views) {
 template <class Test>
 std::vector<Served> those(std::span<const Served> views, Test test) {
   std::vector<Served> chosen;
-  std::ranges::copy_if(views, std::back_inserter(chosen), [&](const Served& view) { return test(view.outlet->bulletin); });
+  std::ranges::copy_if(views, std::back_inserter(chosen),
+                       [&](const Served& view) { return test(view.outlet->bulletin); });
   return chosen;
 }
 
@@ -53,7 +57,8 @@ std::shared_ptr<Publisher::Track> Publisher::track_for(const PaneSet& set, std::
   std::set<uint32_t> needed;
   for (const Served& view : views) needed.insert(view.binding->states.begin(), view.binding->states.end());
   std::shared_ptr<Track>& track = tracks_[view_of(views[0]).plan.window];
-  if (!track || !std::ranges::all_of(needed, [&](uint32_t state) { return track->slider.has_state(state); })) {
+  if (!track ||
+      !std::ranges::all_of(needed, [&](uint32_t state) { return track->slider.has_state(state); })) {
     track = std::make_shared<Track>(Slider(set, std::vector(needed.begin(), needed.end())));
   }
   return track;
@@ -67,7 +72,8 @@ Task<> Publisher::publish_finals(Holding holding, partition::Marks marks) {
   co_await when_all(runtime_, std::move(tasks));
 }
 
-Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks& marks, std::vector<Served> views) {
+Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks& marks,
+                                 std::vector<Served> views) {
   const Windows& windows = view_of(views[0]).windows;
   const Timestamp closed = closed_through(windows, std::min(holding.sealed.end, marks.seal()));
   const Timestamp unheld = std::min(holding.unheld_through(windows), closed_through(windows, marks.seal()));
@@ -89,9 +95,11 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
   };
   const std::shared_ptr<Track> track = track_for(*holding.panes->set, views);
   while (const auto window = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
-    const std::vector<Served> waiting = those(views, [&](const Bulletin& bulletin) { return bulletin.through() < window->end; });
+    const std::vector<Served> waiting =
+        those(views, [&](const Bulletin& bulletin) { return bulletin.through() < window->end; });
     std::vector<WindowResult> results = co_await offload(
-        runtime_, Priority::kPane, [track, panes = holding.panes, window = *window, bindings = bindings_of(waiting)] {
+        runtime_, Priority::kPane,
+        [track, panes = holding.panes, window = *window, bindings = bindings_of(waiting)] {
           track->slider.move_to(*panes, window);
           auto results = track->assembler.assemble(*panes, track->slider, window, Status::kFinal, bindings);
           track->memory_bytes = track->slider.memory_bytes() + track->assembler.memory_bytes();
@@ -100,7 +108,8 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
     for (size_t i = 0; i < waiting.size(); ++i) {
       Bulletin& bulletin = waiting[i].outlet->bulletin;
       annotate(results[i], marks);
-      if (is_current(bulletin)) bulletin.add_final(std::make_shared<Edition>(std::move(results[i])), runtime_.now());
+      if (is_current(bulletin))
+        bulletin.add_final(std::make_shared<Edition>(std::move(results[i])), runtime_.now());
     }
     views = those(views, is_current);
     std::erase_if(views, [&](const Served& view) { return view.outlet->bulletin.through() < window->end; });
@@ -125,7 +134,8 @@ std::optional<Instant> Publisher::revisions_due() const {
   return due;
 }
 
-Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round) {
+Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round,
+                                    Cadence cadence) {
   const bool status_changed = std::exchange(last_status_, status) != status;
   std::map<Duration, bool> rounds;  // Those that are due, and whether anything changed.
   for (auto& [spec, views] : followed()) {
@@ -137,7 +147,8 @@ Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Statu
       if (outlet.revised_until <= round || (revision_due(view) > round && !status_changed)) continue;
       if (next_rounds_[period] <= round) rounds.try_emplace(period);
       // One that joined between two rounds sits out the next.
-      if (!outlet.revised_at || *outlet.revised_at + period <= round || status_changed) due[period].push_back(std::move(view));
+      if (!outlet.revised_at || *outlet.revised_at + nearly(period) <= round || status_changed)
+        due[period].push_back(std::move(view));
     }
     for (const auto& [period, some] : due) {
       const bool changed = co_await revise(holding, event_time, status, some);
@@ -145,11 +156,15 @@ Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Statu
       if (changed && rounds.contains(period)) rounds[period] = true;
     }
   }
-  for (const auto& [period, changed] : rounds) next_rounds_[period] = round + (changed ? period : std::min(period, kIdleRound));
+  for (const auto& [period, changed] : rounds) {
+    next_rounds_[period] = cadence.clock_offset ? cadence.next(round + nearly(period), period)
+                                                : round + (changed ? period : std::min(period, kIdleRound));
+  }
 }
 
 // True if any window had changed.
-Task<bool> Publisher::revise(const Holding& holding, Timestamp event_time, Status status, std::vector<Served> views) {
+Task<bool> Publisher::revise(const Holding& holding, Timestamp event_time, Status status,
+                             std::vector<Served> views) {
   const Windows& windows = view_of(views[0]).windows;
   TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
                  windows.first_ending_after(event_time).end + 1us};
@@ -174,7 +189,8 @@ Task<bool> Publisher::revise(const Holding& holding, Timestamp event_time, Statu
     if (stale.empty()) continue;
     changed = true;
     std::vector<WindowResult> results = co_await offload(
-        runtime_, Priority::kPane, [track, ahead, panes = holding.panes, window, status, bindings = bindings_of(stale)] {
+        runtime_, Priority::kPane,
+        [track, ahead, panes = holding.panes, window, status, bindings = bindings_of(stale)] {
           if (!*ahead) ahead->emplace(track->slider);
           (*ahead)->move_to(*panes, window);
           return track->assembler.assemble(*panes, **ahead, window, status, bindings);

@@ -15,12 +15,25 @@ struct Outlet {
   std::optional<Instant> revised_at;
 };
 
+// Chooses moments that mergers on other nodes choose too, if that is wanted.
+struct Cadence {
+  // The first moment from `soonest` on when the cluster's clock is at a multiple of `step`.
+  Instant next(Instant soonest, Duration step) const {
+    if (!clock_offset) return soonest;
+    const Timestamp time(soonest.time_since_epoch() + *clock_offset);
+    return soonest + (floor_to(time + step - 1us, step) - time);
+  }
+
+  std::optional<Duration> clock_offset;  // From this node's steady clock to the cluster's.
+};
+
 struct Served {
   SharedBinding binding;
   std::shared_ptr<Outlet> outlet;
 };
 
-// Moves a bulletin past the closed windows, so that followers compute those themselves. False if it was there.
+// Moves a bulletin past the closed windows, so that followers compute those themselves. False if it was
+// there.
 bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks);
 
 // Run one of its tasks at a time.
@@ -38,7 +51,8 @@ class Publisher {
   std::optional<Instant> revisions_due() const;
   // Publishes those that were due at `round`, of windows that end within a slide of `event_time`. A change of
   // status is always due.
-  Task<> publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round);
+  Task<> publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round,
+                           Cadence cadence);
   bool is_incomplete() const { return last_status_ == Status::kIncomplete; }
 
   // Forgets all but the outlets.

@@ -29,7 +29,7 @@ PaneSet::PaneSet(PaneSetDef def_in)
       id(XXH3_64bits(encoded.data(), encoded.size())),
       windows(def.windows.begin(), def.windows.end()) {}
 
-TimeRange PaneSet::between_edges(Timestamp time) const {
+TimeRange between_edges(std::span<const Windows> windows, Timestamp time) {
   TimeRange range;
   for (const Windows& kind : windows) range = intersection(range, kind.between_edges(time));
   return range;
@@ -41,10 +41,10 @@ Timestamp PaneSet::needed_from(Timestamp time) const {
   return from;
 }
 
-std::vector<Type> PaneSet::key_types() const {
+std::vector<Type> PaneSetDef::key_types() const {
   std::vector<Type> types;
-  for (const expr::Expr& key : def.keys) types.push_back(key.type);
-  if (def.has_class_key()) types.push_back(expr::kInteger);
+  for (const expr::Expr& key : keys) types.push_back(key.type);
+  if (has_class_key()) types.push_back(expr::kInteger);
   return types;
 }
 

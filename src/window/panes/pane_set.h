@@ -11,25 +11,27 @@ using PaneSetId = uint64_t;
 
 // Complete in itself, so that a request which carries it needs no catalog.
 struct PaneSetDef {
+  std::vector<Type> key_types() const;
+  bool has_class_key() const { return classes.count > 1; }
   partition::TableId table = 0;
   std::vector<WindowSpec> windows;
   Terms filter;  // What all its views require. The rest of their filters is in `classes`.
   Classes classes;
   std::vector<expr::Expr> keys;  // If there are several classes, the class follows as one more key.
   std::vector<expr::State> states;
-
-  bool has_class_key() const { return classes.count > 1; }
 };
+
+// The longest stretch around `time` that no window's edge cuts.
+TimeRange between_edges(std::span<const Windows> windows, Timestamp time);
 
 // Immutable, and safe on any thread.
 struct PaneSet {
   explicit PaneSet(PaneSetDef def);
 
-  // The longest stretch around `time` that no window's edge cuts.
-  TimeRange between_edges(Timestamp time) const;
+  TimeRange between_edges(Timestamp time) const { return window::between_edges(windows, time); }
   // The start of the earliest window that ends after `time`, or `time` if that is earlier.
   Timestamp needed_from(Timestamp time) const;
-  std::vector<Type> key_types() const;
+
   std::string name() const;
 
   PaneSetDef def;

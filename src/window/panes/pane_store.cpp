@@ -60,7 +60,7 @@ PackedPane Panes::packed(const Pane& pane) const {
 PaneStore::PaneStore(SharedPaneSet set)
     : set_(std::move(set)),
       empty_states_(set_->def.states.begin(), set_->def.states.end()),
-      groups_(set_->key_types()) {}
+      groups_(set_->def.key_types()) {}
 
 void PaneStore::add(std::span<const PackedPane> packed) {
   for (const PackedPane& pane : packed) {
@@ -157,7 +157,7 @@ void PaneStore::collect_garbage() {
   }
   const Rows kept = rows_where(used.size(), [used = used.data()](size_t group) { return used[group] != 0; });
   if (2 * kept.size() < groups_.size()) {
-    expr::GroupTable fewer(set_->key_types());
+    expr::GroupTable fewer(set_->def.key_types());
     Rows ids;
     if (!kept.empty()) fewer.assign(groups_.keys().take(kept), ids);
     Rows renumbered(groups_.size());

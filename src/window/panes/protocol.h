@@ -34,12 +34,13 @@ struct PullPanes {
     partition::Redirects redirects;
     std::vector<Source> sources;
     std::vector<PackedPane> panes;
+    uint64_t records_read = 0;
   };
 
   partition::TableId table;
   Bytes set;  // A PaneSetDef.
   TimeRange range;
-  TimeRange live;
+  TimeRange live;  // Here panes are also cut at multiples of kLivePaneMax.
   partition::ReadLevel level;
   std::map<partition::PartitionId, uint64_t> after;  // The partitions, each with a position.
   Priority priority;

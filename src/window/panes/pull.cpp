@@ -89,6 +89,7 @@ class Collector {
     for (const PullPanes::Source& source : reply->sources) wanted_.erase(source.partition);
     std::ranges::move(reply->sources, std::back_inserter(reply_.sources));
     std::ranges::move(reply->panes, std::back_inserter(reply_.panes));
+    reply_.records_read += reply->records_read;
     charge_.set(reply_.bytes());
     if (charge_.is_excessive()) co_return std::unexpected(too_much());
     co_return std::move(reply->redirects);
@@ -139,6 +140,7 @@ Task<Pulled> pull(const Context& context, Pull request) {
   count_arrival(context.runtime.metrics(), reply);
 
   pulled.panes = std::move(reply.panes);
+  pulled.records_read = reply.records_read;
   for (const PullPanes::Source& source : reply.sources) {
     // A deposed leader may be behind, and then had nothing to add.
     pulled.positions[source.partition] = std::max(pulled.positions[source.partition], source.position);

@@ -15,7 +15,7 @@ using Positions = std::vector<uint64_t>;
 struct Pull {
   SharedPaneSet set;
   TimeRange range;
-  TimeRange live{kEndOfTime, kEndOfTime};  // See ScanPlan.
+  TimeRange live{kEndOfTime, kEndOfTime};  // See PullPanes.
   partition::ReadLevel level;
   Positions after;  // May be empty, for all records.
   std::vector<partition::PartitionId> left_out;
@@ -25,6 +25,7 @@ struct Pull {
 
 struct Pulled {
   std::vector<PackedPane> panes;
+  uint64_t records_read = 0;
   Positions positions;
   std::vector<partition::PartitionId> missing;  // Those left out too.
   Timestamp cutoff = kBeginningOfTime;          // Records before this may be lacking.

@@ -1,186 +1,244 @@
 #include "window/panes/scan.h"
 
-#include <bit>
-
-#include "column/flags.h"
+#include "column/builder.h"
 #include "expr/rewrite.h"
+#include "window/panes/cube.h"
 
 namespace millrace::window {
 namespace {
 
-using expr::Expr;
-
-constexpr size_t kStepRows = 256 * 1024;
+// Some 15 ms. The next step may run on another core, which must fetch all the tables into its cache again.
+constexpr uint64_t kStepWork = 12 << 20;
+constexpr size_t kStepBytes = size_t{8} << 20;
 constexpr size_t kStepBatches = 512;
-constexpr size_t kRecentPanes = 1024;
+constexpr size_t kPanesMax = 8192;
+// More sets than this get another scan, so that their tables fit the caches and other workers can help.
+constexpr size_t kTakersMax = 16;
+constexpr size_t kSampleRows = 12 << 10;
+constexpr uint64_t kCubeRecordsMin = 4 * kSampleRows;
 
-std::set<uint32_t> columns_aggregated(const PaneSetDef& def) {
-  std::set<uint32_t> columns;
-  for (const Expr& key : def.keys) expr::add_columns_used(key, columns);
-  for (const expr::State& state : def.states) {
-    if (state.filter) expr::add_columns_used(*state.filter, columns);
-    for (const Expr& input : state.inputs) expr::add_columns_used(input, columns);
-  }
-  return columns;
-}
+// Records of one partition.
+struct Source {
+  const lsm::Snapshot* records;
+  uint64_t after;
+};
 
-std::optional<lsm::Bound> as_hint(const Expr& term) {
-  using Relation = expr::Bound::Relation;
+std::optional<lsm::Bound> as_hint(const expr::Expr& term) {
+  using enum expr::Bound::Relation;
   const std::optional<expr::Bound> bound = expr::as_bound(term);
   if (!bound || bound->values.size() != 1) return {};
-  const Relation relation = bound->relation;
   lsm::Bound hint{bound->column};
-  if (relation != Relation::kLess && relation != Relation::kLessOrEqual) hint.low = expr::repeat(bound->values[0]);
-  if (relation != Relation::kGreater && relation != Relation::kGreaterOrEqual) {
+  if (bound->relation != kLess && bound->relation != kLessOrEqual) hint.low = expr::repeat(bound->values[0]);
+  if (bound->relation != kGreater && bound->relation != kGreaterOrEqual)
     hint.high = expr::repeat(bound->values[0]);
-  }
   return hint;
+}
+
+std::vector<std::unique_ptr<lsm::Cursor>> cursors_for(const lsm::Snapshot& records, lsm::ScanSpec spec,
+                                                      uint64_t after) {
+  if (after > 0) spec.after = after;
+  return records.scan(spec);
+}
+
+// Puts each of the scanned columns at its place in the table.
+Batch placed(Batch scanned, std::span<const uint32_t> columns) {
+  Batch batch{std::vector<Column>(columns.empty() ? 0 : columns.back() + 1), scanned.rows};
+  for (size_t i = 0; i < columns.size(); ++i) batch.columns[columns[i]] = std::move(scanned.columns[i]);
+  return batch;
+}
+
+TimeRange around(Timestamp time, TimeRange range) {
+  return time < range.begin ? TimeRange{.end = range.begin}
+         : time < range.end ? range
+                            : TimeRange{.begin = range.end};
+}
+
+Cuts cuts_for(const PullPanes& request, const PaneSetDef& def) {
+  return [windows = std::vector<Windows>(def.windows.begin(), def.windows.end()), range = request.range,
+          live = request.live](Timestamp time) {
+    if (!range.contains(time)) return around(time, range);
+    const TimeRange pane =
+        intersection(intersection(between_edges(windows, time), range), around(time, live));
+    const Timestamp start = floor_to(time, kLivePaneMax);
+    return live.contains(time) ? intersection(pane, {start, start + kLivePaneMax}) : pane;
+  };
+}
+
+Filler filler_for(const Cube& cube, std::span<const Scan::Target> its_targets) {
+  std::vector<Cuts> all_cuts;
+  for (const Scan::Target& target : its_targets) all_cuts.push_back(target.filler.cuts());
+  return {cube.recipe, {}, [all_cuts = std::move(all_cuts)](Timestamp time) {
+            TimeRange pane;
+            for (const Cuts& cuts : all_cuts) pane = intersection(pane, cuts(time));
+            return pane;
+          }};
+}
+
+std::vector<Cube> cubes_for(std::span<const SharedRecipe> recipes, std::span<const Source> sources,
+                            TimeRange range) {
+  std::set<uint32_t> columns;
+  size_t suited = 0;
+  for (const SharedRecipe& recipe : recipes) {
+    if (!suits_cube(*recipe)) continue;
+    ++suited;
+    columns.insert(recipe->grouped_columns.begin(), recipe->grouped_columns.end());
+  }
+  if (suited < 2) return {};
+
+  // Records are spread evenly over partitions, so one will do to count them.
+  uint64_t records = 0;
+  for (const auto& cursor : cursors_for(*sources[0].records, {range}, sources[0].after)) {
+    while (const std::optional<Batch> batch = cursor->next()) records += batch->rows * sources.size();
+  }
+  if (records < kCubeRecordsMin) return {};
+
+  const lsm::ScanSpec spec{range, {columns.begin(), columns.end()}};
+  std::optional<BatchBuilder> sample;
+  for (const Source& source : sources) {
+    for (const auto& cursor : cursors_for(*source.records, spec, source.after)) {
+      while (!sample || sample->size() < kSampleRows) {
+        const std::optional<Batch> batch = cursor->next();
+        if (!batch) break;
+        std::vector<Type> types;
+        for (const Column& column : batch->columns) types.push_back(column.type);
+        (sample ? *sample : sample.emplace(types)).append(*batch);
+      }
+    }
+    if (sample->size() >= kSampleRows) break;
+  }
+  return choose_cubes(recipes, placed(sample->view(), spec.columns), records);
+}
+
+// What one scan fills.
+struct Lane {
+  std::vector<Scan::Target> targets;
+  std::vector<Filler> cubes;
+};
+
+std::vector<Lane> lanes_for(std::span<const PullPanes> requests, std::span<const SharedRecipe> recipes,
+                            std::span<const Cube> cubes) {
+  std::vector<Lane> lanes(1);
+  std::vector<bool> is_placed(requests.size());
+  const auto place = [&](size_t i, std::optional<size_t> cube) {
+    lanes.back().targets.push_back(
+        {i, {recipes[i], requests[i].range, cuts_for(requests[i], recipes[i]->def)}, cube});
+    is_placed[i] = true;
+  };
+  for (const Cube& cube : cubes) {
+    for (const size_t i : cube.served) place(i, lanes[0].cubes.size());
+    lanes[0].cubes.push_back(filler_for(cube, std::span(lanes[0].targets).last(cube.served.size())));
+  }
+  size_t takers = cubes.size();
+  for (size_t i = 0; i < requests.size(); ++i) {
+    if (is_placed[i]) continue;
+    if (++takers > kTakersMax) {
+      lanes.emplace_back();
+      takers = 1;
+    }
+    place(i, {});
+  }
+  return lanes;
 }
 
 }  // namespace
 
-ScanPlan::ScanPlan(SharedPaneSet set, uint32_t event_time, TimeRange range, TimeRange live)
-    : set_(std::move(set)), event_time_(event_time), live_(live), spec_{.time = range}, keys_(set_->def.keys) {
-  const PaneSetDef& def = set_->def;
-  std::set<uint32_t> columns = columns_aggregated(def);
-  aggregated_columns_.assign(columns.begin(), columns.end());
-  for (const Expr& term : def.filter) expr::add_columns_used(term, columns);
-  for (const Dimension& dimension : def.classes.dimensions) expr::add_columns_used(dimension.operand, columns);
-  if (pane_at(range.begin) != range) columns.insert(event_time);
-  spec_.columns.assign(columns.begin(), columns.end());
-  class_column_ = columns.empty() ? 0 : *columns.rbegin() + 1;
-  if (def.has_class_key()) keys_.push_back(expr::column(class_column_, expr::kInteger));
-
-  Terms terms = def.filter;
-  if (!def.classes.dimensions.empty()) {
-    classifier_.emplace(def.classes);
-    terms.insert(terms.end(), classifier_->screen().begin(), classifier_->screen().end());
+Scan::Scan(std::vector<Target> targets, std::vector<Filler> cubes, uint32_t event_time)
+    : targets_(std::move(targets)),
+      cubes_(std::move(cubes)),
+      event_time_(event_time),
+      spec_{targets_[0].filler.range()} {
+  for (Filler& cube : cubes_) takers_.push_back(&cube);
+  for (Target& target : targets_) {
+    spec_.time = hull(spec_.time, target.filler.range());
+    if (!target.cube) takers_.push_back(&target.filler);
   }
-  for (const Expr& term : terms) {
+  std::set<uint32_t> columns;
+  for (const Target& target : targets_) {
+    const Recipe& recipe = target.filler.recipe();
+    columns.insert(recipe.grouped_columns.begin(), recipe.grouped_columns.end());
+    columns.insert(recipe.aggregated_columns.begin(), recipe.aggregated_columns.end());
+    if (target.filler.cuts()(spec_.time.begin) != spec_.time) columns.insert(event_time);
+  }
+  spec_.columns.assign(columns.begin(), columns.end());
+  if (targets_.size() > 1) return;
+  for (const expr::Expr& term : targets_[0].filler.recipe().terms) {
     if (std::optional<lsm::Bound> hint = as_hint(term)) spec_.bounds.push_back(std::move(*hint));
   }
-  filter_can_fail_ = std::ranges::any_of(terms, expr::can_fail);
-  if (!terms.empty()) filter_.emplace(expr::conjunction(std::move(terms)));
 }
 
-TimeRange ScanPlan::pane_at(Timestamp time) const {
-  const TimeRange pane = intersection(set_->between_edges(time), spec_.time);
-  if (!live_.contains(time)) return time < live_.begin ? intersection(pane, {.end = live_.begin}) : intersection(pane, {.begin = live_.end});
-  const Timestamp start = floor_to(time, kLivePaneMax);
-  return intersection(intersection(pane, live_), {start, start + kLivePaneMax});
+void Scan::read(const lsm::Snapshot& records, uint64_t position) {
+  std::ranges::move(cursors_for(records, spec_, position), std::back_inserter(cursors_));
 }
-
-Scan::Scan(std::shared_ptr<const ScanPlan> plan, std::vector<std::unique_ptr<lsm::Cursor>> cursors)
-    : plan_(std::move(plan)), cursors_(std::move(cursors)) {}
 
 bool Scan::step() {
-  const uint64_t enough = records_read_ + kStepRows;
-  for (size_t batches = 0; batches < kStepBatches && records_read_ < enough && !cursors_.empty(); ++batches) {
-    std::optional<Batch> batch = cursors_.back()->next();
-    if (!batch) {
-      cursors_.pop_back();
-    } else if (batch->rows > 0) {
-      records_read_ += batch->rows;
-      add(std::move(*batch), intersection(cursors_.back()->extent(), plan_->spec_.time));
-    }
+  if (!cursors_.empty()) {
+    const uint64_t enough = work() + kStepWork;
+    for (size_t left = kStepBatches; left > 0 && work() < enough && !cursors_.empty(); --left) read_batch();
+    if (std::ranges::any_of(takers_, [](const Filler* taker) { return taker->pane_count() > kPanesMax; }))
+      throw too_much();
+    if (!cursors_.empty()) return true;
   }
-  return !cursors_.empty();
+  for (size_t bytes = 0; bytes < kStepBytes && !targets_.empty(); targets_.pop_back()) {
+    auto& [request, filler, cube] = targets_.back();
+    if (cube) filler.roll_up(cubes_[*cube]);
+    panes_[request] = filler.packed();
+    bytes += (cube ? cubes_[*cube] : filler).memory_bytes();
+  }
+  return !targets_.empty();
 }
 
-void Scan::add(Batch scanned, TimeRange extent) {
-  const ScanPlan& plan = *plan_;
-  Batch batch{std::vector<Column>(plan.class_column_ + 1), scanned.rows};
-  for (size_t i = 0; i < scanned.columns.size(); ++i) batch.columns[plan.spec_.columns[i]] = std::move(scanned.columns[i]);
-
-  std::optional<Rows> rows;
-  // A filter that can fail is left to each pane, so that the error stays with the record's own windows.
-  if (plan.filter_ && !plan.filter_can_fail_) rows = plan.filter_->filter(batch);
-  if (rows && rows->empty()) return;
-  const Column classes = plan.classifier_ ? plan.classifier_->classify(batch, rows) : Column();
-  if (rows && rows->empty()) return;
-  if (rows && rows->size() == batch.rows) rows.reset();
-
-  Filling& first = pane_at(extent.begin);
-  if (extent.end <= first.range.end) return add_to(first, batch, rows, classes);
-  const Column times = rows ? batch.columns[plan.event_time_].take(*rows) : batch.columns[plan.event_time_];
-  std::vector<Filling*> touched;
-  distribute(times.as<int64_t>(), touched);
-  for (Filling* pane : touched) {
-    Rows some = std::exchange(pane->rows, {});
-    if (touched.size() == 1) return add_to(*pane, batch, rows, classes);
-    const Column their_classes = plan.classifier_ ? classes.take(some) : Column();
-    if (rows) {
-      for (uint32_t& row : some) row = (*rows)[row];
-    }
-    add_to(*pane, batch, some, their_classes);
-  }
+uint64_t Scan::work() const {
+  uint64_t work = records_read_ * spec_.columns.size();
+  for (const Filler* taker : takers_) work += taker->work();
+  return work;
 }
 
-void Scan::distribute(std::span<const int64_t> times, std::vector<Filling*>& touched) {
-  // Records that are still in the order of their arrival are mostly in one pane.
-  Filling* usual = &pane_at(timestamp(times[times.size() / 2]));
-  const auto is_usual = [times = times.data(), begin = micros(usual->range.begin), end = micros(usual->range.end)](size_t row) {
-    return (times[row] >= begin) && (times[row] < end);
-  };
-  usual->rows = rows_where(times.size(), is_usual);
-  touched.push_back(usual);
-  if (recent_.empty()) {
-    recent_shift_ = std::bit_width(static_cast<uint64_t>((usual->range.end - usual->range.begin).count()) / 32);
-    recent_.assign(kRecentPanes, usual);
-  }
-  for (const uint32_t row : rows_where(times.size(), [is_usual](size_t row) { return !is_usual(row); })) {
-    Filling*& pane = recent_[static_cast<uint64_t>(times[row] >> recent_shift_) % kRecentPanes];
-    if (!pane->range.contains(timestamp(times[row]))) pane = &pane_at(timestamp(times[row]));
-    if (pane->rows.empty()) touched.push_back(pane);
-    pane->rows.push_back(row);
-  }
-}
-
-void Scan::add_to(Filling& pane, const Batch& batch, expr::Selection rows, Column classes) const {
-  try {
-    Rows passed;
-    if (plan_->filter_can_fail_) rows = passed = plan_->filter_->filter(batch, rows);
-    // Several states tend to read the same column, so it is gathered once for all.
-    Batch selected{std::vector<Column>(batch.columns.size()), rows ? rows->size() : batch.rows};
-    for (const uint32_t column : plan_->aggregated_columns_) {
-      selected.columns[column] = rows ? batch.columns[column].take(*rows) : batch.columns[column];
-    }
-    selected.columns.back() = std::move(classes);
-    pane.records += selected.rows;
-    if (!pane.error) pane.cells.add(selected);
-  } catch (const Error& error) {
-    ++pane.records;
-    // The least message wins, so that it seldom matters in which order the records are met.
-    if (!pane.error || error.message() < pane.error->message()) pane.error = error;
-  }
-}
-
-Scan::Filling& Scan::pane_at(Timestamp time) {
-  const auto next = panes_.upper_bound(time);
-  if (next != panes_.end() && next->second.range.contains(time)) return next->second;
-  const TimeRange range = plan_->pane_at(time);
-  return panes_.emplace_hint(next, range.end, Filling{range, {plan_->keys_, plan_->set_->def.states}})->second;
-}
-
-std::vector<PackedPane> Scan::packed() const {
-  std::vector<PackedPane> packed;
-  for (const auto& [end, pane] : panes_) {
-    if (pane.error) {
-      packed.push_back({pane.range, pane.records, pane.error});
-    } else if (pane.records > 0) {
-      packed.push_back(pack(pane.range, pane.records, pane.cells.groups().keys(), pane.cells.accumulators()));
-    }
-  }
-  return packed;
+void Scan::read_batch() {
+  std::optional<Batch> scanned = cursors_.back()->next();
+  if (!scanned) return cursors_.pop_back();
+  if (scanned->rows == 0) return;
+  records_read_ += scanned->rows;
+  const Batch batch = placed(std::move(*scanned), spec_.columns);
+  const TimeRange extent = intersection(cursors_.back()->extent(), spec_.time);
+  for (Filler* taker : takers_) taker->add(batch, extent, event_time_);
 }
 
 size_t Scan::memory_bytes() const {
-  constexpr size_t kPaneOverheadBytes = 2048;
   size_t bytes = 0;
-  for (const auto& [end, pane] : panes_) {
-    bytes += kPaneOverheadBytes + pane.cells.memory_bytes();
-  }
+  for (const Filler& cube : cubes_) bytes += cube.memory_bytes();
+  for (const Target& target : targets_) bytes += target.filler.memory_bytes();
   return bytes;
+}
+
+std::vector<std::shared_ptr<Scan>> open_scans(std::span<const PullPanes> requests,
+                                              std::span<const partition::View> views, uint32_t event_time,
+                                              size_t splits) {
+  TimeRange range = requests[0].range;
+  for (const PullPanes& request : requests) range = hull(range, request.range);
+  std::vector<Source> sources;
+  for (const partition::View& view : views) {
+    const uint64_t after = requests[0].after.at(view.partition);
+    if (after >= view.position || !view.records.extent(range)) continue;
+    if (after > 0 && !view.records.can_scan_after(after, range))
+      throw Error(kPositionLost, "the records have been flushed");
+    sources.push_back({&view.records, after});
+  }
+  if (sources.empty()) return {};
+
+  std::vector<SharedRecipe> recipes;
+  for (const PullPanes& request : requests)
+    recipes.push_back(std::make_shared<Recipe>(from_bytes<PaneSetDef>(request.set)));
+  const std::vector<Cube> cubes = cubes_for(recipes, sources, range);
+  std::vector<std::shared_ptr<Scan>> scans;
+  for (size_t split = 0; split < std::min(splits, sources.size()); ++split) {
+    for (Lane& lane : lanes_for(requests, recipes, cubes)) {
+      Scan& scan = *scans.emplace_back(
+          std::make_shared<Scan>(std::move(lane.targets), std::move(lane.cubes), event_time));
+      for (size_t i = split; i < sources.size(); i += splits)
+        scan.read(*sources[i].records, sources[i].after);
+    }
+  }
+  return scans;
 }
 
 }  // namespace millrace::window

@@ -8,8 +8,10 @@ namespace {
 
 using partition::PartitionId;
 
-constexpr size_t kPanesMax = 8192;
 constexpr size_t kReplyBytesMax = Network::kMessageBytesMax / 2;
+// Finals and readers are in a hurry. Revisions are not, and have the most records to share.
+constexpr Duration kUrgentLinger = 3ms;
+constexpr Duration kRevisionLinger = 50ms;
 
 // The catalog may not have told this node of a new table yet.
 uint32_t event_time_of(const Context& context, partition::TableId table) {
@@ -20,91 +22,134 @@ uint32_t event_time_of(const Context& context, partition::TableId table) {
   }
 }
 
-// Up to `count` scans, which between them read the records asked for.
-std::vector<std::shared_ptr<Scan>> open_scans(const PullPanes& request, uint32_t event_time,
-                                              std::span<const partition::View> views, size_t count) {
-  std::shared_ptr<const ScanPlan> plan;
-  std::vector<std::vector<std::unique_ptr<lsm::Cursor>>> cursors(count);
-  for (size_t i = 0; i < views.size(); ++i) {
-    const lsm::Snapshot& records = views[i].records;
-    const uint64_t after = request.after.at(views[i].partition);
-    if (after >= views[i].position || !records.extent(request.range)) continue;
-    if (after > 0 && !records.can_scan_after(after, request.range))
-      throw Error(kPositionLost, "the records have been flushed");
-    if (!plan) {
-      const auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(request.set));
-      plan = std::make_shared<ScanPlan>(set, event_time, request.range, request.live);
-    }
-    lsm::ScanSpec spec = plan->spec();
-    if (after > 0) spec.after = after;
-    std::ranges::move(records.scan(spec), std::back_inserter(cursors[i % count]));
-  }
-  std::vector<std::shared_ptr<Scan>> scans;
-  for (auto& share : cursors) {
-    if (!share.empty()) scans.push_back(std::make_shared<Scan>(plan, std::move(share)));
-  }
-  return scans;
-}
-
 Task<> run_scan(const Context& context, std::shared_ptr<Scan> scan, Priority priority,
-                std::vector<PackedPane>& panes) {
-  struct Progress {
-    size_t memory_bytes;
-    std::optional<std::vector<PackedPane>> panes;
-  };
+                std::span<PullPanes::Reply> replies) {
   Charge charge(context);
-  Progress progress;
-  while (!progress.panes) {
-    try {
-      progress = co_await offload(context.runtime, priority, [scan]() -> Progress {
-        const bool more = scan->step();
-        if (scan->pane_count() > kPanesMax) throw too_much();
-        if (more) return {scan->memory_bytes()};
-        return {0, scan->packed()};
-      });
-    } catch (const Error& error) {
-      // The replica steps aside to be repaired, and another leader will answer.
-      if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
-      throw Error(sqlstate::kUnavailable, "{}", error.message());
-    }
-    charge.set(progress.memory_bytes);
+  const auto step = [scan] { return scan->step() ? std::optional(scan->memory_bytes()) : std::nullopt; };
+  while (const std::optional<size_t> memory_bytes = co_await offload(context.runtime, priority, step)) {
+    charge.set(*memory_bytes);
     if (charge.is_excessive()) throw too_much();
   }
   context.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
-  std::ranges::move(*progress.panes, std::back_inserter(panes));
+  context.runtime.metrics()["window_cubes_total"] += scan->cube_count();
+  for (auto& [request, panes] : scan->take_panes()) {
+    std::ranges::move(panes, std::back_inserter(replies[request].panes));
+    replies[request].records_read += scan->records_read();
+  }
 }
 
-Task<PullPanes::Reply> answer(const Context& context, PullPanes request) {
-  std::vector<PartitionId> ids;
-  for (const auto& [id, position] : request.after) ids.push_back(id);
-  partition::Views views = co_await context.partitions.read(request.table, std::move(ids), request.level);
-  PullPanes::Reply reply{std::move(views.redirected)};
-  if (views.served.empty()) co_return reply;
-
-  for (const partition::View& view : views.served) {
-    const partition::Header& header = view.header;
-    const bool is_restating = header.restating && header.restating->overlaps(request.range);
-    reply.sources.push_back({view.partition, view.position, header.cutoff,
-                             header.restated == request.level.restated && !is_restating});
+Task<std::vector<PullPanes::Reply>> scan_views(const Context& context, std::vector<PullPanes> requests,
+                                               std::vector<partition::View> views) {
+  std::vector<PullPanes::Reply> replies(requests.size());
+  if (views.empty()) co_return replies;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    for (const partition::View& view : views) {
+      const partition::Header& header = view.header;
+      const bool is_restating = header.restating && header.restating->overlaps(requests[i].range);
+      replies[i].sources.push_back({view.partition, view.position, header.cutoff,
+                                    header.restated == requests[i].level.restated && !is_restating});
+    }
   }
-  // Each scan returns cells of its own, so only history, which is long, is spread over the workers.
-  const Priority priority = request.priority;
-  const size_t scan_count =
-      priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
-  const std::vector<std::shared_ptr<Scan>> scans = co_await offload(
-      context.runtime, priority,
-      [event_time = event_time_of(context, request.table), request, views = std::move(views.served),
-       scan_count] { return open_scans(request, event_time, views, scan_count); });
+  // Each scan returns cells of its own, so only history, which is long, is split among the workers.
+  const Priority priority = requests[0].priority;
+  const size_t splits = priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
+  const uint32_t event_time = event_time_of(context, requests[0].table);
   std::vector<Task<>> running;
-  for (const std::shared_ptr<Scan>& scan : scans)
-    running.push_back(run_scan(context, scan, priority, reply.panes));
+  for (std::shared_ptr<Scan>& scan :
+       co_await offload(context.runtime, priority,
+                        [requests = std::move(requests), views = std::move(views), event_time, splits] {
+                          return open_scans(requests, views, event_time, splits);
+                        })) {
+    running.push_back(run_scan(context, std::move(scan), priority, replies));
+  }
   co_await when_all(context.runtime, std::move(running));
+  co_return replies;
+}
+
+}  // namespace
+
+PaneServer::PaneServer(const Context& context) : context_(context) {
+  const auto handler = [this](Caller, auto request) { return answer(std::move(request)); };
+  handlers_ = {context.rpc.serve<PullPanes>(handler), context.rpc.serve<GatherPanes>(handler),
+               context.rpc.serve<SurveyRecords>(handler)};
+}
+
+Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
+  const Future<Answer> answer(context_.runtime);
+  if (request.priority == Priority::kScan) {
+    // History goes alone, and so ends if its caller gives up.
+    co_await serve({{std::move(request), answer}});
+  } else {
+    const partition::ReadLevel level = request.level;
+    const Kind kind{request.table, request.priority, level.confirmed, level.sealed_through, level.restated};
+    waiting_[kind].push_back({std::move(request), answer});
+    if (waiting_[kind].size() == 1) tasks_.spawn(depart(kind));
+  }
+  PullPanes::Reply reply = or_throw(co_await answer);
   if (reply.bytes() > kReplyBytesMax) throw too_much();
   co_return reply;
 }
 
-Task<SurveyRecords::Reply> answer(const Context& context, SurveyRecords request) {
-  partition::Views views = co_await context.partitions.read(request.table, request.partitions, request.level);
+Task<> PaneServer::depart(Kind kind) {
+  co_await sleep(context_.runtime,
+                 std::get<Priority>(kind) == Priority::kRevision ? kRevisionLinger : kUrgentLinger);
+  co_await serve(std::move(waiting_.extract(kind).mapped()));
+}
+
+Task<> PaneServer::serve(std::vector<Waiter> waiters) {
+  std::set<PartitionId> asked;
+  std::map<std::map<PartitionId, uint64_t>, std::vector<Waiter>> by_positions;
+  for (const Waiter& waiter : waiters) {
+    for (const auto& [id, position] : waiter.request.after) asked.insert(id);
+    by_positions[waiter.request.after].push_back(waiter);
+  }
+  partition::Views views;
+  try {
+    const PullPanes& any = waiters[0].request;
+    views = co_await context_.partitions.read(any.table, {asked.begin(), asked.end()}, any.level);
+  } catch (const Error& error) {
+    for (const Waiter& waiter : waiters) waiter.answer.set(std::unexpected(error));
+    co_return;
+  }
+
+  std::vector<Task<>> scans;
+  for (auto& [positions, alike] : by_positions) {
+    partition::Views some;
+    const auto is_asked = [&](const auto& answer) { return positions.contains(answer.partition); };
+    std::ranges::copy_if(views.served, std::back_inserter(some.served), is_asked);
+    std::ranges::copy_if(views.redirected, std::back_inserter(some.redirected), is_asked);
+    scans.push_back(scan_for(std::move(alike), std::move(some.served), std::move(some.redirected)));
+  }
+  co_await when_all(context_.runtime, std::move(scans));
+}
+
+Task<> PaneServer::scan_for(std::vector<Waiter> waiters, std::vector<partition::View> views,
+                            partition::Redirects redirects) {
+  std::vector<PullPanes> requests;
+  for (const Waiter& waiter : waiters) requests.push_back(waiter.request);
+  try {
+    std::vector<PullPanes::Reply> replies = co_await scan_views(context_, std::move(requests), views);
+    for (size_t i = 0; i < waiters.size(); ++i) {
+      replies[i].redirects = redirects;
+      waiters[i].answer.set(std::move(replies[i]));
+    }
+    co_return;
+  } catch (const Error& error) {
+    // A damaged replica steps aside to be repaired, and another leader will answer.
+    const bool is_storage = error.is(sqlstate::kDamaged) || error.is(sqlstate::kIo);
+    if (waiters.size() == 1) {
+      waiters[0].answer.set(
+          std::unexpected(is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error));
+      co_return;
+    }
+  }
+  // One set's trouble must not be another's.
+  for (const Waiter& waiter : waiters) co_await scan_for({waiter}, views, redirects);
+}
+
+Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) {
+  partition::Views views =
+      co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
   for (const partition::View& view : views.served) {
     const std::optional<TimeRange> extent = view.records.extent(request.range);
@@ -113,11 +158,11 @@ Task<SurveyRecords::Reply> answer(const Context& context, SurveyRecords request)
   co_return reply;
 }
 
-Task<GatherPanes::Reply> answer(const Context& context, GatherPanes request) {
-  event_time_of(context, request.pull.table);
-  GatherPanes::Reply reply = co_await pull_from_leaders(context, request.pull, request.patience);
+Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
+  event_time_of(context_, request.pull.table);
+  GatherPanes::Reply reply = co_await pull_from_leaders(context_, request.pull, request.patience);
   if (reply.panes.size() < 2) co_return reply;
-  reply.panes = co_await offload(context.runtime, request.pull.priority,
+  reply.panes = co_await offload(context_.runtime, request.pull.priority,
                                  [def = request.pull.set, parts = std::move(reply.panes)] {
                                    PaneStore store(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def)));
                                    store.add(parts);
@@ -130,14 +175,6 @@ Task<GatherPanes::Reply> answer(const Context& context, GatherPanes request) {
                                  });
   if (reply.bytes() > kReplyBytesMax) throw too_much();
   co_return reply;
-}
-
-}  // namespace
-
-std::vector<std::shared_ptr<void>> serve_panes(const Context& context) {
-  const auto handler = [&context](Caller, auto request) { return answer(context, std::move(request)); };
-  return {context.rpc.serve<PullPanes>(handler), context.rpc.serve<GatherPanes>(handler),
-          context.rpc.serve<SurveyRecords>(handler)};
 }
 
 }  // namespace millrace::window

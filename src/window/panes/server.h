@@ -1,11 +1,40 @@
 // Answers requests for panes.
 #pragma once
 
-#include "window/context.h"
+#include "window/panes/protocol.h"
 
 namespace millrace::window {
 
-// For as long as the handles are kept.
-[[nodiscard]] std::vector<std::shared_ptr<void>> serve_panes(const Context& context);
+// Live requests wait a moment for others, and all that arrive together are answered from the same snapshots.
+// So mergers that pull at the same moments come to hold the same positions, and then one scan serves them
+// all.
+class PaneServer {
+ public:
+  explicit PaneServer(const Context& context);
+
+ private:
+  using Answer = Result<PullPanes::Reply>;
+
+  struct Waiter {
+    PullPanes request;
+    Future<Answer> answer;
+  };
+
+  // What requests must agree on to go together: the table, the priority and the read level.
+  using Kind = std::tuple<partition::TableId, Priority, bool, Timestamp, uint32_t>;
+
+  Task<PullPanes::Reply> answer(PullPanes request);
+  Task<GatherPanes::Reply> answer(GatherPanes request);
+  Task<SurveyRecords::Reply> answer(SurveyRecords request);
+  Task<> depart(Kind kind);
+  Task<> serve(std::vector<Waiter> waiters);
+  Task<> scan_for(std::vector<Waiter> waiters, std::vector<partition::View> views,
+                  partition::Redirects redirects);
+
+  const Context& context_;
+  std::map<Kind, std::vector<Waiter>> waiting_;
+  std::vector<std::shared_ptr<void>> handlers_;
+  TaskScope tasks_;
+};
 
 }  // namespace millrace::window

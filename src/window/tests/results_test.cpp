@@ -56,6 +56,26 @@ TEST_F(Results, EachRecordIsScannedOnceForAllViewsOfAPaneSet) {
   EXPECT_THAT(nodes[1].windows->explain(*views[0].def), Contains(HasSubstr("shared with 49 other views")));
 }
 
+TEST_F(Results, PaneSetsOnDifferentMergersShareScansAndRollUpFromOneCube) {
+  form();
+  for (int i = 0; i < 30; ++i) create(random_view(world->random()));
+  subscribe(0, all_views());
+  feed_for(2s);
+  for (int round = 0; round < 3; ++round) {
+    std::vector<Record> many;
+    for (int i = 0; i < 180'000; ++i)
+      many.push_back(random_record(world->random(), world->wall_time() - i * 40us));
+    write(many, {});
+    feed_for(10s);
+  }
+  feed_for(10s);
+  for (const TestView& view : views) {
+    EXPECT_THAT(world->run(nodes[1].windows->verify(view.def, {}, 6)).wrong, IsEmpty());
+  }
+  for (const TestView& view : std::ranges::subrange(views.begin(), views.begin() + 2)) expect_finals(view);
+  EXPECT_GT(metric("window_cubes_total"), 0);
+}
+
 TEST_F(Results, AFilterThatNothingSatisfiesGivesNoRows) {
   form();
   const auto district_is = [](int district) {

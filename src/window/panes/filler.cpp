@@ -1,0 +1,180 @@
+#include "window/panes/filler.h"
+
+#include <bit>
+
+#include "column/flags.h"
+#include "expr/rewrite.h"
+
+namespace millrace::window {
+namespace {
+
+using expr::Expr;
+
+constexpr size_t kRecentPanes = 1024;
+constexpr size_t kPaneOverheadBytes = 2048;
+
+}  // namespace
+
+Recipe::Recipe(PaneSetDef def_in)
+    : def(std::move(def_in)),
+      terms(def.filter),
+      keys(def.keys),
+      key_types(def.key_types()),
+      empty_states(def.states.begin(), def.states.end()) {
+  const auto note = [&](const Expr& input, std::set<uint32_t>& columns) {
+    expr::add_columns_used(input, columns);
+    can_fail |= expr::can_fail(input);
+  };
+  for (const Expr& key : def.keys) note(key, grouped_columns);
+  aggregated_columns = grouped_columns;
+  for (const Expr& term : def.filter) note(term, grouped_columns);
+  for (const Dimension& dimension : def.classes.dimensions) note(dimension.operand, grouped_columns);
+  for (const expr::State& state : def.states) {
+    if (state.filter) note(*state.filter, aggregated_columns);
+    for (const Expr& input : state.inputs) note(input, aggregated_columns);
+  }
+  if (!def.classes.dimensions.empty()) {
+    classifier.emplace(def.classes);
+    terms.insert(terms.end(), classifier->screen().begin(), classifier->screen().end());
+  }
+  if (!terms.empty()) filter.emplace(expr::conjunction(terms));
+}
+
+Column Recipe::select(const Batch& batch, std::optional<Rows>& rows) const {
+  if (filter) rows = filter->filter(batch);
+  Column classes = classifier && !(rows && rows->empty()) ? classifier->classify(batch, rows) : Column();
+  if (rows && rows->size() == batch.rows) rows.reset();
+  return classes;
+}
+
+Filler::Filler(SharedRecipe recipe, TimeRange range, Cuts cuts)
+    : recipe_(std::move(recipe)), range_(range), cuts_(std::move(cuts)) {}
+
+void Filler::add(const Batch& batch, TimeRange extent, uint32_t event_time) {
+  work_ += batch.rows * (1 + recipe_->def.classes.dimensions.size());
+  if (!extent.overlaps(range_)) return;
+  std::optional<Rows> rows;
+  // What can fail is left to each pane, so that the error stays with the record's own windows. Views that can
+  // fail share only with those that have the same filter, so there are then no classes.
+  const Column classes = recipe_->can_fail ? Column() : recipe_->select(batch, rows);
+  if (rows && rows->empty()) return;
+
+  Filling& first = pane_at(extent.begin);
+  if (extent.end <= first.range.end) return add_to(first, batch, rows, classes);
+  const Column times = rows ? batch.columns[event_time].take(*rows) : batch.columns[event_time];
+  std::vector<Filling*> touched;
+  distribute(times.as<int64_t>(), touched);
+  for (Filling* pane : touched) {
+    Rows some = std::exchange(pane->rows, {});
+    if (touched.size() == 1) return add_to(*pane, batch, rows, classes);
+    const Column their_classes = recipe_->def.has_class_key() ? classes.take(some) : Column();
+    if (rows) {
+      for (uint32_t& row : some) row = (*rows)[row];
+    }
+    add_to(*pane, batch, some, their_classes);
+  }
+}
+
+void Filler::distribute(std::span<const int64_t> times, std::vector<Filling*>& touched) {
+  // Records that are still in the order of their arrival are mostly in one pane.
+  Filling* usual = &pane_at(timestamp(times[times.size() / 2]));
+  const auto is_usual = [times = times.data(), begin = micros(usual->range.begin),
+                         end = micros(usual->range.end)](size_t row) {
+    return (times[row] >= begin) && (times[row] < end);
+  };
+  usual->rows = rows_where(times.size(), is_usual);
+  touched.push_back(usual);
+  if (recent_.empty()) {
+    recent_shift_ =
+        std::bit_width(static_cast<uint64_t>((usual->range.end - usual->range.begin).count()) / 32);
+    recent_.assign(kRecentPanes, usual);
+  }
+  for (const uint32_t row : rows_where(times.size(), [is_usual](size_t row) { return !is_usual(row); })) {
+    Filling*& pane = recent_[static_cast<uint64_t>(times[row] >> recent_shift_) % kRecentPanes];
+    if (!pane->range.contains(timestamp(times[row]))) pane = &pane_at(timestamp(times[row]));
+    if (pane->rows.empty()) touched.push_back(pane);
+    pane->rows.push_back(row);
+  }
+}
+
+void Filler::add_to(Filling& pane, const Batch& batch, expr::Selection rows, Column classes) {
+  if (!range_.contains(pane.range.begin)) return;
+  try {
+    Rows passed;
+    if (recipe_->can_fail && recipe_->filter) rows = passed = recipe_->filter->filter(batch, rows);
+    pane.records += rows ? rows->size() : batch.rows;
+    if (pane.error || (rows && rows->empty())) return;
+    // Several states tend to read the same column, so it is gathered once for all.
+    Batch selected{std::vector<Column>(batch.columns.size()), rows ? rows->size() : batch.rows};
+    for (const uint32_t column : recipe_->aggregated_columns) {
+      selected.columns[column] = rows ? batch.columns[column].take(*rows) : batch.columns[column];
+    }
+    work_ += selected.rows * (2 * recipe_->key_types.size() + pane.states.size());
+    assign_cells(pane, recipe_->keys.evaluate(selected), std::move(classes));
+    for (expr::Accumulator& state : pane.states) state.update(selected, cells_);
+  } catch (const Error& error) {
+    ++pane.records;
+    if (!pane.error) pane.error = error;
+  }
+}
+
+void Filler::assign_cells(Filling& pane, Batch keys, Column classes) {
+  if (recipe_->def.has_class_key()) keys.columns.push_back(std::move(classes));
+  pane.groups.assign(keys, cells_);
+  for (expr::Accumulator& state : pane.states) state.grow(pane.groups.size());
+}
+
+void Filler::roll_up(const Filler& finer) {
+  const PaneSetDef& finer_def = finer.recipe().def;
+  for (const auto& [end, from] : finer.panes_) {
+    if (from.records == 0 || !range_.contains(from.range.begin)) continue;
+    const Batch keys = from.groups.keys();
+    Batch batch{std::vector<Column>(keys.columns.empty() ? 0 : finer_def.keys.back().index + 1), keys.rows};
+    for (size_t i = 0; i < keys.columns.size(); ++i) batch.columns[finer_def.keys[i].index] = keys.columns[i];
+    std::optional<Rows> rows;
+    Column classes = recipe_->select(batch, rows);
+    if (rows && rows->empty()) continue;
+
+    Filling& pane = pane_at(from.range.begin);
+    const Column counts = from.states[0].finish(rows);
+    for (const int64_t count : counts.as<int64_t>()) pane.records += count;
+    assign_cells(pane, recipe_->keys.evaluate(batch, rows), std::move(classes));
+    for (expr::Accumulator& state : pane.states) {
+      const size_t index = std::ranges::find(finer_def.states, state.state()) - finer_def.states.begin();
+      state.merge(from.states[index], cells_, rows);
+    }
+  }
+}
+
+Filler::Filling& Filler::pane_at(Timestamp time) {
+  const auto next = panes_.upper_bound(time);
+  if (next != panes_.end() && next->second.range.contains(time)) return next->second;
+  const TimeRange range = cuts_(time);
+  return panes_
+      .emplace_hint(next, range.end,
+                    Filling{range, expr::GroupTable(recipe_->key_types), recipe_->empty_states})
+      ->second;
+}
+
+std::vector<PackedPane> Filler::packed() const {
+  std::vector<PackedPane> packed;
+  for (const auto& [end, pane] : panes_) {
+    if (pane.error) {
+      packed.push_back({pane.range, pane.records, pane.error});
+    } else if (pane.records > 0) {
+      packed.push_back(pack(pane.range, pane.records, pane.groups.keys(), pane.states));
+    }
+  }
+  return packed;
+}
+
+size_t Filler::memory_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [end, pane] : panes_) {
+    bytes += kPaneOverheadBytes + pane.groups.memory_bytes();
+    for (const expr::Accumulator& state : pane.states) bytes += state.memory_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace millrace::window

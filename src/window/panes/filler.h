@@ -1,0 +1,85 @@
+// Aggregates records into the panes of one pane set.
+#pragma once
+
+#include <map>
+
+#include "window/panes/classifier.h"
+#include "window/panes/pane_store.h"
+
+namespace millrace::window {
+
+// How to aggregate for one pane set. Immutable, and safe on any thread.
+struct Recipe {
+  explicit Recipe(PaneSetDef def);
+
+  // Narrows `rows` (all of them if empty) to those that some view wants, and returns their classes if the set
+  // has any. Only if the recipe cannot fail.
+  Column select(const Batch& batch, std::optional<Rows>& rows) const;
+
+  PaneSetDef def;
+  std::set<uint32_t> grouped_columns;     // Those that decide a record's cell.
+  std::set<uint32_t> aggregated_columns;  // Those that are needed once a record has been selected.
+  bool can_fail = false;
+  Terms terms;  // The filter, and what the classes add to it.
+  std::optional<expr::Evaluator> filter;
+  std::optional<Classifier> classifier;
+  expr::Projection keys;
+  std::vector<Type> key_types;
+  std::vector<expr::Accumulator> empty_states;
+};
+
+using SharedRecipe = std::shared_ptr<const Recipe>;
+
+// The pane that holds a time.
+using Cuts = std::function<TimeRange(Timestamp)>;
+
+// Batches have each column at its place in the table, and may leave out those not needed. Use it on one
+// thread at a time.
+class Filler {
+ public:
+  // Records outside `range` are passed over. No pane that `cuts` gives reaches across its ends.
+  Filler(SharedRecipe recipe, TimeRange range, Cuts cuts);
+
+  const Recipe& recipe() const { return *recipe_; }
+  TimeRange range() const { return range_; }
+  const Cuts& cuts() const { return cuts_; }
+
+  // `extent` covers the records' times, which are needed only if it reaches beyond one pane.
+  void add(const Batch& batch, TimeRange extent, uint32_t event_time);
+  // Adds the records that another filler has aggregated. That one has at least these cuts and states, counts
+  // its records in its first state, and its keys are plain columns that include all the grouped columns here.
+  void roll_up(const Filler& finer);
+
+  std::vector<PackedPane> packed() const;
+  // How many values it has tested or aggregated so far.
+  uint64_t work() const { return work_; }
+  size_t pane_count() const { return panes_.size(); }
+  size_t memory_bytes() const;
+
+ private:
+  struct Filling {
+    TimeRange range;
+    expr::GroupTable groups;
+    std::vector<expr::Accumulator> states;
+    uint64_t records = 0;
+    std::optional<Error> error;
+    Rows rows;  // Among those selected from the batch in hand.
+  };
+
+  void distribute(std::span<const int64_t> times, std::vector<Filling*>& touched);
+  void add_to(Filling& pane, const Batch& batch, expr::Selection rows, Column classes);
+  void assign_cells(Filling& pane, Batch keys, Column classes);
+  Filling& pane_at(Timestamp time);
+
+  SharedRecipe recipe_;
+  TimeRange range_;
+  Cuts cuts_;
+  std::map<Timestamp, Filling> panes_;  // By end.
+  // Recent panes by a few middle bits of the time, since a key's records run through every pane in turn.
+  std::vector<Filling*> recent_;
+  int recent_shift_ = 0;
+  Rows cells_;  // Of the rows in hand.
+  uint64_t work_ = 0;
+};
+
+}  // namespace millrace::window
