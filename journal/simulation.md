@@ -12,6 +12,7 @@ repeat only on the code of their day, since any change reorders events.
 | 1 in 100 | One wrong clock set good records aside as `future` or `expired`: of two disagreeing clocks the lower was believed, and a node out of touch believed its own | The clock nearer the last agreed time wins, and records are left unacknowledged while the time is in doubt |
 | 1 in 1,000 | A leader whose storage was rebuilt within one term was told that it led while its earlier proposals were outstanding, and stopped on an invariant | It first applies them |
 | 1 in 1,000 | A recovering replica waited for ever for a voter that only its own old log still named | It asks the voters of the best log reported |
+| 1 in 2,000 | A write took 2.0 to 2.2 s after one failure: a sender waited out the same silent node twice, for the clock and then for the partition | The router skips a node known to be silent |
 | 1 in 12,000 of the replication simulation | A learner alone had an uncommitted entry. It became the floor for three rebooted voters, and a learner cannot stand | A learner's entries set no floor |
 
 ## Planted bugs

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Shows that the simulation can fail: applies each patch in tests/planted to a copy of the sources, and expects
-some seed to catch it."""
+"""Shows that the simulation can fail: applies each patch in tests/planted to a copy of the sources, and
+expects some seed to catch it."""
 
 import argparse
 import filecmp
@@ -44,7 +44,8 @@ def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
         run("ninja", "-C", "build/release", "-j", jobs, "millrace_simulate")
     finally:
         run("patch", "--reverse", *options)
-    results, done = run_seeds(COPY / "build/release/bin/millrace_simulate", range(seeds), jobs, failures_max=1)
+    program = COPY / "build/release/bin/millrace_simulate"
+    results, done = run_seeds(program, range(seeds), jobs, failures_max=1)
     if not results.failures:
         print(f"{patch.stem}: NOT CAUGHT by {done} seeds", flush=True)
         return False
@@ -55,7 +56,8 @@ def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patches", nargs="*", type=Path, default=sorted((ROOT / "tests/planted").glob("*.patch")))
+    parser.add_argument("patches", nargs="*", type=Path,
+                        default=sorted((ROOT / "tests/planted").glob("*.patch")))
     parser.add_argument("--seeds", type=int, default=3000, help="the most to try for each")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     args = parser.parse_args()

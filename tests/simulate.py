@@ -67,7 +67,7 @@ def run_batch(program: Path, seeds: range) -> Results:
 
 
 def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tuple[Results, int]:
-    """Returns the results, and how many seeds they cover: fewer than asked once `failures_max` have failed."""
+    """Returns the results, and how many seeds they cover. It stops once `failures_max` have failed."""
     batches = [seeds[at:at + BATCH_SEEDS] for at in range(0, len(seeds), BATCH_SEEDS)]
     total = Results()
     done = 0
@@ -77,7 +77,7 @@ def run_seeds(program: Path, seeds: range, jobs: int, failures_max: int) -> tupl
             total.reached.update(results.reached)
             done += len(batch)
             if sys.stderr.isatty():
-                print(f"\r{done} of {len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
+                print(f"\r{done}/{len(seeds)} seeds, {len(total.failures)} failed", end="", file=sys.stderr)
             if len(total.failures) >= failures_max:
                 pool.shutdown(cancel_futures=True)
                 break

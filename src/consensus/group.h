@@ -54,7 +54,8 @@ class Group {
   // stops.
   virtual Task<Result<LogIndex>> read_index() = 0;
 
-  // Notified when the leader, leading(), has_majority() or the membership changes.
+  // Notified when the leader, leading() or the membership changes, and within 100 ms when has_majority()
+  // does.
   virtual Signal& changed() = 0;
   virtual GroupStatus status() const = 0;
 

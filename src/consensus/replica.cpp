@@ -108,6 +108,8 @@ void Replica::on_peer_event(const Address& peer, Peers::Event event) {
 
 void Replica::tick() {
   raft_.tick();
+  const bool majority = has_majority();
+  if (std::exchange(outlook_.has_majority, majority) != majority) changed_.notify();
   if (!restoring_ && !needs_snapshot() && outruns_disk()) machine_.persist_through(log_.base().last_command);
   if (unreadable_ > log_.base().last.index) release_through(unreadable_, true, true);
   after_event();
@@ -126,7 +128,7 @@ void Replica::flush() {
   update_leading();
   answer_reads();
   send_queued();
-  if (log_.has_unwritten()) services_.log.note_change(id_);
+  if (log_.has_unwritten()) services_.log.note_change(id_, log_);
   evict();
   arm_election_timer();
   announce_changes();
@@ -160,7 +162,12 @@ void Replica::answer_reads() {
 }
 
 void Replica::send(const Address& to, Message::Body body) {
-  if (outbox_.size() < kOutboxMax) outbox_.emplace_back(to, Message{term(), std::move(body)});
+  Message message{term(), std::move(body)};
+  if (log_.state_synced() && outbox_.empty()) {
+    services_.peers.send(to, id_, std::move(message));
+  } else if (outbox_.size() < kOutboxMax) {
+    outbox_.emplace_back(to, std::move(message));
+  }
 }
 
 void Replica::send_queued() {
@@ -188,14 +195,9 @@ void Replica::arm_election_timer() {
 
 void Replica::announce_changes() {
   const LogIndex membership = log_.last_membership_index();
-  const LogIndex committed = membership <= log_.commit() ? membership : 0;
-  const bool majority = has_majority();
-  if (outlook_.leader == raft_.leader() && outlook_.leading == leading() &&
-      outlook_.has_majority == majority && outlook_.committed_membership == committed) {
-    return;
-  }
-  outlook_ = {raft_.leader(), leading(), majority, committed};
-  changed_.notify();
+  const Outlook outlook{term(), raft_.leader().has_value(), leading(), outlook_.has_majority,
+                        membership <= log_.commit() ? membership : 0};
+  if (std::exchange(outlook_, outlook) != outlook) changed_.notify();
 }
 
 void Replica::load_for(const Address& follower, LogIndex first, LogIndex last) {

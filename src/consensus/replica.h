@@ -64,10 +64,13 @@ class Replica final : public Group, private Surroundings {
 
   // What changed() is about.
   struct Outlook {
-    std::optional<Address> leader;
+    Term term = 0;
+    bool has_leader = false;
     bool leading = false;
     bool has_majority = false;
     LogIndex committed_membership = 0;
+
+    bool operator==(const Outlook&) const = default;
   };
 
   const Address& self() const override { return services_.rpc.self(); }

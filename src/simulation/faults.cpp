@@ -13,7 +13,8 @@ constexpr Duration kRespite = 6s;
 }  // namespace
 
 const std::vector<Faults::Fault> Faults::kMild = {
-    {"kill", &Faults::kill}, {"pause", &Faults::pause}, {"isolate", &Faults::isolate}};
+    {"kill", &Faults::kill},     {"pause", &Faults::pause}, {"isolate", &Faults::isolate},
+    {"deafen", &Faults::deafen}, {"mute", &Faults::mute},   {"cut_one_link", &Faults::cut_one_link}};
 
 const std::vector<Faults::Fault> Faults::kWild = {
     {"kill", &Faults::kill},
@@ -119,6 +120,8 @@ void Faults::strike(size_t node) {
   };
   if (stage_.healed || (mild && !std::ranges::all_of(stage_.sound_since, is_rested))) return;
   const Fault& fault = stage_.random.pick(mild ? kMild : kWild);
+  stage_.has_had_partial_cut |=
+      fault.begin == &Faults::deafen || fault.begin == &Faults::mute || fault.begin == &Faults::cut_one_link;
   spdlog::warn("fault {} aimed at n{}", fault.name, node);
   ++stage_.counters[fmt::format("fault_{}", fault.name)];
   (this->*fault.begin)(node);

@@ -38,7 +38,8 @@ struct Scenario {
   Timestamp kept_from(Duration elapsed) const;
   std::string describe() const;
 
-  // One node at a time is killed, paused or cut off, and finals must stay on time. Otherwise anything goes.
+  // One node at a time is killed, paused or wholly or partly cut off, and finals must stay on time. Otherwise
+  // anything goes.
   bool mild;
   size_t nodes;
   uint32_t partitions;

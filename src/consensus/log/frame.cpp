@@ -45,9 +45,23 @@ void FrameBuilder::start() {
   buffer_.truncate(0);
   start_ = aligned_start();
   buffer_.extend(start_ + sizeof(FrameHeader));
+  checked_ = buffer_.size();
+  checksum_ = 0;
+}
+
+uint32_t FrameBuilder::checksum_through(size_t end) {
+  checksum_ = checksum(buffer_.view().substr(checked_, end - checked_), checksum_);
+  checked_ = end;
+  return checksum_;
+}
+
+Place FrameBuilder::place_of_last(uint32_t size, uint64_t segment, uint64_t frame_offset) {
+  return {segment, static_cast<uint32_t>(frame_offset + this->size() - size), size,
+          checksum_through(buffer_.size() - size), checksum_through(buffer_.size())};
 }
 
 Bytes FrameBuilder::finish(uint64_t salt, uint64_t sequence, uint64_t oldest_sequence) {
+  const uint32_t body_checksum = checksum_through(buffer_.size());
   const size_t used = size();
   const size_t padded = round_up(used);
   buffer_.extend(padded - used + kDirectAlignment);
@@ -55,13 +69,12 @@ Bytes FrameBuilder::finish(uint64_t salt, uint64_t sequence, uint64_t oldest_seq
   if (aligned_start() != start_) std::memmove(frame, buffer_.data() + start_, used);  // The buffer grew.
   std::memset(frame + used, 0, padded - used);
 
-  const std::string_view body(frame + sizeof(FrameHeader), used - sizeof(FrameHeader));
   FrameHeader header{.version = kFormatVersion,
                      .salt = salt,
                      .sequence = sequence,
                      .oldest_sequence = oldest_sequence,
-                     .body_bytes = static_cast<uint32_t>(body.size()),
-                     .body_checksum = checksum(body)};
+                     .body_bytes = static_cast<uint32_t>(used - sizeof(FrameHeader)),
+                     .body_checksum = body_checksum};
   header.checksum = checksum_of(header);
   std::memcpy(frame, &header, sizeof header);
   return buffer_.share().slice(aligned_start(), padded);

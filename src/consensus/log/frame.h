@@ -67,6 +67,8 @@ class FrameBuilder {
  public:
   void start();
   void add(const Record& record) { encode(buffer_, record); }
+  // Where the last `size` bytes that were added lie, if the frame starts at `frame_offset`.
+  Place place_of_last(uint32_t size, uint64_t segment, uint64_t frame_offset);
   // Including the header.
   size_t size() const { return buffer_.size() - start_; }
   // Aligned for direct I/O.
@@ -74,9 +76,12 @@ class FrameBuilder {
 
  private:
   size_t aligned_start() const;
+  uint32_t checksum_through(size_t end);
 
   Buffer buffer_;
   size_t start_ = 0;
+  size_t checked_ = 0;
+  uint32_t checksum_ = 0;  // Of the body through checked_.
 };
 
 // A segment's file is "log/NUMBER-SALT", both in hexadecimal.

@@ -98,7 +98,7 @@ class Replay {
     const LogIndex index = record.previous.index + 1;
     const std::string_view data = record.entry.data.view();
     const Place place{segment_.name.number, static_cast<uint32_t>(record_end_ - data.size()),
-                      static_cast<uint32_t>(data.size()), checksum(data)};
+                      static_cast<uint32_t>(data.size()), 0, checksum(data)};
     record.entry.data = record.entry.kind == Entry::Kind::kMembership ? Bytes::copy_of(data) : Bytes();
 
     auto& entries = groups_[record.group].entries;

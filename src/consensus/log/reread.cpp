@@ -30,7 +30,8 @@ Task<std::vector<Bytes>> SharedLog::read(std::vector<Place> places) {
     try {
       for (const auto& [file, place] : reads) {
         Bytes data = file->read(place.offset, place.size);
-        if (data.size() != place.size || checksum(data.view()) != place.checksum) break;
+        if (data.size() != place.size || checksum(data.view(), place.checksum_before) != place.checksum_after)
+          break;
         found.push_back(std::move(data));
       }
     } catch (const Error& error) {

@@ -117,17 +117,17 @@ void SharedLog::trim_spares(bool short_of_room) {
   spares_.pop_front();
 }
 
+void SharedLog::note_change(GroupId id, const GroupLog& log) {
+  changed_[id] = log.bytes_between(log.written(), log.last_index());
+  urgent_ |= log.state_changed();
+}
+
 void SharedLog::write() {
   if (writing_ || (changed_.empty() && dropped_.empty() && !checkpoint_due_)) return;
-  bool urgent = false;
   uint64_t bytes = 0;
-  for (const GroupId id : changed_) {
-    const GroupLog& log = groups_.at(id);
-    urgent |= log.state_changed();
-    bytes += log.bytes_between(log.written(), log.last_index());
-  }
+  for (const auto& [id, waiting] : changed_) bytes += waiting;
   const Instant now = runtime_.now();
-  if (const Duration hold = urgent ? Duration::zero() : pacer_.hold_time(now, bytes);
+  if (const Duration hold = urgent_ ? Duration::zero() : pacer_.hold_time(now, bytes);
       hold > Duration::zero()) {
     if (hold_) return;
     hold_ = runtime_.after(hold, [this] {
@@ -139,6 +139,7 @@ void SharedLog::write() {
   hold_.reset();
   pacer_.on_write(now, bytes);
   write_started_at_ = now;
+  urgent_ = false;
   writing_ = true;
   tasks_.spawn(run_write());
 }
@@ -197,9 +198,9 @@ void SharedLog::add_states() {
   const bool checkpoint = std::exchange(checkpoint_due_, false);
   if (checkpoint) {
     frame_.add(node_);
-    for (const auto& [id, log] : groups_) changed_.insert(id);
+    for (const auto& [id, log] : groups_) changed_.try_emplace(id);
   }
-  for (const GroupId id : changed_) {
+  for (const auto& [id, waiting] : changed_) {
     GroupLog& log = groups_.at(id);
     if (checkpoint || log.state_changed()) {
       frame_.add(StateRecord{id, log.ballot(), log.base(), log.mark_state_written()});
@@ -229,13 +230,12 @@ void SharedLog::add_entries() {
     }
     if (!log.has_unwritten()) continue;
     if (changed_.empty()) first_served_ = id;
-    changed_.insert(id);
+    note_change(id, log);
   }
 }
 
 Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Bytes data, bool moved) {
   const auto size = static_cast<uint32_t>(data.size());
-  const uint32_t sum = checksum(data.view());
   const Entry& entry = log.at(index);
   frame_.add(
       EntryRecord{id, log.id_at(index - 1), log.commit(), moved, {entry.term, entry.kind, std::move(data)}});
@@ -243,7 +243,7 @@ Place SharedLog::add_entry(GroupId id, const GroupLog& log, LogIndex index, Byte
   Segment& head = segments_.back();
   LogIndex& last = head.last_indexes[id];
   last = std::max(last, index);
-  return {head.name.number, static_cast<uint32_t>(head.bytes + frame_.size() - size), size, sum};
+  return frame_.place_of_last(size, head.name.number, head.bytes);
 }
 
 void SharedLog::finish_write(const WriteJob& job) {

@@ -2,7 +2,7 @@
 // up to date, reads entries back, and recycles segments. A failed write or sync halts the node.
 #pragma once
 
-#include <set>
+#include <boost/container/flat_map.hpp>
 
 #include "base/async.h"
 #include "consensus/log/replay.h"
@@ -26,7 +26,7 @@ class SharedLog {
   void drop(GroupId id);
 
   // Notes that a group has something unwritten. write() then starts a write, now or soon.
-  void note_change(GroupId id) { changed_.insert(id); }
+  void note_change(GroupId id, const GroupLog& log);
   void write();
   // How long the write in flight has taken so far.
   Duration write_delay() const { return writing_ ? runtime_.now() - write_started_at_ : Duration::zero(); }
@@ -84,7 +84,8 @@ class SharedLog {
   uint64_t sequence_ = 0;
 
   // For the next frame.
-  std::set<GroupId> changed_;
+  boost::container::flat_map<GroupId, uint64_t> changed_;  // With the bytes that wait.
+  bool urgent_ = false;                                    // A vote or a reset holds up messages.
   std::vector<GroupId> dropped_;
   std::vector<Move> moves_;
   bool checkpoint_due_ =

@@ -42,7 +42,7 @@ class SyncPacer {
   static constexpr Duration kGatherTime = 4ms;
   static constexpr Duration kIntervalMin = 10ms;
   static constexpr uint64_t kWorthSyncingBytes = 1 << 20;
-  static constexpr uint64_t kFruitlessHoldsMax = 6;
+  static constexpr uint64_t kFruitlessHoldsMax = 3;
   static constexpr Duration kUnpacedTime = 500ms;
 
   struct Held {

@@ -42,7 +42,9 @@ struct Place {
   uint64_t segment = 0;
   uint32_t offset = 0;
   uint32_t size = 0;
-  uint32_t checksum = 0;
+  // A running checksum before and after the data, so that the frame's own serves for this too.
+  uint32_t checksum_before = 0;
+  uint32_t checksum_after = 0;
 
   bool operator==(const Place&) const = default;
 };

@@ -24,12 +24,14 @@ Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& mem
 
 void Leadership::change_members(const Membership& members) {
   const LogIndex index = log_.append({log_.ballot().term, Entry::Kind::kMembership, to_bytes(members)});
-  voters_ = members.voters;
-  std::erase_if(followers_, [&](const auto& follower) { return !members.includes(follower.first); });
+  for (auto next = followers_.begin(); next != followers_.end();) {
+    next = members.includes(next->first) ? std::next(next) : followers_.erase(next);
+  }
   for (const auto* nodes : {&members.voters, &members.learners}) {
     for (const Address& node : *nodes) {
       if (node == world_.self()) continue;
       followers_.try_emplace(node, Follower{.next = index, .attempt = ++attempts_, .heard_at = world_.now()});
+      followers_.at(node).votes = nodes == &members.voters;
     }
   }
 }
@@ -93,9 +95,9 @@ void Leadership::flush(bool prompt_commits) {
   if (agreed >= first_index_) log_.commit_through(agreed);
 
   for (auto& [address, follower] : followers_) {
-    if (!world_.hears(address)) continue;
     follower.due |= follower.round_sent < round_;
     follower.due |= prompt_commits && !follower.probing && follower.commit_sent < log_.commit();
+    if ((!follower.due && follower.next > log_.last_index()) || !world_.hears(address)) continue;
     if (follower.next <= log_.base().last.index) {
       if (!follower.probing) probe(follower, follower.next);
       if (follower.due) send_rebase(address, follower);
@@ -155,10 +157,9 @@ void Leadership::send_rebase(const Address& address, Follower& follower) {
 }
 
 uint64_t Leadership::majority_value(uint64_t own, uint64_t Follower::* field) const {
-  boost::container::small_vector<uint64_t, 8> values;
-  for (const Address& voter : voters_) {
-    const auto found = followers_.find(voter);
-    values.push_back(found == followers_.end() ? own : found->second.counts ? found->second.*field : 0);
+  boost::container::small_vector<uint64_t, 8> values = {own};
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes) values.push_back(follower.counts ? follower.*field : 0);
   }
   std::sort(values.begin(), values.end(), std::greater());
   return values[majority_of(values.size()) - 1];
@@ -192,10 +193,13 @@ bool Leadership::reaches_majority_of(const std::vector<Address>& voters) const {
 }
 
 bool Leadership::can_commit() const {
-  const size_t counted = std::ranges::count_if(voters_, [&](const Address& voter) {
-    return voter == world_.self() || (reaches(voter) && followers_.at(voter).counts);
-  });
-  return counted >= majority_of(voters_.size());
+  size_t voters = 1;
+  size_t counted = 1;
+  for (const auto& [address, follower] : followers_) {
+    voters += follower.votes ? 1 : 0;
+    counted += follower.votes && follower.counts && reaches(address) ? 1 : 0;
+  }
+  return counted >= majority_of(voters);
 }
 
 std::optional<Instant> Leadership::ready_since(const Address& follower) const {

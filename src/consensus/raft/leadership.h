@@ -2,7 +2,7 @@
 // committed.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 
 #include "consensus/raft/surroundings.h"
@@ -11,7 +11,7 @@ namespace millrace::consensus {
 
 class Leadership {
  public:
-  // Logs `members` as the term's first entry.
+  // Logs `members` as the term's first entry. The leader is a voter in every membership that it logs.
   Leadership(Surroundings& world, GroupLog& log, const Membership& members);
 
   LogIndex first_index() const { return first_index_; }
@@ -54,6 +54,7 @@ class Leadership {
     bool probing = false;  // Looking for where the logs agree, and sending no entries until then.
     bool loading = false;
     bool due = true;
+    bool votes = false;
     bool counts = true;  // Until it says otherwise. It has acknowledged nothing yet.
     uint64_t attempt = 0;
     uint64_t round_sent = 0;
@@ -77,8 +78,7 @@ class Leadership {
   Surroundings& world_;
   GroupLog& log_;
   LogIndex first_index_;
-  std::vector<Address> voters_;
-  std::map<Address, Follower> followers_;
+  boost::container::flat_map<Address, Follower> followers_;
   uint64_t round_ = 0;
   uint64_t attempts_ = 0;
 };

@@ -41,7 +41,7 @@ bool Raft::has_majority() const {
 
 void Raft::on_message(const Address& from, Message message) {
   // A replica that was removed, and does not know it, must not depose the leader.
-  const bool from_stranger = leader_ && !members().includes(from) && is<Hello, VoteRequest, Inquiry>(message);
+  const bool from_stranger = is<Hello, VoteRequest, Inquiry>(message) && leader_ && !members().includes(from);
   if (message.term > term() && !from_stranger) adopt_term(message.term);
 
   if (message.term != term() && is<Append, Rebase, AppendReply, Resign, VoteRequest>(message)) {
@@ -95,8 +95,8 @@ void Raft::flush() {
 
 void Raft::follow(const Address& leader, Stamp stamp) {
   invariant(!leadership_, "a term has one leader");
-  reply_due_ |= leader_ != leader || stamp.round != stamp_.round || stamp.attempt != stamp_.attempt;
-  leader_ = leader;
+  reply_due_ |= !leader_ || stamp.round != stamp_.round || stamp.attempt != stamp_.attempt;
+  if (!leader_) leader_ = leader;
   leader_heard_at_ = world_.now();
   stamp_ = stamp;
   candidacy_ = Candidacy::kNone;

@@ -24,7 +24,7 @@ class SharedLogTest : public testing::Test {
   }
 
   void sync() {
-    for (const GroupId id : {kFirst, kSecond}) log->note_change(id);
+    for (const GroupId id : {kFirst, kSecond}) log->note_change(id, log->group(id));
     log->write();
     world.run_for(100ms);
   }
