@@ -3,6 +3,7 @@
 #include "base/simd.h"
 #include "column/builder.h"
 #include "column/encoding.h"
+#include "column/prefetch.h"
 
 namespace millrace {
 namespace {
@@ -95,6 +96,15 @@ Column Column::slice(size_t begin, size_t end) const {
 Column Column::take(RowSpan rows) const {
   return {type, with_slot_type(type.layout(), [&]<class T>(T) { return gather<T>(values, rows); }),
           nulls.empty() ? Bytes() : gather<uint8_t>(nulls, rows), strings};
+}
+
+void Column::prefetch(size_t begin, size_t end) const {
+  const size_t width = type.width();
+  millrace::prefetch(values.data() + begin * width, (end - begin) * width);
+  if (!nulls.empty()) millrace::prefetch(nulls.data() + begin, end - begin);
+  if (strings.offsets.empty()) return;
+  __builtin_prefetch(strings.offsets.data());
+  __builtin_prefetch(strings.chars.data());
 }
 
 size_t Column::memory_bytes() const {

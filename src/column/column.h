@@ -50,6 +50,9 @@ struct Column {
   Column take(RowSpan rows) const;
   size_t memory_bytes() const;
 
+  // Before reading those rows.
+  void prefetch(size_t begin, size_t end) const;
+
   // Quick, light packing for the wire and the log. Decoding checks all that it reads.
   void encode(Buffer& out) const;
   static Column decode(Reader& in);

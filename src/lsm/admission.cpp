@@ -1,5 +1,6 @@
 #include "lsm/admission.h"
 
+#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -19,6 +20,7 @@ class Admission {
         verdicts_(verdicts) {}
 
   void prepare(const Route& route) const {
+    if (route.slice->stray_filter) prefetch(&*route.slice->stray_filter, sizeof(HashFilter));
     const IdentitySet& set = route.slice->identity(key_, route.rows.size());
     for (size_t i = 0; i < std::min(kPrefetchRows, route.rows.size()); ++i)
       set.prefetch(hashes_[route.rows[i]]);

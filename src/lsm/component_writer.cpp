@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "column/encoding.h"
+#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -27,9 +28,8 @@ struct EncodedColumn {
 
 // Reading in order first lets the processor stream what a gather would miss on line by line.
 void warm(const Column& column) {
-  constexpr size_t kLineBytes = 64;
   const volatile char* data = column.values.data();
-  for (size_t at = 0; at < column.values.size(); at += kLineBytes) std::ignore = char{data[at]};
+  for (size_t at = 0; at < column.values.size(); at += kCacheLineBytes) std::ignore = char{data[at]};
 }
 
 EncodedColumn encode_blocks(const Column& column, std::span<const RowSpan> blocks, bool sorted) {

@@ -7,6 +7,13 @@ namespace {
 
 constexpr size_t kCarriedBytesMax = 2 << 20;
 
+// The earliest time that at most `count` of `times` reach.
+Timestamp after_all_but(const Column& times, size_t count) {
+  std::vector<int64_t> latest(times.as<int64_t>().begin(), times.as<int64_t>().end());
+  std::ranges::nth_element(latest, latest.begin() + count, std::greater());
+  return timestamp(latest[count] + 1);
+}
+
 }  // namespace
 
 RowSource source_of(const SliceView& slice, size_t begin, size_t end) {
@@ -14,21 +21,20 @@ RowSource source_of(const SliceView& slice, size_t begin, size_t end) {
           [rows = slice.rows, begin, end](uint32_t column) { return rows.read(column, begin, end); }};
 }
 
-StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp cutoff,
-                        size_t carried_rows_max) {
+StraySplit split_strays(const SliceView& strays, const Shape& shape, StrayRules rules) {
   StraySplit split;
   if (strays.size() == 0) return split;
   const Column times = strays.rows.read(shape.time, 0, strays.size());
-  if (strays.memory_bytes > kCarriedBytesMax)
-    carried_rows_max = std::min(carried_rows_max, strays.size() * kCarriedBytesMax / strays.memory_bytes);
+  const size_t affordable_rows = strays.size() * kCarriedBytesMax / strays.memory_bytes;
+  const size_t few_rows = std::min(rules.carried_rows_max, affordable_rows);
 
-  split.carried = rows_within(times, {cutoff});
-  if (split.carried.size() > carried_rows_max) {
-    std::vector<int64_t> latest(times.as<int64_t>().begin(), times.as<int64_t>().end());
-    const auto last_written = latest.begin() + carried_rows_max / 2;
-    std::ranges::nth_element(latest, last_written, std::greater());
-    const Timestamp boundary = timestamp(*last_written + 1);
-    const Rows written = rows_within(times, {cutoff, boundary});
+  split.carried = rows_within(times, {rules.cutoff});
+  if (split.carried.size() > few_rows) {
+    const size_t unsettled = rows_within(times, {std::max(rules.cutoff, rules.settled_before)}).size();
+    const bool spares_unsettled =
+        unsettled < split.carried.size() && unsettled <= std::min(4 * few_rows, affordable_rows);
+    const Timestamp boundary = after_all_but(times, std::max(few_rows / 2, spares_unsettled ? unsettled : 0));
+    const Rows written = rows_within(times, {rules.cutoff, boundary});
     split.written = strays.rows.take(written);
     split.last_written = strays.position_of(written.back());
     split.carried = rows_within(times, {boundary});

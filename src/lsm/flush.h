@@ -20,9 +20,14 @@ struct StraySplit {
   Bytes carried_bytes;
 };
 
-// Carries all the strays if they are few, and otherwise the latest. A component with a few rows from fast
-// clocks would overlap live traffic, and send every fresh row to the disk to be checked.
-StraySplit split_strays(const SliceView& strays, const Shape& shape, Timestamp cutoff,
-                        size_t carried_rows_max);
+struct StrayRules {
+  Timestamp cutoff;
+  Timestamp settled_before;  // Few more rows are expected before this.
+  size_t carried_rows_max;
+};
+
+// Carries all the strays if they are few. Otherwise it carries the latest, and several times as many if they
+// are not settled: a component that overlaps live traffic sends every fresh row to the disk to be checked.
+StraySplit split_strays(const SliceView& strays, const Shape& shape, StrayRules rules);
 
 }  // namespace millrace::lsm

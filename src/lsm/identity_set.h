@@ -54,16 +54,18 @@ class IdentitySet {
 // A Bloom filter for a few hundred hashes.
 class HashFilter {
  public:
-  void add(uint64_t hash) { words_[hash % 64] |= bits_of(hash); }
-  bool may_hold(uint64_t hash) const { return (words_[hash % 64] & bits_of(hash)) == bits_of(hash); }
+  void add(uint64_t hash) { words_[hash % kWords] |= bits_of(hash); }
+  bool may_hold(uint64_t hash) const { return (words_[hash % kWords] & bits_of(hash)) == bits_of(hash); }
 
  private:
+  static constexpr size_t kWords = 128;
+
   static uint64_t bits_of(uint64_t hash) {
-    return uint64_t{1} << (hash >> 6 & 63) | uint64_t{1} << (hash >> 12 & 63) |
-           uint64_t{1} << (hash >> 18 & 63);
+    return uint64_t{1} << (hash >> 7 & 63) | uint64_t{1} << (hash >> 13 & 63) |
+           uint64_t{1} << (hash >> 19 & 63) | uint64_t{1} << (hash >> 25 & 63);
   }
 
-  std::array<uint64_t, 64> words_{};
+  std::array<uint64_t, kWords> words_{};
 };
 
 }  // namespace millrace::lsm

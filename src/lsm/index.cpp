@@ -1,5 +1,6 @@
 #include "lsm/index.h"
 
+#include <cmath>
 #include <limits>
 
 #include "base/simd.h"
@@ -19,8 +20,8 @@ int64_t flip_if_negative(int64_t bits) {
 template <class T>
 auto ordered(T value) {
   if constexpr (std::is_same_v<T, double>) {
-    return value != value ? std::numeric_limits<int64_t>::max()
-                          : flip_if_negative(std::bit_cast<int64_t>(value));
+    return std::isnan(value) ? std::numeric_limits<int64_t>::max()
+                             : flip_if_negative(std::bit_cast<int64_t>(value));
   } else {
     return value;
   }

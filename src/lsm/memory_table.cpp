@@ -119,6 +119,7 @@ void MemoryTable::admit(Position position, const Batch& batch, std::span<Verdict
   std::vector<Route> routes = route(position, batch, consecutive(batch.rows), verdicts);
   std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
   check_identity(batch, shape_, routes, strays_, verdicts);
+  for (const Route& route : routes) route.slice->rows().prefetch(route.rows.size());
   Rows inserted;
   inserted.reserve(batch.rows);
   for (const Route& route : routes) inserted.insert(inserted.end(), route.rows.begin(), route.rows.end());

@@ -1,17 +1,10 @@
 #include "lsm/packed_rows.h"
 
 #include "column/integers.h"
+#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
-
-namespace {
-
-void prefetch(std::span<const std::byte> bytes) {
-  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
-}
-
-}  // namespace
 
 Column PackedRows::View::read_within_chunk(uint32_t column, size_t begin, size_t end) const {
   if (begin >= packed_rows()) {
@@ -86,7 +79,7 @@ void PackedRows::settle(size_t rows) {
     chunk.reserve(types_.size());
     for (const Column& column : tail.columns)
       packed_bytes_ += chunk.emplace_back(column.slice(done, done + chunk_rows_)).memory_bytes();
-    chunk_addresses_.put(&chunk);
+    *chunk_addresses_.extend<const Chunk*>(1) = &chunk;
   }
   // The next chunk will probably overshoot by about as much.
   tail_.reserve(chunk_rows_ + chunk_rows_ / 4);
@@ -122,15 +115,12 @@ void PackedRows::load(size_t row, Record& record) const {
   if (row >= packed_rows_) {
     record.batch = tail_.borrow();
     record.row = row - packed_rows_;
-    for (const Column& column : record.batch.columns) {
-      __builtin_prefetch(column.values.data() + record.row * column.type.width());
-      if (!column.nulls.empty()) __builtin_prefetch(column.nulls.data() + record.row);
-    }
+    for (const Column& column : record.batch.columns) column.prefetch(record.row, record.row + 1);
     return;
   }
   const Chunk& chunk = *elements<const Chunk* const>(chunk_addresses_)[row / chunk_rows_];
   row %= chunk_rows_;
-  prefetch(std::as_bytes(std::span(chunk)));
+  millrace::prefetch(chunk.data(), chunk.size() * sizeof(PackedColumn));
   for (const PackedColumn& column : chunk) column.prefetch(row);
   record.cells.resize(chunk.size());
   record.batch.columns.clear();

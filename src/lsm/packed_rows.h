@@ -54,6 +54,7 @@ class PackedRows {
   const std::vector<Type>& types() const { return types_; }
   size_t chunk_rows() const { return chunk_rows_; }
 
+  void prefetch(size_t more_rows) const { tail_.prefetch(more_rows); }
   // `rows` ascend.
   void append(const Batch& batch, RowSpan rows);
   // Says that the first `rows` will never be truncated.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
+#include "column/prefetch.h"
 #include "lsm/keys.h"
 #include "lsm/merge_policy.h"
 #include "lsm/mirror.h"
@@ -170,8 +171,17 @@ void Tree::widen(std::span<const Type> types) { impl_->contents.memory().widen(t
 void Tree::admit(Position position, std::span<const Offer> offers) {
   Contents& contents = impl_->caught_up();
   size_t count = 0;
-  for (const Offer& offer : offers) count += offer.rows.size();
+  for (const Offer& offer : offers) {
+    if (offer.rows.empty()) continue;
+    count += offer.rows.size();
+    prefetch(offer.batch->columns.data(), offer.batch->columns.size() * sizeof(Column));
+  }
   if (count == 0) return;
+  for (const Offer& offer : offers) {
+    if (offer.rows.empty()) continue;
+    for (const Column& column : offer.batch->columns)
+      column.prefetch(offer.rows.front(), offer.rows.front() + offer.rows.size());
+  }
   BatchBuilder offered(shape().types);
   offered.reserve(count);
   std::vector<Verdict> verdicts(count);

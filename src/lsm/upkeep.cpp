@@ -90,7 +90,10 @@ bool Upkeep::is_due(const Slice& slice) const {
 
 bool Upkeep::strays_overflow() const {
   const Slice& strays = contents_.memory().strays();
-  return strays.committed() >= tuning_.stray_rows_max ||
+  // A stream that is too thin for slices, but whose watermark moves, is flushed in smaller steps than a load.
+  const bool settling = flush_before_ > strays_settled_before_;
+  return strays.committed() >=
+             (settling ? strays_carried_ + 2 * tuning_.carried_rows_max : tuning_.stray_rows_max) ||
          (strays.memory_bytes() > kStrayBytesMax && strays.committed() > strays.size() / 2);
 }
 
@@ -153,11 +156,10 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
     }));
   };
 
+  const StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max};
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
-      [strays = plan.strays, shape = plan.shape, cutoff = edit.cutoff, rows_max = plan.carried_rows_max] {
-        return split_strays(strays, shape, cutoff, rows_max);
-      });
+      [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
   // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
   if (strays.written.rows > 0)
     co_await write(RowSource::of(std::move(strays.written)),
@@ -173,6 +175,8 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   edit.checkpoint = plan.checkpoint;
   co_await store.apply(edit);
 
+  strays_carried_ = strays.carried.size();
+  strays_settled_before_ = rules.settled_before;
   contents_.memory().release_strays(plan.strays.size(), std::move(strays.carried));
   for (const SliceView& slice : plan.slices) contents_.memory().release(slice.time, slice.size(), plan.at);
   contents_.account_memory();

@@ -53,6 +53,9 @@ class Upkeep final : public Scheduler::Member {
   Contents& contents_;
 
   Timestamp flush_before_ = kBeginningOfTime;
+  // As of the last flush.
+  size_t strays_carried_ = 0;
+  Timestamp strays_settled_before_ = kBeginningOfTime;
   Position persist_through_ = 0;
   Instant persist_asked_at_;
   Instant last_flush_;

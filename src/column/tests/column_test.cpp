@@ -68,7 +68,7 @@ TEST(Encoding, DamagedBytesAreRefusedOrSafeToRead) {
 }
 
 TEST(Encoding, SteadyReadingsTakeFewBits) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   ColumnBuilder meters({TypeId::kBigint});
   ColumnBuilder times({TypeId::kTimestamp});
   ColumnBuilder volts({TypeId::kDouble});
@@ -102,7 +102,7 @@ TEST(PackedColumn, ReturnsAllRowsOrAnyOne) {
 }
 
 TEST(Batch, SurvivesTheWire) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   Batch batch{.rows = 300};
   EXPECT_EQ(from_bytes<Batch>(to_bytes(batch)).rows, 300);
   for (const Type type : kAllTypes) batch.columns.push_back(random_column(random, type, batch.rows));

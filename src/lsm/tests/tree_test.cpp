@@ -1,4 +1,4 @@
-#include <random>
+
 
 #include "lsm/tests/harness.h"
 
@@ -88,10 +88,10 @@ TEST_F(TreeTest, RetentionHoldsDiskUseLevel) {
 
 TEST_F(TreeTest, ScatteredTimesMakeFewFiles) {
   Replica replica(world, "c:1", {});
-  std::mt19937_64 random(1);
+
   for (int entry = 0; entry < 100; ++entry) {
     Records records = readings(0, 100);
-    for (Record& record : records) record.time = random() % (1'000'000'000 * kSecond);
+    for (Record& record : records) record.time = world.random().below(1'000'000'000 * kSecond);
     replica.write(records);
     replica.persist();
   }
@@ -99,6 +99,17 @@ TEST_F(TreeTest, ScatteredTimesMakeFewFiles) {
   replica.machine.lose_power();
   replica.restart();
   EXPECT_EQ(scan(replica.tree->snapshot()).size(), 10'000);
+}
+
+TEST_F(TreeTest, AThinStreamIsFlushedBehindItsWatermark) {
+  Replica replica(world, "c:1", {});
+  for (int64_t second = 0; second < 300; second += 10) {
+    replica.write(readings(second, 6000));
+    replica.tree->flush_before(timestamp((second - 30) * kSecond));
+    world.run_for(10s);
+    EXPECT_TRUE(replica.tree->snapshot().can_scan_after(0, {timestamp((second - 30) * kSecond)}));
+  }
+  EXPECT_THAT(replica.tree->stats().components, testing::AllOf(testing::Ge(3), testing::Le(6)));
 }
 
 TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
