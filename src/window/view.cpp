@@ -69,9 +69,9 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   encode(traits, std::set(plan.keys.begin(), plan.keys.end()));
   // Fine panes would multiply the cells of views that don't need them, and most of all those of long windows.
   const int64_t grain = std::gcd(plan.window.size.count(), plan.window.slide.count());
-  const bool is_long = plan.window.size > kShortWindowMax;
-  encode(traits, is_long);
-  encode(traits, is_long ? grain : std::gcd(grain, kLivePaneMax.count()));
+  const bool is_coarse = plan.window.size > kShortWindowMax && grain > kLivePaneMax.count();
+  encode(traits, is_coarse ? grain : std::gcd(grain, kLivePaneMax.count()));
+  encode(traits, plan.window.size > 4 * kShortWindowMax);
   // A record's error must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {

@@ -8,6 +8,8 @@ namespace millrace::window {
 namespace {
 
 constexpr uint32_t kWindowsWantedMax = 1024;
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kWatchPatience = 4s;
 constexpr Duration kRestatementPatience = 8s;
 
 }  // namespace
@@ -26,7 +28,8 @@ WindowReader::WindowReader(const Context& context, Roster& roster, SharedView vi
       roster_(roster),
       view_(std::move(view)),
       request_(std::move(request)),
-      recomputation_(context, view_, {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}) {
+      recomputation_(context, view_,
+                     {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}) {
   request_.ends = intersection(request_.ends, kUsableTime);
 }
 
@@ -46,10 +49,12 @@ Task<> WindowReader::read_marks() {
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
   if (marks.cutoff == kBeginningOfTime) co_return;
   const Windows& windows = view_->windows;
-  const TimeRange retired = windows.trimmed(intersection(ends, {.end = windows.first_starting_from(marks.cutoff).end}));
+  const TimeRange retired =
+      windows.trimmed(intersection(ends, {.end = windows.first_starting_from(marks.cutoff).end}));
   if (is_empty(retired)) co_return;
   if (windows.last_ending_by(retired.end - 1us).begin >= retained_from_) {
-    throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had", view_->def->name);
+    throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had",
+                view_->def->name);
   }
   ends.begin = retired.end;
 }
@@ -73,16 +78,21 @@ Task<Chunk> WindowReader::take() {
   const Timestamp first = descending ? ends.end - 1us : ends.begin;
   const partition::Marks& marks = clock_.marks;
   if (!unheld_.contains(first) && !view_->depends_on_window && recomputation_.missing().empty()) {
-    const ReadWindows request{view_->id(), ends, descending, windows_wanted_, marks.seal(), restatements_done(marks)};
-    const Result<ReadWindows::Reply> reply = co_await context_.rpc.call(roster_.merger_to_ask(*view_), request, kMergerTimeout);
+    const ReadWindows request{view_->id(),     ends,         descending,
+                              windows_wanted_, marks.seal(), restatements_done(marks)};
+    const Result<ReadWindows::Reply> reply =
+        co_await context_.rpc.call(roster_.merger_to_ask(*view_), request, kMergerTimeout);
     const TimeRange held = reply ? reply->held : TimeRange{kEndOfTime, kEndOfTime};
     if (reply && !reply->chunk.empty()) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
-      Chunk chunk = co_await offload(context_.runtime, Priority::kScan, [bytes = reply->chunk] { return from_bytes<Chunk>(bytes); });
+      Chunk chunk = co_await offload(context_.runtime, Priority::kScan,
+                                     [bytes = reply->chunk] { return from_bytes<Chunk>(bytes); });
       chunk.rest = left_of(ends, intersection(ends, held), chunk.rest, descending);
       co_return chunk;
     }
-    unheld_ = is_empty(held) || held.contains(first) ? TimeRange() : first < held.begin ? TimeRange{.end = held.begin} : TimeRange{.begin = held.end};
+    unheld_ = is_empty(held) || held.contains(first) ? TimeRange()
+              : first < held.begin                   ? TimeRange{.end = held.begin}
+                                                     : TimeRange{.begin = held.end};
   }
   ++context_.runtime.metrics()["window_recomputations_total"];
   const TimeRange some = unheld_.contains(first) ? intersection(ends, unheld_) : ends;
@@ -116,11 +126,39 @@ Task<std::optional<WindowResult>> WindowReader::next_with_records() {
 }
 
 Task<std::optional<WindowResult>> WindowReader::next() {
-  while (std::optional<WindowResult> result = co_await next_with_records()) {
-    if (result->error) throw Error(*result->error);
-    if (result->rows.rows > 0) co_return result;
+  const Future<Outcome> outcome(context_.runtime);
+  TaskScope tasks;
+  tasks.spawn(find_next(outcome));
+  if (!outcome.ready() && !request_.allow_incomplete) tasks.spawn(watch_partitions(outcome));
+  co_return or_throw(co_await outcome);
+}
+
+Task<> WindowReader::find_next(Future<Outcome> outcome) {
+  try {
+    std::optional<WindowResult> result = co_await next_with_records();
+    while (result && !result->error && result->rows.rows == 0) result = co_await next_with_records();
+    if (result && result->error) throw Error(*result->error);
+    outcome.set(std::move(result));
+  } catch (const Error& error) {
+    outcome.set(std::unexpected(error));
   }
-  co_return std::nullopt;
+}
+
+// A read may rightly take long, and it waits for the clock, the merger and the leaders in turn. This bounds
+// the time that it takes to fail, whichever of them it is waiting for.
+Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
+  try {
+    while (true) {
+      co_await sleep(context_.runtime, kWatchInterval);
+      const partition::TablePtr table = context_.router.table(view_->table());
+      const Survey found =
+          co_await survey(context_, table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime},
+                          {.confirmed = true}, kWatchPatience);
+      if (!found.missing.empty()) throw partition::unreachable(*table, found.missing);
+    }
+  } catch (const Error& error) {
+    outcome.set(std::unexpected(error));
+  }
 }
 
 std::optional<Error> WindowReader::warning() const {

@@ -1,4 +1,5 @@
-// Reads a range of a view's windows: from its merger's panes as far as those go, and else from stored records.
+// Reads a range of a view's windows: from its merger's panes as far as those go, and else from stored
+// records.
 #pragma once
 
 #include <deque>
@@ -20,11 +21,15 @@ class WindowReader final : public Reading {
   // The next window that has records, though it may have no rows or have failed.
   Task<std::optional<WindowResult>> next_with_records();
 
-  // Makes the reader fail with kUnavailable unless the clock has come this far, and with kRetired if retention
-  // has cut into a window that starts at or after `retained_from`.
+  // Makes the reader fail with kUnavailable unless the clock has come this far, and with kRetired if
+  // retention has cut into a window that starts at or after `retained_from`.
   void require(Timestamp watermark, uint32_t restated, Timestamp retained_from);
 
  private:
+  using Outcome = Result<std::optional<WindowResult>>;
+
+  Task<> find_next(Future<Outcome> outcome);
+  Task<> watch_partitions(Future<Outcome> outcome) const;
   Task<> read_marks();
   Task<> begin();
   Task<Chunk> take();

@@ -9,8 +9,8 @@ namespace {
 constexpr double kTestCost = 0.7;
 constexpr double kKeyCost = 1.5;
 constexpr double kStateCost = 2;
-// Beyond this many cells, a cube leaves the caches and those costs no longer hold.
-constexpr double kCellsMax = 48 << 10;
+// A larger cube leaves a core's own cache, and then takes longer than several passes that stay in it.
+constexpr double kCellsMax = 8 << 10;
 
 double cost_of_pass(const PaneSetDef& def, double selected) {
   const size_t tests = def.filter.size() + def.classes.dimensions.size();

@@ -1,8 +1,7 @@
 // Decides which pane sets of one scan are cheaper to roll up from a single finer aggregation.
 //
-// Sets by feeder, by substation and by district each cost a pass over the records, though a table by all
-// three has no more cells than there are feeders. Only the data shows that, so each scan judges from a
-// sample.
+// Sets by store, by region and by product line each cost a pass over the records, though a table by all three
+// may have only a few thousand cells. Only the data shows that, so each scan judges from a sample.
 #pragma once
 
 #include "window/panes/filler.h"

@@ -11,10 +11,8 @@ using partition::PartitionId;
 constexpr Duration kScanTimeMax = 1h;
 // With more leaders than this, some of them combine the others' panes on the way.
 constexpr size_t kFanInMax = 16;
-// After this many refusals, a partition's other replicas are asked to fetch its panes, in case only the way
-// from here to its leader is cut.
-constexpr int kDirectTriesMax = 3;
-constexpr Duration kDetourPatience = 300ms;
+// A leader answers a survey within about a second, if only to refuse it.
+constexpr Duration kSurveyTimeMax = 2500ms;
 
 // Collects one answer for each partition of a request.
 class Collector {
@@ -26,15 +24,11 @@ class Collector {
         charge_(context) {}
 
   // Asks the leaders, for as long as `patience` lasts.
-  Task<> ask_leaders(Duration patience, bool may_detour) {
+  Task<> ask_leaders(Duration patience) {
     std::vector<PartitionId> partitions;
     for (const auto& [id, position] : wanted_) partitions.push_back(id);
-    std::map<PartitionId, int> tries;
     const auto attempt = [&](Address node, std::vector<PartitionId> some) {
-      int most_tries = 0;
-      for (const PartitionId id : some) most_tries = std::max(most_tries, ++tries[id]);
-      const bool detours = may_detour && most_tries > kDirectTriesMax && node != context_.rpc.self();
-      return ask(std::move(node), std::move(some), detours ? std::optional(kDetourPatience) : std::nullopt);
+      return ask(std::move(node), std::move(some), {});
     };
     co_await partition::scatter(context_.router, request_.table, std::move(partitions), patience, attempt);
   }
@@ -120,7 +114,7 @@ std::vector<PartitionId> partitions_except(const partition::TableDef& table,
 
 Task<PullPanes::Reply> pull_from_leaders(const Context& context, PullPanes request, Duration patience) {
   Collector collector(context, std::move(request));
-  co_await collector.ask_leaders(patience, false);
+  co_await collector.ask_leaders(patience);
   co_return collector.finish();
 }
 
@@ -135,7 +129,7 @@ Task<Pulled> pull(const Context& context, Pull request) {
 
   Collector collector(context, std::move(message));
   co_await collector.ask_gatherers(request.set->id, request.patience / 4);
-  co_await collector.ask_leaders(request.patience, true);
+  co_await collector.ask_leaders(request.patience);
   PullPanes::Reply reply = collector.finish();
   count_arrival(context.runtime.metrics(), reply);
 
@@ -158,7 +152,7 @@ Task<Survey> survey(const Context& context, partition::TableId table, std::vecto
   const auto attempt = [&](Address node,
                            std::vector<PartitionId> some) -> Task<Result<partition::Redirects>> {
     const SurveyRecords message{table, std::move(some), range, level};
-    Result<SurveyRecords::Reply> reply = co_await context.rpc.call(std::move(node), message, patience + 2s);
+    Result<SurveyRecords::Reply> reply = co_await context.rpc.call(std::move(node), message, kSurveyTimeMax);
     if (!reply) co_return std::unexpected(reply.error());
     widen(found.extent, reply->extent);
     co_return std::move(reply->redirects);

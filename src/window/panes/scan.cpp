@@ -14,8 +14,8 @@ constexpr size_t kStepBatches = 512;
 constexpr size_t kPanesMax = 8192;
 // More sets than this get another scan, so that their tables fit the caches and other workers can help.
 constexpr size_t kTakersMax = 16;
-constexpr size_t kSampleRows = 12 << 10;
-constexpr uint64_t kCubeRecordsMin = 4 * kSampleRows;
+constexpr size_t kSampleRows = 4 << 10;
+constexpr uint64_t kCubeRecordsMin = 12 * kSampleRows;
 
 // Records of one partition.
 struct Source {

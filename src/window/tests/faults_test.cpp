@@ -69,6 +69,22 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   expect_finals(view);
 }
 
+TEST_F(Faults, AReadFailsInTimeOnANodeThatNobodyHears) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  feed_for(25s);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    for (const Node& other : nodes) {
+      if (&other != &nodes[node]) world->cut(nodes[node].machine->address(), other.machine->address());
+    }
+    const Duration began = world->elapsed();
+    EXPECT_THROW(read(node, {.view = view.def}), Error);
+    EXPECT_LT(world->elapsed() - began, 9s);
+    world->heal();
+    feed_for(10s);
+  }
+}
+
 TEST_F(Faults, FinalsGetAroundACutBetweenTheMergerAndAnyOtherNode) {
   form(6);
   const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
