@@ -227,8 +227,7 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report) {
   co_await restore_views(target, original);
   co_await restore_users(target, original);
   for (const auto& [name, source] : original.sources) {
-    report(
-        fmt::format("Subscription {} was left out: set its Kafka offsets back, then create it again", name));
+    report(fmt::format("Subscription {} was left out: create it again", name));
   }
   report(fmt::format("Restored {} tables and {} views",
                      original.tables.size() + original.reference_tables.size(), original.views.size()));

@@ -20,6 +20,13 @@ State public_part(const State& state) {
   return shown;
 }
 
+// The options hold passwords for Kafka, which never leave the nodes.
+State without_source_options(State state) {
+  for (auto& [name, source] : state.sources)
+    source = std::make_shared<const SourceDef>(SourceDef{source->id, name, source->table});
+  return state;
+}
+
 }  // namespace
 
 ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceOptions options)
@@ -218,7 +225,7 @@ Task<State> ReplicatedService::answer(Describe request) {
   }
   if (request.whole) {
     or_throw(co_await sync());
-    co_return *state_;
+    co_return without_source_options(*state_);
   }
   // Without the catalog's majority, what this node knows is still good enough to write and read by.
   std::ignore = co_await sync();

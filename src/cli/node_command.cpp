@@ -6,6 +6,7 @@
 #include "cli/allocator.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "kafka/service.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
 #include "server/server.h"
@@ -94,6 +95,7 @@ TlsContext tls_for_users(const Options& options, const std::optional<Authority>&
   node::Node node(runtime, {.catalog = {self, options.join, authority.has_value(),
                                         std::chrono::seconds(options.replace_after_seconds)}});
 
+  kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries);
   const server::Server server(
       runtime.io(),
       {runtime, node.catalog, node.feeds, node.windows, node.queries, [&] { return node.ready(); }},

@@ -28,6 +28,7 @@ struct Engine {
   window::Service& windows;
 
   std::vector<VirtualTable> virtual_tables;
+  SourceCheck check_source;  // Empty in the simulation, where no subscription runs.
 
   std::shared_ptr<QueryMemory::Pool> memory_pool = std::make_shared<QueryMemory::Pool>();
   Admission admission{runtime()};

@@ -29,6 +29,7 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
 Service::~Service() = default;
 
 void Service::add_table(VirtualTable table) { engine_->virtual_tables.push_back(std::move(table)); }
+void Service::check_sources_with(SourceCheck check) { engine_->check_source = std::move(check); }
 const std::vector<VirtualTable>& Service::tables() const { return engine_->virtual_tables; }
 
 }  // namespace millrace::query

@@ -9,7 +9,9 @@
 
 namespace millrace::catalog {
 class Service;
-}
+struct SourceDef;
+struct State;
+}  // namespace millrace::catalog
 namespace millrace::partition {
 class Host;
 }
@@ -32,6 +34,9 @@ struct VirtualTable {
   std::function<Task<Batch>(const std::string& user)> rows;
 };
 
+// Throws if a subscription cannot be created as it is.
+using SourceCheck = std::function<void(const catalog::SourceDef&, const catalog::State&)>;
+
 class Service {
  public:
   Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, feed::Client& feeds,
@@ -40,6 +45,7 @@ class Service {
 
   // Before the first session.
   void add_table(VirtualTable table);
+  void check_sources_with(SourceCheck check);
   const std::vector<VirtualTable>& tables() const;
 
  private:

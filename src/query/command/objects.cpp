@@ -98,6 +98,7 @@ Task<std::string> create_source(SessionState& session, Binder& binder,
   source.options["connection"] = create.conninfo;
   source.options["topics"] =
       fmt::format("{}", fmt::join(strings_of(MILLRACE_LIST(create, publication)), ","));
+  if (session.engine.check_source) session.engine.check_source(source, *binder.environment.catalog);
   co_await change_catalog(session, catalog::CreateSource{std::move(source)});
   co_return "CREATE SUBSCRIPTION";
 }

@@ -1,0 +1,18 @@
+// From Kafka messages to records.
+#pragma once
+
+#include "format/readers/record_reader.h"
+
+namespace millrace::kafka {
+
+struct Decoded {
+  Batch records;  // In the order of the messages.
+  std::vector<std::string> invalid;
+  std::string last_cause;  // Why the last of `invalid` is.
+};
+
+// A message is a JSON object, several of them, or an array of them. Whatever else it holds is invalid, and
+// never changes how another message is read.
+Decoded decode(std::span<const std::string> payloads, format::ReadOptions options);
+
+}  // namespace millrace::kafka

@@ -1,0 +1,69 @@
+// Moves one share of a subscription's Kafka partitions into its table.
+#pragma once
+
+#include <set>
+
+#include "feed/client.h"
+#include "kafka/consumer.h"
+#include "kafka/decode.h"
+#include "kafka/protocol.h"
+
+namespace millrace::kafka {
+
+// It runs from its construction, and starts again from the committed offsets after any error. Two readers of
+// one share do no harm: each sends an unbroken run that begins within what is saved already.
+class Reader {
+ public:
+  Reader(feed::Client& feeds, const catalog::SourceDef& source, Settings settings, uint32_t number);
+
+  const ReaderStatus& status() const { return status_; }
+
+ private:
+  struct Position {
+    std::optional<int64_t> acknowledged;  // Every message before this offset has its outcome.
+    Instant last_message_at;
+  };
+
+  struct Parcel {
+    TopicPartition partition;
+    Decoded decoded;
+    int64_t next_offset;
+  };
+
+  struct Load {
+    partition::TablePtr table;  // The definition that the records follow.
+    std::vector<Parcel> parcels;
+  };
+
+  Task<> run();
+  Task<> connect_and_read();
+  Task<> discover();
+
+  Task<> keep_reading();
+  Task<> fetch(Load& load);
+  Task<> deliver(Load load);
+  Task<> deliver(partition::TablePtr table, Parcel parcel);
+
+  Task<> keep_watching();
+  Task<> watch();
+  Task<> report(TopicPartition partition, feed::Progress progress);
+  void note_health(std::string error);
+
+  std::string feed_of(const TopicPartition& partition) const;
+
+  feed::Client& feeds_;
+  partition::Router& router_;
+  Runtime& runtime_;
+  std::string subscription_;
+  partition::TableId table_;
+  Settings settings_;
+  uint32_t number_;
+
+  std::shared_ptr<Consumer> consumer_;
+  std::set<TopicPartition> discovered_;  // Of all readers.
+  std::map<TopicPartition, Position> positions_;
+  ReaderStatus status_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::kafka

@@ -1,0 +1,105 @@
+#include "kafka/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "kafka/system_view.h"
+#include "partition/clock/client.h"
+#include "partition/placement.h"
+
+namespace millrace::kafka {
+namespace {
+
+constexpr Duration kPlacingPeriod = 200ms;
+// Long enough for the other nodes to stop their readers, whose next request would open a feed again.
+constexpr Duration kClosingDelay = 2s;
+
+}  // namespace
+
+Service::Service(catalog::Service& catalog, consensus::Host& groups, feed::Client& feeds,
+                 query::Service& queries)
+    : catalog_(catalog), groups_(groups), feeds_(feeds), runtime_(feeds.router().runtime()) {
+  Rpc& rpc = feeds.router().rpc();
+  serving_ = rpc.serve<AskReader>([this](const Caller&, AskReader request) { return answer(request); });
+  queries.add_table(subscriptions_view(rpc, catalog));
+  queries.check_sources_with([](const catalog::SourceDef& source, const catalog::State& state) {
+    Consumer::check(settings_of(source, state).properties);
+  });
+  runtime_.metrics()["kafka_errors_total"] = 0;
+  tasks_.spawn(keep_placing());
+}
+
+Task<> Service::keep_placing() {
+  Metrics::Value& lag = runtime_.metrics()["kafka_lag_messages"];
+  while (true) {
+    follow(*catalog_.state());
+    uint64_t messages = 0;
+    for (auto& [id, subscription] : subscriptions_) {
+      place_readers(subscription);
+      for (const auto& [number, reader] : subscription.readers) messages += reader.status().lag.value_or(0);
+    }
+    lag = messages;
+    if (subscriptions_.empty()) {
+      co_await catalog_.changes().wait();
+    } else {
+      co_await catalog_.changes().wait_for(kPlacingPeriod);
+    }
+  }
+}
+
+void Service::follow(const catalog::State& state) {
+  std::erase_if(subscriptions_, [&](const auto& entry) {
+    const auto& [id, subscription] = entry;
+    if (catalog::find(state.sources, id)) return false;
+    if (!subscription.readers.empty()) tasks_.spawn(close_feeds(subscription.source));
+    return true;
+  });
+  for (const auto& [name, source] : state.sources) {
+    if (subscriptions_.contains(source->id)) continue;
+    Subscription& subscription = subscriptions_[source->id] = {source, {.readers = 0}};
+    try {
+      subscription.settings = settings_of(*source, state);
+    } catch (const Error& error) {
+      spdlog::error("subscription {} cannot run here: {}", name, error.message());
+    }
+  }
+}
+
+void Service::place_readers(Subscription& subscription) {
+  for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
+    const consensus::Group* group = groups_.find(partition::group_id(subscription.source->table, number));
+    if (group != nullptr && group->leading()) {
+      subscription.readers.try_emplace(number, feeds_, *subscription.source, subscription.settings, number);
+    } else {
+      subscription.readers.erase(number);
+    }
+  }
+}
+
+// Otherwise they would hold the watermark until they timed out.
+Task<> Service::close_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
+  co_await sleep(runtime_, kClosingDelay);
+  const auto is_wanted = [&] {
+    const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
+    return successor && successor->table == dropped->table;
+  };
+  try {
+    const auto feeds = co_await partition::list_feeds(feeds_.router(), dropped->table);
+    for (const partition::FeedStatus& feed : feeds) {
+      if (feed.state != "closed" && feed.feed.starts_with(feed_prefix(dropped->name)) && !is_wanted())
+        co_await partition::close_feed(feeds_.router(), dropped->table, feed.feed);
+    }
+  } catch (const Error& error) {
+    if (catalog::find(catalog_.state()->tables, dropped->table))
+      spdlog::warn("the feeds of the dropped subscription {} stay open: {}", dropped->name, error.message());
+  }
+}
+
+Task<AskReader::Reply> Service::answer(AskReader request) const {
+  const auto subscription = subscriptions_.find(request.source);
+  if (subscription == subscriptions_.end()) co_return std::nullopt;
+  const auto reader = subscription->second.readers.find(request.reader);
+  if (reader == subscription->second.readers.end()) co_return std::nullopt;
+  co_return reader->second.status();
+}
+
+}  // namespace millrace::kafka

@@ -1,0 +1,41 @@
+// Kafka subscriptions on one node. It uses real threads and sockets, so the simulation leaves it out.
+#pragma once
+
+#include "catalog/service.h"
+#include "consensus/host.h"
+#include "kafka/protocol.h"
+#include "kafka/reader.h"
+#include "query/service.h"
+
+namespace millrace::kafka {
+
+// A subscription's reader n runs wherever partition n of its table has its leader. So readers spread, fail
+// over and drain as partitions do, and a node that is cut off stops reading.
+class Service {
+ public:
+  // Has `queries` check the options of CREATE SUBSCRIPTION, and show millrace.subscriptions.
+  Service(catalog::Service& catalog, consensus::Host& groups, feed::Client& feeds, query::Service& queries);
+
+ private:
+  struct Subscription {
+    std::shared_ptr<const catalog::SourceDef> source;
+    Settings settings;
+    std::map<uint32_t, Reader> readers;  // Those on this node.
+  };
+
+  Task<> keep_placing();
+  void follow(const catalog::State& state);
+  void place_readers(Subscription& subscription);
+  Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
+  Task<AskReader::Reply> answer(AskReader request) const;
+
+  catalog::Service& catalog_;
+  consensus::Host& groups_;
+  feed::Client& feeds_;
+  Runtime& runtime_;
+  std::map<uint32_t, Subscription> subscriptions_;
+  std::shared_ptr<void> serving_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::kafka

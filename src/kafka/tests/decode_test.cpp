@@ -1,0 +1,40 @@
+#include "kafka/decode.h"
+
+#include <gmock/gmock.h>
+
+namespace millrace::kafka {
+namespace {
+
+using testing::ElementsAre;
+
+Decoded decode_numbers(const std::vector<std::string>& payloads) {
+  return decode(payloads, {.schema = {{"n", {TypeId::kBigint}}}});
+}
+
+std::vector<int64_t> numbers_of(const Decoded& decoded) {
+  const auto numbers = decoded.records.columns[0].as<int64_t>();
+  return {numbers.begin(), numbers.end()};
+}
+
+TEST(Decode, EveryShapeOfMessageKeepsItsPlace) {
+  const Decoded decoded = decode_numbers({R"({"n": 1})", "{\n  \"n\": 2\n}", R"([{"n": 3}, {"n": 4}])", " \n",
+                                          "{\"n\": 5}\n{\"n\": 6}\n", "{\"n\": 7}\r\n"});
+  EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  EXPECT_THAT(decoded.invalid, ElementsAre());
+}
+
+TEST(Decode, ABadMessageSpoilsNoOther) {
+  const std::vector<std::string> bad_messages = {R"({"n": )",    R"({"n": "x"})",
+                                                 "[{\"n\": 9},", "{\n\"n\": \"",
+                                                 "\x1f\x8b\x08", "{" + std::string(3 << 20, 'x')};
+  for (const std::string& bad : bad_messages) {
+    const Decoded decoded = decode_numbers({R"({"n": 1})", bad, R"({"n": 2})"});
+    EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2));
+    ASSERT_EQ(decoded.invalid.size(), 1);
+    EXPECT_TRUE(bad.starts_with(decoded.invalid[0]));
+    EXPECT_NE(decoded.last_cause, "");
+  }
+}
+
+}  // namespace
+}  // namespace millrace::kafka

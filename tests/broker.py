@@ -1,0 +1,47 @@
+"""librdkafka's mock of a Kafka cluster, served on loopback from this process, and kcat to talk to it."""
+
+import ctypes
+import subprocess
+from collections.abc import Iterable
+from contextlib import closing
+
+from confluent_kafka import Consumer, TopicPartition
+
+_library = ctypes.CDLL("librdkafka.so.1")
+for _name in ("rd_kafka_new", "rd_kafka_mock_cluster_new", "rd_kafka_conf_new"):
+    getattr(_library, _name).restype = ctypes.c_void_p
+_library.rd_kafka_mock_cluster_bootstraps.restype = ctypes.c_char_p
+
+_BROKER_ID = 1
+
+
+class Broker:
+    def __init__(self) -> None:
+        config = ctypes.c_void_p(_library.rd_kafka_conf_new())
+        _library.rd_kafka_conf_set(config, b"log_level", b"0", None, ctypes.c_size_t(0))
+        self._handle = ctypes.c_void_p(_library.rd_kafka_new(0, config, None, ctypes.c_size_t(0)))
+        self._mock = ctypes.c_void_p(_library.rd_kafka_mock_cluster_new(self._handle, 1))
+        self.address: str = _library.rd_kafka_mock_cluster_bootstraps(self._mock).decode()
+
+    def create_topic(self, topic: str, partitions: int) -> None:
+        assert _library.rd_kafka_mock_topic_create(self._mock, topic.encode(), partitions, 1) == 0
+
+    def stop(self) -> None:
+        _library.rd_kafka_mock_broker_set_down(self._mock, _BROKER_ID)
+
+    def start(self) -> None:
+        _library.rd_kafka_mock_broker_set_up(self._mock, _BROKER_ID)
+
+    def produce(self, topic: str, partition: int, messages: Iterable[str | bytes], *options: str) -> None:
+        data = b"|".join(text.encode() if isinstance(text, str) else text for text in messages)
+        subprocess.run(["kcat", "-q", "-F", "/dev/null", "-b", self.address, "-P", "-t", topic,
+                        "-p", str(partition), "-D", "|", *options], input=data, check=True, timeout=60)
+
+    def committed(self, topic: str, partition: int, group: str) -> int:
+        """Negative if there is no offset. This only looks, whereas kcat would commit what it read."""
+        with closing(Consumer({"bootstrap.servers": self.address, "group.id": group})) as consumer:
+            return int(consumer.committed([TopicPartition(topic, partition)], timeout=60)[0].offset)
+
+    def close(self) -> None:
+        _library.rd_kafka_mock_cluster_destroy(self._mock)
+        _library.rd_kafka_destroy(self._handle)

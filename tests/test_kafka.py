@@ -1,0 +1,197 @@
+"""Subscriptions to Kafka topics, against librdkafka's mock of a broker."""
+
+import json
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import closing
+from typing import Any
+
+import psycopg
+import pytest
+
+from broker import Broker
+from cluster import Cluster, Node, eventually
+from meters import START, Meters, at, reading
+
+
+@pytest.fixture
+def broker() -> Iterator[Broker]:
+    with closing(Broker()) as made:
+        yield made
+
+
+class Topic(Meters):
+    """A table, with a topic, a subscription and a consumer group of the same name."""
+
+    def __init__(self, node: Node, broker: Broker, partitions: int, options: str = "") -> None:
+        super().__init__(node, options)
+        self.broker = broker
+        broker.create_topic(self.table, partitions)
+
+    def subscribe(self, options: str = "") -> None:
+        self.node.sql(f"""CREATE SUBSCRIPTION {self.table}
+                          CONNECTION 'bootstrap.servers={self.broker.address} group.id={self.table}'
+                          PUBLICATION {self.table} WITH (table = '{self.table}' {options})""")
+
+    def produce(self, partition: int, seconds: Iterable[float], *options: str) -> None:
+        """Five meters of the partition's own report at each of these times."""
+        records = (reading(partition * 5 + meter, second) for second in seconds for meter in range(5))
+        self.broker.produce(self.table, partition, map(json.dumps, records), *options)
+
+    def readers(self, columns: str) -> list[tuple[Any, ...]]:
+        return self.node.sql(f"""SELECT {columns} FROM millrace.subscriptions
+                                 WHERE subscription = '{self.table}' ORDER BY reader""")
+
+    def feeds(self) -> dict[str, str]:
+        query = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{self.table}'"
+        return dict(self.node.sql(query))
+
+    def committed(self, partition: int = 0) -> int:
+        return self.broker.committed(self.table, partition, group=self.table)
+
+
+def test_partitions_that_are_far_apart_lose_nothing(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=4)
+    for partition, codec in enumerate(["none", "gzip", "lz4", "zstd"]):
+        topic.produce(partition, range(partition * 600, partition * 600 + 200), "-z", codec)
+    topic.subscribe(", idle_after = 'never'")
+    eventually(lambda: topic.count() == 4000 and topic.watermark())
+    assert topic.aside() == []
+    assert topic.feeds() == {f"{topic.table}/{topic.table}/{partition}": "open" for partition in range(4)}
+    assert str(topic.watermark()) < at(200)
+    eventually(lambda: topic.readers("state, partitions, saved, lag") == [
+        ("running", 2, 2000, 0), ("running", 1, 1000, 0), ("running", 1, 1000, 0)])
+    eventually(lambda: [topic.committed(partition) for partition in range(4)] == [1000] * 4)
+
+
+def test_an_idle_partition_follows_the_others_not_the_clock(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=3)
+    topic.subscribe(", idle_after = '1 second'")
+    topic.produce(0, [20])
+    eventually(lambda: topic.watermark() == at(15))
+    topic.produce(1, [16])
+    eventually(lambda: topic.count() == 10)
+    assert topic.watermark() == at(15)
+
+
+def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1, epoch = 'ms'")
+    bad = ['{"meter": 2, "ts": ', '{"meter": 3}', json.dumps(reading(4, 0, "much"))]
+    broker.produce(topic.table, 0, [json.dumps(reading(1, 0)), *bad, b"\x00\xff avro",
+                                    json.dumps(reading(5, 0), indent=2), json.dumps([reading(6, 0)]),
+                                    json.dumps({"meter": 7, "ts": int(START.timestamp() * 1000)})])
+    eventually(lambda: topic.readers("saved, set_aside") == [(4, 4)])
+    assert topic.node.sql(f"SELECT meter, ts FROM {topic.table} ORDER BY 1") == [
+        (meter, START) for meter in (1, 5, 6, 7)]
+    assert {raw.strip() for (raw,) in topic.aside("aside_raw")} == {
+        *(text.strip() for text in bad), r"\x00\xff avro"}
+    assert "not a JSON object" in topic.readers("last_invalid")[0][0]
+    eventually(lambda: topic.committed() == 8)
+
+
+def test_a_lost_broker_is_reported_and_its_partitions_are_not_idle(shared_cluster: Cluster,
+                                                                   broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1, idle_after = '1 second'")
+    topic.produce(0, [20])
+    eventually(lambda: topic.watermark() == at(15))
+    broker.stop()
+    assert topic.send(feed="other", progress=at(100)).status == 200
+    eventually(lambda: topic.readers("state, lag, error IS NOT NULL") == [("failing", None, True)])
+    assert topic.watermark() == at(15)
+    broker.start()
+    eventually(lambda: topic.watermark() == at(100) and topic.readers("state") == [("running",)])
+
+
+def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster: Cluster,
+                                                                 broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=2)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: set(topic.feeds().values()) == {"closed"})
+    topic.produce(0, [1, 2])
+    topic.subscribe(", readers = 1")
+    eventually(lambda: topic.readers("saved, duplicate") == [(10, 0)])
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        topic.node.sql(f"DROP TABLE {topic.table}")
+    topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+    assert topic.readers("state") == []
+
+
+def test_another_node_takes_over_from_a_killed_one(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=3)
+    topic.subscribe(", idle_after = 'never'")
+    eventually(lambda: topic.readers("state") == [("running",)] * 3)
+    [victim] = [node for node in cluster.nodes if (node.address,) == topic.readers("node")[0]]
+    topic.node = next(node for node in cluster.nodes if node is not victim)
+    for step in range(10):
+        for partition in range(3):
+            topic.produce(partition, range(step * 10, step * 10 + 10))
+        if step == 4:
+            victim.kill()
+    eventually(lambda: topic.count() == 1500)
+    assert topic.aside() == []
+    assert (victim.address,) not in topic.readers("node")
+    topic.node.sql(f"CALL seal('{topic.table}', '{at(100)}')")
+    assert topic.node.sql(f"SELECT count(*), min(kw), max(kw) FROM {topic.view}") == [(150, 10, 10)]
+
+
+def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    others = [node for node in cluster.nodes if [(node.address,)] != topic.readers("node")]
+    for node in others:
+        node.pause()
+    topic.produce(0, [1, 2])
+    time.sleep(2.5)  # Two rounds of commits.
+    assert topic.committed() == 5
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start()
+    eventually(lambda: topic.committed() == 15)
+    assert topic.count() == 15
+
+
+@pytest.mark.parametrize("connection, options, message", [
+    ("plugin.library.paths=hidden", "", "item 2 of CONNECTION"),
+    ("sasl.kerberos.kinit.cmd=hidden", "", "item 2 of CONNECTION"),
+    ("ssl.key.location=hidden", "", "item 2 of CONNECTION"),
+    ("enable.auto.offset.store=true", "", "item 2 of CONNECTION"),
+    ("sasl.mechanism=GSSAPI", "", "sasl.mechanism must be"),
+    ("sasl.password=half hidden=", "", "item 3 of CONNECTION"),
+    ('sasl.password="hidden', "", "unclosed quote"),
+    ("security.protocol=hidden", "", "security.protocol cannot take"),
+    ("", ", readers = 0", "readers must be"),
+    ("", ", idle_after = '1 month'", "idle_after must be"),
+    ("", ", format = 'avro'", 'option "format"'),
+])
+def test_wrong_options_are_refused_without_repeating_secrets(
+        shared_cluster: Cluster, broker: Broker, connection: str, options: str, message: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match=message) as refusal:
+        meters.node.sql(f"""CREATE SUBSCRIPTION wrong
+                            CONNECTION 'bootstrap.servers={broker.address} {connection}'
+                            PUBLICATION topic WITH (table = '{meters.table}' {options})""")
+    assert "hidden" not in str(refusal.value)
+
+
+def test_a_password_is_in_no_view_log_or_backup(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster[0], broker, partitions=1)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={broker.address}
+                         security.protocol=sasl_plaintext sasl.username=ana sasl.password="hidden word"'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
+    eventually(lambda: topic.readers("state") == [("failing",)])  # The mock knows no SASL.
+    assert "hidden" not in str(topic.readers("*"))
+    backup = cluster.directory / "backup"
+    cluster.run("backup", backup)
+    for file in [*(node.log for node in cluster.nodes), *backup.rglob("*")]:
+        assert file.is_dir() or b"hidden" not in file.read_bytes(), file
+    topic.node.sql("CREATE USER boss SUPERUSER PASSWORD 'one'")
+    topic.node.sql("CREATE USER ana PASSWORD 'two'; GRANT read TO ana", user="boss", password="one")
+    assert topic.node.sql("SELECT * FROM millrace.subscriptions", user="ana", password="two") == []
