@@ -7,20 +7,29 @@ std::shared_ptr<const void> Cache::touch(Key key) {
   const auto found = places_.find(key);
   if (found == places_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, found->second);
+  found->second->used = true;
   return found->second->value;
 }
 
 void Cache::insert(Entry entry) {
   const std::scoped_lock lock(mutex_);
   if (places_.contains(entry.key)) return;
-  size_t bytes = charge_.bytes() + entry.bytes;
+  charge_.set(charge_.bytes() + entry.bytes);
   entries_.push_front(std::move(entry));
   places_.emplace(entries_.front().key, entries_.begin());
-  for (; bytes > bytes_max_; entries_.pop_back()) {
-    bytes -= entries_.back().bytes;
-    places_.erase(entries_.back().key);
-  }
-  charge_.set(bytes);
+  while (charge_.bytes() > bytes_max_) forget_last();
+}
+
+void Cache::forget_idle() {
+  const std::scoped_lock lock(mutex_);
+  while (!entries_.empty() && !entries_.back().used) forget_last();
+  for (Entry& entry : entries_) entry.used = false;
+}
+
+void Cache::forget_last() {
+  charge_.set(charge_.bytes() - entries_.back().bytes);
+  places_.erase(entries_.back().key);
+  entries_.pop_back();
 }
 
 }  // namespace millrace::lsm

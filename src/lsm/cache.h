@@ -19,6 +19,8 @@ class Cache {
   Cache(MemoryBudget& budget, size_t bytes_max) : bytes_max_(bytes_max), charge_(budget) {}
 
   size_t bytes_max() const { return bytes_max_; }
+  // Forgets what has not been used since the last call.
+  void forget_idle();
 
   // Null on a miss.
   template <class T>
@@ -49,10 +51,12 @@ class Cache {
     Key key;
     std::shared_ptr<const void> value;
     size_t bytes;
+    bool used = true;
   };
 
   std::shared_ptr<const void> touch(Key key);
   void insert(Entry entry);
+  void forget_last();
 
   const size_t bytes_max_;
   std::mutex mutex_;

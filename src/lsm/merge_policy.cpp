@@ -6,8 +6,6 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr Duration kBucketWidths[] = {10min, 2h, 24h};
-
 // The largest set of at least `count_min` in which the largest is not rewritten for the sake of a few rows.
 Components pick(Components candidates, size_t count_min, size_t count_max) {
   std::ranges::sort(candidates, {},

@@ -5,6 +5,8 @@
 
 namespace millrace::lsm {
 
+inline constexpr Duration kBucketWidths[] = {10min, 2h, 24h};
+
 // Sets of components, no two with a member in common, that should each become one. Buckets of event time that
 // end by `closed_through` expect no more flushes.
 //

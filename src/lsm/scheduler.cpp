@@ -10,6 +10,8 @@ namespace millrace::lsm {
 namespace {
 
 constexpr Duration kTick = 500ms;
+// Reusing memory is cheaper than touching more, so flushes are kept only while someone reads them.
+constexpr uint64_t kFreshTicks = 15s / kTick;
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 
@@ -66,6 +68,7 @@ void Scheduler::tick() {
   } catch (const Error& error) {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
+  if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
   start_flushes();
   start_merges();

@@ -74,6 +74,7 @@ class Scheduler {
   size_t merges_running_ = 0;
   bool merges_held_ = false;
   bool behind_ = false;
+  uint64_t ticks_ = 0;
   Timer poke_;
   Timer tick_;
 };

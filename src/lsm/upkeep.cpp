@@ -16,6 +16,8 @@ constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
 // How long a follower that is asked to persist waits for its leader to do so.
 constexpr Duration kLeaderWaitMax = 2s;
+// A merged bucket cannot be read in part, so it waits until queries for the latest minute have passed it.
+constexpr Duration kRecentMax = 20s;
 // After this long without a flush, all buckets count as closed.
 constexpr Duration kIdleMin = 2min;
 constexpr size_t kSliceBytesMax = size_t{1} << 30;  // Well within what a column can hold.
@@ -188,13 +190,19 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
   if (written.empty()) return;
   runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);
   last_flush_ = runtime_.now();
-  // Strays reach far back, and say nothing of how far the slices have got.
-  if (!plan.slices.empty() || contents_.memory().slices().empty())
-    last_flush_begin_ = written.back()->info.extent.begin;
+  const Timestamp begin = written.back()->info.extent.begin;
+  if (plan.slices.empty()) {
+    // Strays reach far back, and say nothing of how far any slices have got.
+    if (contents_.memory().slices().empty()) closed_through_ = begin;
+  } else if (contents_.memory().slices().empty()) {
+    closed_through_ = floor_to(begin, kBucketWidths[0]) + kBucketWidths[0];  // The stream has stopped.
+  } else {
+    closed_through_ = begin - kRecentMax;
+  }
 }
 
 const std::vector<Components>& Upkeep::due_merges() {
-  const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : last_flush_begin_;
+  const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : closed_through_;
   const auto& components = contents_.store().components();
   if (planned_components_.lock() != components || planned_closed_through_ != closed_through) {
     due_merges_ = plan_merges(*components, closed_through, tuning_);

@@ -59,7 +59,7 @@ class Upkeep final : public Scheduler::Member {
   Position persist_through_ = 0;
   Instant persist_asked_at_;
   Instant last_flush_;
-  Timestamp last_flush_begin_ = kBeginningOfTime;
+  Timestamp closed_through_ = kBeginningOfTime;
   size_t pauses_ = 0;
   bool following_ = false;
   bool leader_merges_ = false;

@@ -74,6 +74,13 @@ TEST_F(TreeTest, ABusyTablesRowsAreMergedOnce) {
   EXPECT_EQ(scan(leader.tree->snapshot()), sorted(written));
 }
 
+TEST_F(TreeTest, AStreamThatStopsOwesNoMerge) {
+  stream(200);
+  leader.tree->flush_before(kEndOfTime);
+  world.run_for(3s);
+  EXPECT_EQ(leader.metric("lsm_merges_total"), 1);
+}
+
 TEST_F(TreeTest, RetentionHoldsDiskUseLevel) {
   std::vector<uint64_t> bytes;
   for (int hour = 0; hour < 4; ++hour) {
@@ -125,7 +132,7 @@ TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
 }
 
 TEST_F(TreeTest, ALookupReadsFewBlocks) {
-  stream(700);
+  stream(720);
   const Column sensor = batch_of({{"s00021", 0}}).columns[1];
   const ScanSpec spec{{.end = timestamp(600 * kSecond)}, {0, 1, 2}, {{1, sensor, sensor}}};
   const Records found = scan(leader.tree->snapshot(), spec);
