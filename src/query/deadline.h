@@ -9,15 +9,7 @@ namespace deadline_detail {
 
 template <class T>
 Task<> run(Task<T> task, task_detail::Outcome<T>& outcome, Future<bool> ended) {
-  try {
-    if constexpr (std::is_void_v<T>) {
-      co_await task;
-    } else {
-      outcome.return_value(co_await task);
-    }
-  } catch (...) {
-    outcome.unhandled_exception();
-  }
+  co_await task_detail::capture(std::move(task), outcome);
   ended.set(true);
 }
 

@@ -45,68 +45,69 @@ void for_each_term(std::span<const double> values, OnFixed on_fixed, OnOther on_
   }
 }
 
-// In a run of values of like size, each is a whole multiple of one power of two, with at most 60 bits. Cut
-// into three 20-bit digits, their sum and the sum of their squares are sums of small products, which
-// vectorise.
-struct RunSums {
-  static constexpr size_t kRowsMin = 24;
-  static constexpr size_t kRowsMax = 8192;
-  static constexpr int kDigitBits = 20;
-
-  Int128 sum = 0;      // In units of 2^-72, like a term of for_each_term().
-  Int256 squares = 0;  // In units of 2^-144.
-
-  // Nothing if the values are too unlike or extreme.
-  template <bool kWithSquares>
-  static std::optional<RunSums> of(std::span<const double> values) {
-    if (values.size() < kRowsMin || values.size() > kRowsMax) return std::nullopt;
+// Values of like size, as whole multiples of one power of two. They have at most 60 bits, so a run of them is
+// summed in registers.
+class Multiples {
+ public:
+  // Nothing if the values are too unlike, too extreme or too many.
+  static std::optional<Multiples> of(std::span<const double> values) {
     const int64_t largest = vectorized([values] {
       int64_t bits = 0;
       for (const double value : values) bits = greater(bits, std::bit_cast<int64_t>(value) & INT64_MAX);
       return bits;
     });
-    // Every value is below 2^top. The limits keep the unit at least 2^-72, and the sums within their types.
-    const int top = std::max(static_cast<int>(largest >> 52) - 1022, 3 * kDigitBits - kFractionBits);
-    if (top > 40) return std::nullopt;
-    const int shift = top - 3 * kDigitBits + kFractionBits;
-    const auto digits = vectorized([values, scale = std::ldexp(1.0, 3 * kDigitBits - top)] {
-      return Digits::of<kWithSquares>(values, scale);
-    });
-    if (digits.inexact != 0) return std::nullopt;
-    RunSums sums{((Int128{digits.high} << 32) + digits.low) * (Int128{1} << shift)};
-    for (int place = 0; kWithSquares && place < 5; ++place) {
-      sums.squares += static_cast<Int256>(digits.products[place]) << (place * kDigitBits + 2 * shift);
+    // Every value is below 2^top. The limits keep the unit at least 2^-72, and a sum within 128 bits.
+    const int top = std::max(static_cast<int>(largest >> 52) - 1022, kBits - kFractionBits);
+    if (top + std::bit_width(values.size()) + kFractionBits > 126) return std::nullopt;
+    Buffer wholes;
+    const bool exact = vectorized(
+        [values, data = wholes.extend<int64_t>(values.size()), scale = std::ldexp(1.0, kBits - top)] {
+          int64_t* __restrict const to = data;
+          const double* const from = values.data();
+          const double factor = scale;
+          int64_t misses = 0;
+          for (size_t i = 0, end = values.size(); i < end; ++i) {
+            to[i] = static_cast<int64_t>(from[i] * factor);
+            misses |= static_cast<double>(to[i]) != from[i] * factor;
+          }
+          return misses == 0;
+        });
+    if (!exact) return std::nullopt;
+    return Multiples(wholes.share(), top - kBits + kFractionBits);
+  }
+
+  // In units of 2^-72, like a term of for_each_term().
+  Int128 sum(size_t begin, size_t end) const {
+    int64_t low = 0;
+    int64_t high = 0;
+    for (const int64_t whole : wholes_.as<int64_t>().subspan(begin, end - begin)) {
+      low += whole & UINT32_MAX;
+      high += whole >> 32;
     }
-    return sums;
+    return ((Int128{high} << 32) + low) << shift_;
+  }
+
+  // In units of 2^-144.
+  Int256 sum_of_squares(size_t begin, size_t end) const {
+    constexpr size_t kTermsMax = 128;  // That fit in 128 bits.
+    const int64_t* const wholes = wholes_.as<int64_t>().data();
+    Int256 total = 0;
+    while (begin < end) {
+      UInt128 part = 0;
+      for (const size_t stop = std::min(end, begin + kTermsMax); begin < stop; ++begin)
+        part += Int128{wholes[begin]} * wholes[begin];
+      total += static_cast<Int256>(part);
+    }
+    return total << (2 * shift_);
   }
 
  private:
-  struct Digits {
-    int64_t inexact = 0;
-    int64_t low = 0;
-    int64_t high = 0;
-    std::array<uint64_t, 5> products{};
+  static constexpr int kBits = 60;
 
-    template <bool kWithSquares>
-    static Digits of(std::span<const double> values, double scale) {
-      constexpr uint64_t kMask = (uint64_t{1} << kDigitBits) - 1;
-      int64_t inexact = 0, low = 0, high = 0;
-      uint64_t aa = 0, ab = 0, ac = 0, bb = 0, bc = 0, cc = 0;
-      for (const double value : values) {
-        const auto whole = static_cast<int64_t>(value * scale);
-        inexact |= static_cast<double>(whole) != value * scale;
-        low += whole & UINT32_MAX;
-        high += whole >> 32;
-        if constexpr (kWithSquares) {
-          const uint64_t size = whole < 0 ? -whole : whole;
-          const uint64_t a = size & kMask, b = size >> kDigitBits & kMask,
-                         c = size >> (2 * kDigitBits) & kMask;
-          aa += a * a, ab += a * b, ac += a * c, bb += b * b, bc += b * c, cc += c * c;
-        }
-      }
-      return {inexact, low, high, {aa, 2 * ab, 2 * ac + bb, 2 * bc, cc}};
-    }
-  };
+  Multiples(Bytes wholes, int shift) : wholes_(std::move(wholes)), shift_(shift) {}
+
+  Bytes wholes_;
+  int shift_;
 };
 
 BigInt to_big(Int128 value) { return value; }
@@ -263,15 +264,17 @@ class FloatSums final : public Cells {
   void load(Reader& in) override { sums_.load(in); }
 
   void update(const Batch& inputs, RowSpan groups) override {
-    add_each(inputs.columns[0].as<double>(), [groups](size_t row) { return groups[row]; });
+    const auto values = inputs.columns[0].as<double>();
+    for_each_term(
+        values, [&](size_t row, Int128 fixed) { sums_.add(groups[row], fixed); },
+        [&](size_t row) { sums_.spill(groups[row], Dyadic::of(values[row])); });
   }
 
   void update_runs(const Batch& inputs, const Runs& groups) override {
-    groups.for_each([&](uint32_t group, size_t begin, size_t end) {
-      const auto values = inputs.columns[0].as<double>().subspan(begin, end - begin);
-      const std::optional<RunSums> run = RunSums::of<false>(values);
-      run ? sums_.add(group, run->sum) : add_each(values, [group](size_t) { return group; });
-    });
+    const std::optional<Multiples> values = Multiples::of(inputs.columns[0].as<double>());
+    if (!values) return Cells::update_runs(inputs, groups);
+    groups.for_each(
+        [&](uint32_t group, size_t begin, size_t end) { sums_.add(group, values->sum(begin, end)); });
   }
 
   void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
@@ -281,13 +284,6 @@ class FloatSums final : public Cells {
   Column finish() const override { return type_ == kReal ? finish_as<float>() : finish_as<double>(); }
 
  private:
-  template <class GroupOf>
-  void add_each(std::span<const double> values, GroupOf group_of) {
-    for_each_term(
-        values, [&](size_t row, Int128 fixed) { sums_.add(group_of(row), fixed); },
-        [&](size_t row) { sums_.spill(group_of(row), Dyadic::of(values[row])); });
-  }
-
   template <class Float>
   Column finish_as() const {
     Buffer out;
@@ -330,17 +326,26 @@ class SquaredDeviations final : public Cells {
 
   void update(const Batch& inputs, RowSpan groups) override {
     counts_->update(inputs, groups);
-    add_each(inputs.columns[0].as<double>(), [groups](size_t row) { return groups[row]; });
+    const auto values = inputs.columns[0].as<double>();
+    const auto add_fixed = [&](size_t row, Int128 fixed) {
+      const Int256 size = static_cast<UInt128>(fixed < 0 ? -fixed : fixed);
+      sums_.add(groups[row], fixed);
+      squares_.add(groups[row], size * size);
+    };
+    for_each_term(values, add_fixed, [&](size_t row) {
+      const Dyadic value = Dyadic::of(values[row]);
+      sums_.spill(groups[row], value);
+      squares_.spill(groups[row], value.squared());
+    });
   }
 
   void update_runs(const Batch& inputs, const Runs& groups) override {
+    const std::optional<Multiples> values = Multiples::of(inputs.columns[0].as<double>());
+    if (!values) return Cells::update_runs(inputs, groups);
     counts_->update_runs(inputs, groups);
     groups.for_each([&](uint32_t group, size_t begin, size_t end) {
-      const auto values = inputs.columns[0].as<double>().subspan(begin, end - begin);
-      const std::optional<RunSums> run = RunSums::of<true>(values);
-      if (!run) return add_each(values, [group](size_t) { return group; });
-      sums_.add(group, run->sum);
-      squares_.add(group, run->squares);
+      sums_.add(group, values->sum(begin, end));
+      squares_.add(group, values->sum_of_squares(begin, end));
     });
   }
 
@@ -366,20 +371,6 @@ class SquaredDeviations final : public Cells {
   }
 
  private:
-  template <class GroupOf>
-  void add_each(std::span<const double> values, GroupOf group_of) {
-    const auto add_fixed = [&](size_t row, Int128 fixed) {
-      const Int256 size = static_cast<UInt128>(fixed < 0 ? -fixed : fixed);
-      sums_.add(group_of(row), fixed);
-      squares_.add(group_of(row), size * size);
-    };
-    for_each_term(values, add_fixed, [&](size_t row) {
-      const Dyadic value = Dyadic::of(values[row]);
-      sums_.spill(group_of(row), value);
-      squares_.spill(group_of(row), value.squared());
-    });
-  }
-
   std::unique_ptr<Cells> counts_ = make_counts();
   ValueSums sums_;
   DyadicSums<Int256, 2 * kFractionBits> squares_;

@@ -105,7 +105,7 @@ class ExprBinder {
       case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
         return collate(*node.collate_clause);
       case PG_QUERY__NODE__NODE_A_INDIRECTION:
-        return subscript(*node.a_indirection);
+        unsupported("a subscript, or selecting a field of a row (for jsonb, use ->),");
       default:
         unsupported(describe(node));
     }
@@ -225,17 +225,6 @@ class ExprBinder {
     if (name != "C" && name != "POSIX" && name != "default")
       unsupported(fmt::format("collation \"{}\"", name));
     return bind(*collate.arg);
-  }
-
-  Expr subscript(const PgQuery__AIndirection& indirection) {
-    Expr value = bind(*indirection.arg);
-    for (const Node* step : MILLRACE_LIST(indirection, indirection)) {
-      refuse_if(!is(step, PG_QUERY__NODE__NODE_A_INDICES), "selecting a field of a row");
-      refuse_if(step->a_indices->is_slice || value.type != expr::kJsonb, "subscripting anything but jsonb");
-      const Expr key = expr::cast(bind(*step->a_indices->uidx), expr::kText);
-      value = level_.call("jsonb_extract_path", {std::move(value), key});
-    }
-    return value;
   }
 
   Level& level_;

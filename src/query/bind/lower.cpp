@@ -104,6 +104,7 @@ Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause) {
     // x < ALL (q) is NOT (NOT (x < y) for ANY y in q).
     subquery.kind = Kind::kAny;
     subquery.tested = bind_row(level, *link.testexpr, clause);
+    refuse_if(subquery.tested.empty(), "comparing a row without fields");
     subquery.comparison = link.n_oper_name > 0 ? builtin_name(MILLRACE_LIST(link, oper_name)) : "=";
     subquery.negated = link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK;
   }

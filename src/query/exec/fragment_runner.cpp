@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "column/builder.h"
+#include "column/kernels.h"
 #include "partition/aside.h"
 #include "query/engine.h"
 #include "query/exec/messages.h"
@@ -26,12 +27,21 @@ struct Work {
     return view;
   }
 
+  // The best cutoff that any lane has offered.
+  Column tighten(const Column& offered) {
+    const std::scoped_lock lock(mutex);
+    if (!cutoff || (compare_values(offered, 0, *cutoff, 0) > 0) == fragment.race->descending)
+      cutoff = offered;
+    return *cutoff;
+  }
+
   Fragment fragment;
   partition::TablePtr table;
   std::shared_ptr<QueryMemory> memory;
   std::atomic<uint64_t> rows_scanned = 0;
   std::mutex mutex;
   std::vector<partition::View> partitions;
+  std::optional<Column> cutoff;
 };
 
 // One worker's worth of a fragment. It takes partitions until none is left.
@@ -82,7 +92,7 @@ class Lane {
     const std::optional<Fragment::Race>& race = work_->fragment.race;
     if (const Column* cutoff = race ? pipeline_->cutoff() : nullptr) {
       lsm::Bound bound{.column = race->column};
-      (race->descending ? bound.low : bound.high) = *cutoff;
+      (race->descending ? bound.low : bound.high) = work_->tighten(*cutoff);
       cursors_.back()->narrow(std::move(bound));
     }
     return cursors_.back()->next();
@@ -158,13 +168,7 @@ Task<RunFragment::Reply> run_fragment(Engine& engine, Address coordinator, RunFr
   while (lanes.size() < std::min({runtime.worker_count(), work->partitions.size(), kLanesMax})) {
     lanes.push_back(run_lane(engine, coordinator, request.inbox, work, reply));
   }
-  try {
-    co_await when_all(runtime, std::move(lanes));
-  } catch (const Error& error) {
-    // A replica that cannot be read gives way to another.
-    if (!error.is(sqlstate::kDamaged) && !error.is(sqlstate::kIo)) throw;
-    throw Error(sqlstate::kUnavailable, "{}", error.message());
-  }
+  co_await when_all(runtime, std::move(lanes));
   reply.rows_scanned = work->rows_scanned;
   runtime.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(reply.rows_scanned);
   co_return reply;

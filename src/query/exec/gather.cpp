@@ -119,7 +119,7 @@ class Gather : public Stream {
 
   void report_missing(std::span<const partition::PartitionId> partitions) const {
     const Error missing = partition::unreachable(*engine_.router().table(table_), partitions);
-    if (!run_.allow_incomplete) throw Error(missing);
+    if (!run_.allow_incomplete) throw Error(missing.code(), "{}{}", missing.message(), unreadable_);
     run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing.message()));
   }
 
@@ -136,9 +136,14 @@ class Gather : public Stream {
     const Instant started = runtime.now();
     Result<RunFragment::Reply> reply = co_await engine_.rpc.call(node, request, kNoTimeout);
     if (!reply) {
+      // A replica that cannot be read gives way to another.
+      if (reply.error().is(sqlstate::kDamaged) || reply.error().is(sqlstate::kIo)) {
+        unreadable_ = fmt::format("; {} could not be read: {}", node, reply.error().message());
+        reply = fail(sqlstate::kUnavailable, "a replica could not be read");
+      }
       if (inbox->released() && reply.error().is(sqlstate::kUnavailable)) {
         throw Error(sqlstate::kUnavailable,
-                    "node {} was lost while sending a large result; run the query again", node);
+                    "node {} failed while sending a large result; run the query again{}", node, unreadable_);
       }
       ++runtime.metrics()["query_attempts_failed_total"];
       lost_work_ |= runtime.now() - started > kPatience / 2;
@@ -158,6 +163,7 @@ class Gather : public Stream {
   partition::TableId table_;
   Bytes fragment_;
   std::shared_ptr<Pages> pages_;
+  std::string unreadable_;  // Added to the error, if the scan fails.
   bool lost_work_ = false;
   int rounds_ = 0;
   bool ended_ = false;

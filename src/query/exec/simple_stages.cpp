@@ -77,12 +77,18 @@ class DistinctStage : public SimpleStage {
  private:
   Chunk transform(Chunk input) override {
     size_t next_group = seen_.size();
-    seen_.assign(keys_.evaluate(input.batch, input.selection()), groups_);
+    const std::optional<Runs> runs =
+        seen_.assign_by_runs(keys_.evaluate(input.batch, input.selection()), groups_);
     Rows first;
-    for (uint32_t i = 0; i < groups_.size(); ++i) {
-      if (groups_[i] != next_group) continue;
+    const auto keep_if_new = [&](uint32_t group, size_t i, size_t /*end*/) {
+      if (group != next_group) return;
       first.push_back(input.rows ? (*input.rows)[i] : i);
       ++next_group;
+    };
+    if (runs) {
+      runs->for_each(keep_if_new);
+    } else {
+      for (size_t i = 0; i < groups_.size(); ++i) keep_if_new(groups_[i], i, i + 1);
     }
     return {std::move(input.batch), std::move(first)};
   }

@@ -162,10 +162,26 @@ bool works_row_by_row(const Op& op, const std::function<bool(const Join&)>& can_
          std::holds_alternative<Hop>(op);
 }
 
+// If all states take the distinct values of the hash key, each partition can drop its own repeats.
+void drop_repeats_ahead(Aggregate& aggregate, const Lineage& lineage, Fragment& fragment) {
+  const bool by_partition =
+      !aggregate.states.empty() && std::ranges::all_of(aggregate.states, [&](const expr::State& state) {
+        return state.distinct && !state.filter && state.inputs == aggregate.states.front().inputs &&
+               lineage.colocates(state.inputs);
+      });
+  if (!by_partition) return;
+  Distinct distinct{aggregate.keys};
+  distinct.keys.push_back(aggregate.states.front().inputs.front());
+  fragment.ops.emplace_back(std::move(distinct));
+  fragment.per_partition = true;
+  for (expr::State& state : aggregate.states) state.distinct = false;
+}
+
 // Adds to the fragment what it can do ahead of `op`, the first operator that needs all partitions' rows.
 void reduce_ahead(Op& op, const Lineage& lineage, Fragment& fragment) {
   std::visit(Overloaded{
                  [&](Aggregate& aggregate) {
+                   drop_repeats_ahead(aggregate, lineage, fragment);
                    fragment.ops.emplace_back(
                        Aggregate{aggregate.keys, aggregate.states, Aggregate::Phase::kPartial});
                    aggregate.phase = Aggregate::Phase::kMerge;

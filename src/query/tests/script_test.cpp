@@ -2,9 +2,12 @@
 // it that start with "> " are its outcome. With MILLRACE_REWRITE=1 the outcomes are written back, to be
 // reviewed.
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <filesystem>
 #include <fstream>
+#include <random>
+#include <regex>
 
 #include "query/tests/sql_cluster.h"
 
@@ -47,6 +50,62 @@ TEST_P(Script, GivesTheWrittenOutcomes) {
     std::ofstream(kScripts / GetParam()) << actual;
   } else {
     EXPECT_EQ(expected, actual);
+  }
+}
+
+// The words and signs of each statement of a script.
+std::vector<Lines> tokens_of(const std::string& script) {
+  static const std::regex kToken(R"('[^']*'|[\w.$]+|[<>=:|-]+|\S)");
+  std::vector<Lines> statements(1);
+  std::ifstream file(kScripts / script);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with('>') || line.starts_with("--")) continue;
+    for (std::sregex_iterator token(line.begin(), line.end(), kToken), end; token != end; ++token) {
+      token->str() == ";" ? statements.push_back({}) : statements.back().push_back(token->str());
+    }
+  }
+  statements.pop_back();
+  return statements;
+}
+
+// Replaces a few tokens with a few from another statement, until the text parses.
+std::string garbled(const Lines& statement, const std::vector<Lines>& donors, std::mt19937_64& random) {
+  const auto part_of = [&](const Lines& tokens) {
+    const size_t begin = random() % (tokens.size() + 1);
+    return std::pair(begin,
+                     begin + random() % (std::min<size_t>(tokens.size() - begin, random() % 2 ? 1 : 12) + 1));
+  };
+  while (true) {
+    Lines tokens = statement;
+    const Lines& donor = random() % 3 == 0 ? statement : donors[random() % donors.size()];
+    const auto [begin, end] = part_of(tokens);
+    const auto [from, to] = part_of(donor);
+    tokens.insert(tokens.erase(tokens.begin() + begin, tokens.begin() + end), donor.begin() + from,
+                  donor.begin() + to);
+    try {
+      std::string sql = fmt::format("{}", fmt::join(tokens, " "));
+      if (Statement::parse(sql).size() == 1) return sql;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): most tries are not SQL.
+    }
+  }
+}
+
+// For a longer search: --gtest_filter='*Garbled*' --gtest_repeat=100 --gtest_shuffle
+TEST_P(Script, GarbledNeverCrashes) {
+  std::vector<Lines> donors;
+  for (const std::string& script : scripts())
+    std::ranges::move(tokens_of(script), std::back_inserter(donors));
+  std::mt19937_64 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+  SqlCluster cluster;
+  for (const Lines& statement : tokens_of(GetParam())) {
+    for (int round = 0; round < 12; ++round) {
+      const std::string sql =
+          round == 0 ? fmt::format("{}", fmt::join(statement, " ")) : garbled(statement, donors, random);
+      spdlog::debug("{}", sql);
+      cluster[0].session.set("statement_timeout", "1s");
+      const std::string outcome = cluster.sql(sql).front();
+      EXPECT_FALSE(outcome.starts_with("ERROR XX")) << sql << '\n' << outcome;
+    }
   }
 }
 

@@ -36,6 +36,11 @@ SELECT site / 20 + 1, count(DISTINCT note) FILTER (WHERE kw > 0) FROM r GROUP BY
 > 2 | 0
 > 3 | 1
 > NULL | 1
+SELECT site, count(DISTINCT id), sum(DISTINCT id) FROM r GROUP BY site ORDER BY site;
+> 10 | 2 | 3
+> 20 | 1 | 2
+> 40 | 1 | 4
+> NULL | 1 | 3
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY kw), percentile_disc(0.5) WITHIN GROUP (ORDER BY note DESC) FROM r;
 > 2.5 | a
 SELECT note FROM r ORDER BY note NULLS FIRST LIMIT 3 OFFSET 2;

@@ -35,6 +35,12 @@ EXPLAIN SELECT id, max(kw) FROM r GROUP BY id ORDER BY 2 DESC LIMIT 3;
 >   Sort: max(kw) DESC; first 3
 > Sort: max(kw) DESC; first 3
 > Limit: 3, offset 0
+EXPLAIN SELECT site, count(DISTINCT id) FROM r GROUP BY site;
+> On the leaders of 4 of 4 partitions, each partition by itself:
+>   Scan r (id, site)
+>   Distinct: site, id
+>   Partial aggregate: count(id) by site
+> Merge aggregates: count(id) by site
 EXPLAIN SELECT max(step) FROM (SELECT kw - lag(kw) OVER (PARTITION BY id ORDER BY ts) AS step FROM r) steps;
 > On the leaders of 4 of 4 partitions, each partition by itself:
 >   Scan r (id, ts, kw)
