@@ -110,6 +110,7 @@ class Node:
         self.log = directory.with_suffix(".log")
         self.arguments = ["--data", self.data, "--listen", self.address, "--sql", self.sql_address,
                           "--http", self.http_address, *arguments]
+        self.environment: dict[str, str] = {}
         self.process: subprocess.Popen[bytes] | None = None
         self.forget_witness()
 
@@ -119,7 +120,7 @@ class Node:
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", PROGRAM, "node", *map(str, self.arguments)],
-                stdout=log, stderr=log)
+                stdout=log, stderr=log, env=os.environ | self.environment)
         eventually(self._listens)
 
     def _listens(self) -> bool:
@@ -159,6 +160,11 @@ class Node:
     def http(self, path: str, body: str | bytes | None = None,
              headers: dict[str, str] | None = None) -> Response:
         return fetch(self.url + path, body, headers)
+
+    def metric(self, name: str) -> int:
+        """Zero if the node has not counted it yet."""
+        lines = self.http("/metrics").body.decode().splitlines()
+        return sum(int(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
 
     def connect(self, **options: Any) -> psycopg.Connection[Any]:
         options.setdefault("autocommit", True)
@@ -207,6 +213,14 @@ class Cluster:
     def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a client command against this cluster."""
         return millrace(command, "--cluster", self.addresses, *arguments, **options)
+
+    def restart(self) -> None:
+        """Kills all the nodes, and then starts them."""
+        for node in self.nodes:
+            node.kill()
+        for node in self.nodes:
+            node.start()
+        self.await_health()
 
     def await_health(self) -> None:
         self.run("status", "--wait", 120)

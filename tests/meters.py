@@ -32,19 +32,24 @@ def ndjson(records: Iterable[object]) -> str:
 
 
 class Meters:
-    def __init__(self, node: Node, options: str = "", view: bool = True) -> None:
+    def __init__(self, node: Node, options: str = "", view: bool = True, partitions: int = 4) -> None:
         self.node = node
         self.table = f"readings_{next(_numbers)}"
         self.view = f"{self.table}_load"
         node.sql(f"""CREATE TABLE {self.table} (
                        meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb,
                        PRIMARY KEY (meter, ts)
-                     ) WITH (event_time = 'ts', lateness = '5 seconds', partitions = 4 {options})""")
+                     ) WITH (event_time = 'ts', lateness = '5 seconds', partitions = {partitions} {options})""")
         if view:
-            node.sql(f"""CREATE MATERIALIZED VIEW {self.view} WITH (revise_every = '1 second') AS
-                         SELECT window_start, window_end, meter, sum(kw) AS kw
-                         FROM TUMBLE({self.table}, ts, INTERVAL '10 seconds')
-                         GROUP BY window_start, window_end, meter""")
+            self.create_view(self.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+
+    def select(self, window: str) -> str:
+        return f"""SELECT window_start, window_end, meter, sum(kw) AS kw
+                   FROM {window.format(table=self.table)} GROUP BY window_start, window_end, meter"""
+
+    def create_view(self, name: str, window: str) -> None:
+        options = "revise_every = '1 second'"
+        self.node.sql(f"CREATE MATERIALIZED VIEW {name} WITH ({options}) AS {self.select(window)}")
 
     def path(self, **parameters: str) -> str:
         return f"/v1/tables/{self.table}/records?{urlencode(parameters)}"
@@ -60,6 +65,12 @@ class Meters:
 
     def aside(self, columns: str = "aside_reason") -> list[tuple[Any, ...]]:
         return self.node.sql(f"SELECT {columns} FROM {self.table}_aside ORDER BY 1")
+
+    def finals(self) -> list[tuple[Any, ...]]:
+        """Of the view: each final row's window end, meter and load."""
+        rows = self.node.sql(f"""SELECT window_end, meter, kw FROM {self.view}
+                                 WHERE window_status = 'final' ORDER BY 1, 2""")
+        return [(at((end - START).total_seconds()), *rest) for end, *rest in rows]
 
     def watermark(self) -> str | None:
         [(time,)] = self.node.sql(f"SELECT watermark FROM millrace.tables WHERE table_name = '{self.table}'")

@@ -150,10 +150,7 @@ def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, bro
     topic.produce(0, [1, 2])
     time.sleep(2.5)  # Two rounds of commits.
     assert topic.committed() == 5
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        node.start()
+    cluster.restart()
     eventually(lambda: topic.committed() == 15)
     assert topic.count() == 15
 

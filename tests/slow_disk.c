@@ -1,0 +1,15 @@
+// Preloaded into a node, this makes every write and sync as slow as those of a worn, shared disk.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { kSyncMicros = 40000, kBytesPerMicro = 2 };
+
+ssize_t pwrite(int file, const void* data, size_t size, off_t offset) {
+  usleep(size / kBytesPerMicro);
+  return syscall(SYS_pwrite64, file, data, size, offset);
+}
+
+int fdatasync(int file) {
+  usleep(kSyncMicros);
+  return (int)syscall(SYS_fdatasync, file);
+}
