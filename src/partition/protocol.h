@@ -14,12 +14,12 @@ struct WriteRows {
   };
 
   static constexpr std::string_view kName = "partition.write";
-  static constexpr size_t kBytesMax = 32 << 20;  // Of `rows` in memory.
+  static constexpr size_t kBytesMax = 32 << 20;  // Of `rows`, decoded.
 
   TableId table;
   std::string feed;
-  // The table's columns, perhaps without the newest. If `unparsed`, one text column instead.
-  Batch rows;
+  // An encoded Batch of the table's columns, perhaps without the newest. If `unparsed`, of one text column.
+  Bytes rows;
   bool unparsed = false;
 
   Permission permission() const { return {Right::kWrite, table}; }

@@ -15,6 +15,7 @@ class TimerQueue {
   ~TimerQueue();
 
   Timer add(Instant due, Callback callback);
+  Instant next_due() const { return armed_for_; }
 
  private:
   struct Entry;
