@@ -40,9 +40,6 @@ class Runtime {
   virtual void submit(Priority priority, Callback work, Callback done) = 0;
   virtual size_t worker_count() const = 0;
 
-  // A hint that until then messages will be many, and can each wait a few milliseconds to share a wake-up.
-  virtual void batch_messages_until(Instant /*until*/) {}
-
   // Ends the node as a crash would, as after a failed sync. In a simulation it returns, and nothing that the
   // node does afterwards takes effect.
   virtual void halt(std::string_view why) = 0;

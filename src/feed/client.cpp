@@ -79,8 +79,8 @@ Task<std::vector<Outcome>> Request::send(Batch rows, bool unparsed, Duration pat
       number_, unparsed ? std::span<const int64_t>() : rows.columns[table_->event_time].as<int64_t>());
   ++writes_unfinished_;
   co_await channel->announce(number_);
-  std::vector<Outcome> outcomes =
-      co_await deliver(channel->router(), table_, {channel->feed(), std::move(rows), unparsed}, deadline);
+  std::vector<Outcome> outcomes = co_await deliver(
+      channel->router(), table_, {table_->id, channel->feed(), std::move(rows), unparsed}, deadline);
   --writes_unfinished_;
   tally_.add(outcomes);
   co_return outcomes;

@@ -46,7 +46,7 @@ Batch copy_of(const Batch& batch, size_t begin, size_t end) {
   return copy.view();
 }
 
-Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Consignment& write,
+Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const WriteRows& write,
                      Instant deadline, std::span<Outcome> outcomes) {
   const RowsByPartition rows_of(partitions_of(table, write.rows, write.unparsed), table.partitions.size());
   std::vector<PartitionId> used = table.partition_ids();
@@ -60,8 +60,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     std::erase_if(rows, [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; });
     const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
     auto call = router.rpc().call(
-        std::move(node), WriteRows{table.id, write.feed, to_bytes(write.rows.take(rows)), write.unparsed},
-        timeout);
+        std::move(node), WriteRows{write.table, write.feed, write.rows.take(rows), write.unparsed}, timeout);
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())
@@ -72,7 +71,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
 }
 
-Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, Consignment write,
+Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, WriteRows write,
                          Instant deadline, std::span<Outcome> outcomes) {
   const Batch rows = write.rows;
   if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && rows.memory_bytes() <= kPieceBytesMax)) {
@@ -88,7 +87,7 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
 
 }  // namespace
 
-Task<std::vector<Outcome>> deliver(partition::Router& router, partition::TablePtr table, Consignment write,
+Task<std::vector<Outcome>> deliver(partition::Router& router, partition::TablePtr table, WriteRows write,
                                    Instant deadline) {
   std::vector<Outcome> outcomes(write.rows.rows, Outcome::kUnacknowledged);
   co_await deliver_in_pieces(router, *table, std::move(write), deadline, outcomes);

@@ -5,15 +5,9 @@
 
 namespace millrace::feed {
 
-struct Consignment {
-  std::string feed;
-  Batch rows;
-  bool unparsed = false;  // As in partition::WriteRows.
-};
-
 // Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Gives
 // each row's outcome. Of two rows with one key, the earlier reaches its leader first.
 Task<std::vector<partition::Outcome>> deliver(partition::Router& router, partition::TablePtr table,
-                                              Consignment write, Instant deadline);
+                                              partition::WriteRows write, Instant deadline);
 
 }  // namespace millrace::feed

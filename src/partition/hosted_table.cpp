@@ -9,16 +9,16 @@ namespace millrace::partition {
 namespace {
 
 constexpr Duration kReadWaitMax = 1s;
-constexpr size_t kCellBytes = 8;  // About what a value takes once decoded.
 // Slices stay in memory for this long after the watermark has passed them, since that is when mergers come
 // for their last rows.
 constexpr Duration kSettleDelay = 3s;
 
-void check_request(const TableDef& table, const Batch& rows, bool unparsed) {
+void check_request(const TableDef& table, const WriteRows& request) {
+  const Batch& rows = request.rows;
   if (rows.memory_bytes() > WriteRows::kBytesMax) {
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
   }
-  if (!unparsed) {
+  if (!request.unparsed) {
     check_records(table, rows);
   } else if (rows.columns.size() != 1 || rows.columns[0].type.id != TypeId::kText) {
     throw Error(sqlstate::kProtocolViolation, "unparsed rows are one text column");
@@ -119,18 +119,14 @@ Task<> HostedTable::follow_clock() {
 }
 
 Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
-  const size_t row_count = Batch::encoded_rows(request.rows.view());
-  const std::shared_ptr<void> admitted = context_.pacer.admit(
-      row_count, request.rows.size() + (row_count * table()->schema.size() * kCellBytes));
-  if (admitted) co_await context_.pacer.gather();
-
-  auto batch = from_bytes<Batch>(std::move(request.rows));
-  check_request(*table(), batch, request.unparsed);
-  const std::vector<PartitionId> partitions = partitions_of(*table(), batch, request.unparsed);
+  const TablePtr table = context_.table;
+  check_request(*table, request);
+  const std::vector<PartitionId> partitions = partitions_of(*table, request.rows, request.unparsed);
+  const std::shared_ptr<void> admitted = context_.pacer.admit(request.rows.rows, request.rows.memory_bytes());
 
   const Future<std::vector<Outcome>> answer(context_.runtime);
   auto write = std::make_shared<Write>(request.unparsed ? Write::Kind::kUnparsed : Write::Kind::kRecords,
-                                       std::move(batch), std::move(request.feed), answer);
+                                       std::move(request.rows), std::move(request.feed), answer);
   // The feed client sends each partition's rows together, but nothing depends on that.
   for (uint32_t begin = 0, end = 0; admitted && begin < partitions.size(); begin = end) {
     while (end < partitions.size() && partitions[end] == partitions[begin]) ++end;

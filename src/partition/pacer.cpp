@@ -11,53 +11,29 @@ constexpr double kBusyRowsPerSecond = 60'000;
 // With this many rows waiting, the fixed costs no longer matter.
 constexpr size_t kRowsPerBeat = 16'384;
 constexpr Duration kMemory = 200ms;
-// With this many requests to a beat, they are many small ones rather than a few large ones.
-constexpr size_t kCrowdRequests = 4;
-// Long enough to search the components for the odd old record, so that it makes the same beat.
-constexpr Duration kGatherLead = 2ms;
 
 }  // namespace
 
 std::shared_ptr<void> Pacer::admit(size_t rows, size_t bytes) {
   if (requests_ > 0 && request_bytes_ + bytes > runtime_.memory().limit_bytes() / 20) return nullptr;
   if (requests_++ > 0) overlapped_at_ = runtime_.now();
-  ++requests_since_beat_;
   request_bytes_ += bytes;
   const bool was_short = rows_since_beat_ < kRowsPerBeat;
   rows_since_beat_ += rows;
-  if (was_short && rows_since_beat_ >= kRowsPerBeat) {
-    crowded_until_ = {};
-    gathered_.notify();
-    timer_ = runtime_.after(0ms, [this] { beat(); });
-  }
+  if (was_short && rows_since_beat_ >= kRowsPerBeat) timer_ = runtime_.after(0ms, [this] { beat(); });
   return {this, [bytes](Pacer* pacer) {
             --pacer->requests_;
             pacer->request_bytes_ -= bytes;
           }};
 }
 
-Task<> Pacer::gather() {
-  if (runtime_.now() >= crowded_until_ || until_step() <= kGatherLead) co_return;
-  if (!gather_timer_) {
-    gather_timer_ = runtime_.after(until_step() - kGatherLead, [this] {
-      gather_timer_.reset();
-      gathered_.notify();
-    });
-    if (!timer_) timer_ = runtime_.after(until_step(), [this] { beat(); });
-  }
-  co_await gathered_.wait();
-}
-
-// Busy nodes beat in step, by their wall clocks, so that one sync takes a node's entries and its peers'.
-Duration Pacer::until_step() const {
-  const Timestamp wall_time = runtime_.wall_time();
-  return floor_to(wall_time, kLingerMax) + kLingerMax - wall_time;
-}
-
 void Pacer::at_next_beat(std::weak_ptr<Callback> propose) {
   waiting_.push_back(std::move(propose));
   if (timer_) return;
-  const Duration delay = linger() == kLingerMax ? until_step() : last_beat_ + linger() - runtime_.now();
+  // Busy nodes beat in step, by their wall clocks, so that one sync takes a node's entries and its peers'.
+  const Timestamp wall_time = runtime_.wall_time();
+  const Duration delay = linger() == kLingerMax ? floor_to(wall_time, kLingerMax) + kLingerMax - wall_time
+                                                : last_beat_ + linger() - runtime_.now();
   timer_ = runtime_.after(delay, [this] { beat(); });
 }
 
@@ -73,12 +49,6 @@ void Pacer::beat() {
   const auto rows = static_cast<double>(std::exchange(rows_since_beat_, 0));
   rows_per_second_ =
       (rows_per_second_ * Seconds(kMemory).count() + rows) / Seconds(kMemory + elapsed).count();
-
-  const bool many = std::exchange(requests_since_beat_, 0) >= kCrowdRequests;
-  if (many && rows < kRowsPerBeat && linger() == kLingerMax) {
-    crowded_until_ = last_beat_ + (3 * kLingerMax);
-    runtime_.batch_messages_until(crowded_until_);
-  }
 
   timer_.reset();
   for (const std::weak_ptr<Callback>& waiting : std::exchange(waiting_, {})) {

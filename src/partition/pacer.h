@@ -10,21 +10,16 @@ namespace millrace::partition {
 // a trickle of rows, does not wait.
 class Pacer {
  public:
-  explicit Pacer(Runtime& runtime) : runtime_(runtime), gathered_(runtime) {}
+  explicit Pacer(Runtime& runtime) : runtime_(runtime) {}
 
   // Counts a request that is being taken in, until the result is destroyed. Null if there is no room for it.
   [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t bytes);
-
-  // In a crowd of small requests, waits until just before the next beat. Decoded then, they are still in the
-  // processor's cache when the beat comes.
-  Task<> gather();
 
   // Calls `propose` at the next beat, unless it has been destroyed by then.
   void at_next_beat(std::weak_ptr<Callback> propose);
 
  private:
   Duration linger() const;
-  Duration until_step() const;
   void beat();
 
   Runtime& runtime_;
@@ -32,15 +27,10 @@ class Pacer {
   Timer timer_;
   Instant last_beat_;
   size_t rows_since_beat_ = 0;
-  size_t requests_since_beat_ = 0;
   double rows_per_second_ = 0;
   size_t requests_ = 0;
   size_t request_bytes_ = 0;
   Instant overlapped_at_;  // When a request last arrived before an earlier one was answered.
-
-  Instant crowded_until_;
-  Signal gathered_;
-  Timer gather_timer_;
 };
 
 }  // namespace millrace::partition

@@ -14,12 +14,12 @@ struct WriteRows {
   };
 
   static constexpr std::string_view kName = "partition.write";
-  static constexpr size_t kBytesMax = 32 << 20;  // Of `rows`, decoded.
+  static constexpr size_t kBytesMax = 32 << 20;  // Of `rows` in memory.
 
   TableId table;
   std::string feed;
-  // An encoded Batch of the table's columns, perhaps without the newest. If `unparsed`, of one text column.
-  Bytes rows;
+  // The table's columns, perhaps without the newest. If `unparsed`, one text column instead.
+  Batch rows;
   bool unparsed = false;
 
   Permission permission() const { return {Right::kWrite, table}; }

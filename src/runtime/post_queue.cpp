@@ -16,12 +16,6 @@ void PostQueue::add(Callback callback) {
   if (std::exchange(scheduled_, true)) return;
   lock.unlock();
   schedule();
-  added_.notify_one();
-}
-
-void PostQueue::wait_until(Instant deadline) {
-  std::unique_lock lock(mutex_);
-  added_.wait_until(lock, deadline, [this] { return scheduled_; });
 }
 
 void PostQueue::schedule() {

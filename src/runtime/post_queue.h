@@ -2,7 +2,6 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
-#include <condition_variable>
 #include <mutex>
 #include <vector>
 
@@ -18,8 +17,6 @@ class PostQueue {
   explicit PostQueue(boost::asio::io_context& io) : io_(io) {}
 
   void add(Callback callback);
-  // Blocks the loop until a callback is added, or until `deadline`.
-  void wait_until(Instant deadline);
 
  private:
   void schedule();
@@ -29,7 +26,6 @@ class PostQueue {
   boost::asio::io_context& io_;
   std::vector<Callback> running_;
   std::mutex mutex_;
-  std::condition_variable added_;
   std::vector<Callback> waiting_;
   bool scheduled_ = false;
 };

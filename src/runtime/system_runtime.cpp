@@ -24,8 +24,6 @@ namespace asio = boost::asio;
 // Scans and merges get about a quarter of a core that they share with anything more urgent.
 constexpr int kBackgroundNiceness = 5;
 
-constexpr Duration kNap = 3ms;
-
 std::mt19937_64 seeded_engine() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
@@ -76,7 +74,6 @@ struct SystemRuntime::Parts {
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
   TimerQueue timers{io};
   PostQueue posts{io};
-  Instant batching_until;
   std::optional<asio::signal_set> signals;
   std::unique_ptr<Network> network;
   WorkerPool log{"log", 1};
@@ -94,17 +91,7 @@ SystemRuntime::~SystemRuntime() {
 
 asio::io_context& SystemRuntime::io() { return parts_->io; }
 
-void SystemRuntime::run() {
-  while (run_one()) {
-    // Away from epoll, a message costs its sender no wake-up. Timers and workers still end the nap.
-    while (now() < parts_->batching_until && !parts_->io.stopped()) {
-      parts_->io.poll();
-      parts_->posts.wait_until(std::min(now() + kNap, parts_->timers.next_due()));
-    }
-  }
-}
-
-void SystemRuntime::batch_messages_until(Instant until) { parts_->batching_until = until; }
+void SystemRuntime::run() { parts_->io.run(); }
 
 bool SystemRuntime::run_one() { return parts_->io.run_one() > 0; }
 

@@ -55,7 +55,6 @@ class SystemRuntime final : public Runtime {
   Timer after(Duration delay, Callback callback) override;
   void submit(Priority priority, Callback work, Callback done) override;
   size_t worker_count() const override;
-  void batch_messages_until(Instant until) override;
   [[noreturn]] void halt(std::string_view why) override;
   Network& network() override;
   Disk& disk() override;

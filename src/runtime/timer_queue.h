@@ -15,7 +15,6 @@ class TimerQueue {
   ~TimerQueue();
 
   Timer add(Instant due, Callback callback);
-  Instant next_due() const { return armed_for_; }
 
  private:
   struct Entry;
