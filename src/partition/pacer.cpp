@@ -5,7 +5,7 @@
 namespace millrace::partition {
 namespace {
 
-constexpr Duration kLingerMax = 30ms;
+constexpr Duration kLingerMax = 25ms;
 // The rate at which the linger reaches its maximum.
 constexpr double kBusyRowsPerSecond = 60'000;
 // With this many rows waiting, the fixed costs no longer matter.
