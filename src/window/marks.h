@@ -17,7 +17,9 @@ inline void annotate(WindowResult& result, const partition::Marks& marks) {
   result.missing_feeds = marks.missing_feeds(result.window.end);
   for (const partition::Restatement& restatement : marks.restatements) {
     const bool replaced = result.window.end <= restatement.watermark &&
-        std::ranges::any_of(restatement.changed, [&](TimeRange changed) { return changed.overlaps(result.window); });
+                          std::ranges::any_of(restatement.changed, [&](TimeRange changed) {
+                            return changed.overlaps(result.window);
+                          });
     if (replaced && result.status == Status::kFinal) result.status = Status::kRestated;
   }
 }

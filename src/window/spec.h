@@ -29,7 +29,9 @@ inline TimeRange intersection(TimeRange a, TimeRange b) {
   return {std::max(a.begin, b.begin), std::min(a.end, b.end)};
 }
 
-inline TimeRange hull(TimeRange a, TimeRange b) { return {std::min(a.begin, b.begin), std::max(a.end, b.end)}; }
+inline TimeRange hull(TimeRange a, TimeRange b) {
+  return {std::min(a.begin, b.begin), std::max(a.end, b.end)};
+}
 inline bool is_empty(TimeRange range) { return range.begin >= range.end; }
 
 // The windows of one spec, in the order of their ends. Immutable, and safe on any thread.

@@ -79,7 +79,8 @@ class Checker {
   void check_through(View& view, int64_t complete) {
     for (; view.next_end <= complete; view.next_end += view.finals->query.slide) {
       if (const std::string fault = check_window(view); !fault.empty()) {
-        wrong_.add(fmt::format("{}, window ending {}: {}\n  {}", view.finals->view, time_text(view.next_end), fault, select_sql(view.finals->query, "readings", {})));
+        wrong_.add(fmt::format("{}, window ending {}: {}\n  {}", view.finals->view, time_text(view.next_end),
+                               fault, select_sql(view.finals->query, "readings", {})));
       }
     }
   }

@@ -97,7 +97,8 @@ void Totals::add_selected(const Columns& columns) {
     Cell& cell = (*groups)[key];
     ++cell.rows;
     if (stretch_ == kAllTime) {
-      const int64_t ids = columns[kMeter][row] + columns[kTransformer][row] + columns[kFeeder][row] + columns[kSubstation][row];
+      const int64_t ids = columns[kMeter][row] + columns[kTransformer][row] + columns[kFeeder][row] +
+                          columns[kSubstation][row];
       cell.id_digest += ids % kIdDigestModulus;
     }
     cell.load.add(columns[kLoad][row]);

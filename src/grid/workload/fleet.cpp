@@ -97,7 +97,7 @@ int64_t Fleet::load_watts(int64_t meter, int64_t tariff, int64_t due, Dice& nois
 
 Record Fleet::reading(int64_t meter, int64_t due) const {
   static constexpr int64_t kTariffMix[] = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
-                                    1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5, kNull};
+                                           1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 5, kNull};
   constexpr int64_t kOutageLength = 2 * kMinute;
   Dice traits(seed_for(seed_, kTraits), meter);
   Dice noise(seed_for(seed_, kNoise) + meter, due);

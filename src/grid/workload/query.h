@@ -28,7 +28,15 @@ struct Filter {
 };
 
 struct Aggregate {
-  enum Function : uint8_t { kRows, kCount, kSum, kAvg, kMin, kMax, kIdDigest };  // The last only over the whole table.
+  enum Function : uint8_t {
+    kRows,
+    kCount,
+    kSum,
+    kAvg,
+    kMin,
+    kMax,
+    kIdDigest
+  };  // The last only over the whole table.
 
   Function function = kRows;
   Col column = kLoad;  // Or kVoltage.

@@ -22,23 +22,27 @@ void Channel::tick() {
   const Instant now = runtime_.now();
   bulletin_.trim(now);
   if (revision_subscribers == 0) bulletin_.drop_provisional();
-  while (!renderings_.empty() && now - renderings_.front()->started > kRenderingsKeptFor) renderings_.pop_front();
+  while (!renderings_.empty() && now - renderings_.front()->started > kRenderingsKeptFor)
+    renderings_.pop_front();
 }
 
 Task<std::vector<EventPtr>> Channel::events_for(Delivery delivery, Priority priority) {
   const auto found = std::ranges::find(renderings_, delivery, &Rendering::delivery);
-  const auto rendering = found != renderings_.end() ? *found : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
+  const auto rendering = found != renderings_.end()
+                             ? *found
+                             : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
   if (found == renderings_.end()) {
     if (subscribers > 1) renderings_.push_back(rendering);
     if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
     ++runtime_.metrics()["window_renderings_total"];
     // Not a task of this subscriber's, which may leave while others wait.
     const auto events = std::make_shared<std::vector<EventPtr>>();
-    runtime_.submit(priority, [events, view = view_, delivery] { *events = render(*view, delivery); },
-                    [events, rendering] {
-                      rendering->events = std::move(*events);
-                      rendering->done.notify();
-                    });
+    runtime_.submit(
+        priority, [events, view = view_, delivery] { *events = render(*view, delivery); },
+        [events, rendering] {
+          rendering->events = std::move(*events);
+          rendering->done.notify();
+        });
   }
   if (!rendering->events) co_await rendering->done.wait();
   co_return *rendering->events;

@@ -37,7 +37,8 @@ class Follower {
     std::optional<Timestamp> from;
   };
 
-  Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view, Options options);
+  Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view,
+           Options options);
 
   // Never ends, except by failing the outbox.
   Task<> run();

@@ -10,7 +10,8 @@ namespace millrace::window {
 inline constexpr std::string_view kClockMoved = "40001";
 
 // Well inside the range of time, so that adding a window's size cannot leave it.
-inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax, kEndOfTime - 4 * WindowSpec::kSizeMax};
+inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax,
+                                       kEndOfTime - 4 * WindowSpec::kSizeMax};
 
 // Use it for one pass through the windows, in one direction. Cancel take() only to destroy it.
 class Recomputation {

@@ -5,12 +5,14 @@ namespace millrace::window {
 Subscriber::Subscriber(const Context& context, Roster& roster, Relay& relay, const SubscribeRequest& request)
     : outbox_(context.runtime) {
   std::map<ViewId, Follower::Options> options;
-  for (const ViewPtr& view : request.views) options[view->id] = {request.finals_only, request.json, {}, request.from};
+  for (const ViewPtr& view : request.views)
+    options[view->id] = {request.finals_only, request.json, {}, request.from};
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     const Cursor cursor = Cursor::parse(text);
     const auto found = options.find(cursor.view);
-    if (found == options.end()) throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);
+    if (found == options.end())
+      throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);
     if (found->second.after) throw Error(sqlstate::kInvalidParameter, "a view can have only one cursor");
     found->second.after = cursor;
   }

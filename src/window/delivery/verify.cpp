@@ -19,7 +19,8 @@ bool agree(const WindowResult& a, const WindowResult& b) {
 
 }  // namespace
 
-Task<Verification> verify(const Context& context, Roster& roster, SharedView view, TimeRange ends, int64_t windows_max) {
+Task<Verification> verify(const Context& context, Roster& roster, SharedView view, TimeRange ends,
+                          int64_t windows_max) {
   const partition::Marks marks = (co_await latest_clock_reading(context, view->table())).marks;
   const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
@@ -38,13 +39,17 @@ Task<Verification> verify(const Context& context, Roster& roster, SharedView vie
     if (!published && !recomputed) break;
 
     // A window that one of the two lacks has no rows there.
-    const TimeRange window = !published || (recomputed && recomputed->window > published->window) ? recomputed->window : published->window;
+    const TimeRange window = !published || (recomputed && recomputed->window > published->window)
+                                 ? recomputed->window
+                                 : published->window;
     const auto taken = [&](std::optional<WindowResult>& result) {
       return result && result->window == window ? *std::exchange(result, std::nullopt) : WindowResult();
     };
     const bool was_published = published && published->window == window;
     const WindowResult expected = taken(recomputed);
-    const bool is_right = co_await offload(context.runtime, Priority::kScan, [found = taken(published), expected] { return agree(found, expected); });
+    const bool is_right =
+        co_await offload(context.runtime, Priority::kScan,
+                         [found = taken(published), expected] { return agree(found, expected); });
     if (!is_right) verification.wrong.push_back(window);
     ++verification.windows;
     verification.rows += expected.rows.rows;

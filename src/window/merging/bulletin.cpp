@@ -11,7 +11,8 @@ Timestamp end_of(const SharedEdition& edition) { return edition->result.window.e
 }  // namespace
 
 SharedEdition Bulletin::final_after(Timestamp end) const {
-  const auto found = std::ranges::upper_bound(finals_, end, {}, [](const Final& final) { return end_of(final.edition); });
+  const auto found =
+      std::ranges::upper_bound(finals_, end, {}, [](const Final& final) { return end_of(final.edition); });
   return found == finals_.end() ? nullptr : found->edition;
 }
 
@@ -43,7 +44,8 @@ void Bulletin::revise(SharedEdition edition) {
 }
 
 void Bulletin::trim(Instant now) {
-  while (finals_.size() > 1 && (now - finals_.front().added > kFinalsKeptFor || final_rows_ > kFinalRowsMax)) {
+  while (finals_.size() > 1 &&
+         (now - finals_.front().added > kFinalsKeptFor || final_rows_ > kFinalRowsMax)) {
     from_ = end_of(finals_.front().edition);
     final_rows_ -= finals_.front().edition->result.rows.rows;
     finals_.pop_front();
@@ -70,7 +72,8 @@ std::optional<News> Bulletin::news_for(const Seen& seen) const {
     const Timestamp after = had.size() < kProvisionalMax ? seen.through : had.begin()->first - 1us;
     for (const auto& [end, edition] : provisional_) {
       const auto found = had.find(end);
-      if (end > after && (found == had.end() || found->second != edition->basis)) news.provisional.push_back(edition);
+      if (end > after && (found == had.end() || found->second != edition->basis))
+        news.provisional.push_back(edition);
     }
   }
   if (through_ <= seen.through && restated_ == seen.restated && news.provisional.empty()) return {};

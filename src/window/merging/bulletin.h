@@ -1,4 +1,5 @@
-// A view's latest results. A merger keeps one for each view that is followed, and following nodes keep copies.
+// A view's latest results. A merger keeps one for each view that is followed, and following nodes keep
+// copies.
 #pragma once
 
 #include <deque>

@@ -33,7 +33,8 @@ bool Family::is_cut_off() const {
 }
 
 void Family::set_views(std::vector<SharedView> views) {
-  if (std::ranges::equal(views, members_, {}, &View::id, [](const auto& member) { return member.first; })) return;
+  if (std::ranges::equal(views, members_, {}, &View::id, [](const auto& member) { return member.first; }))
+    return;
   std::map<ViewId, Member> members;
   for (SharedView& view : views) {
     Member& member = members[view->id()] = std::move(members_[view->id()]);
@@ -54,7 +55,8 @@ void Family::set_duty(bool acts, std::vector<Address> peers) {
 }
 
 void Family::tick() {
-  if (std::ranges::any_of(sets_, [](const Kept& kept) { return kept.was_warm != kept.live->is_warm(); })) assign();
+  if (std::ranges::any_of(sets_, [](const Kept& kept) { return kept.was_warm != kept.live->is_warm(); }))
+    assign();
   const Instant now = context_.runtime.now();
   if (now - trimmed_at_ < kWaitMax) return;
   trimmed_at_ = now;
@@ -102,7 +104,8 @@ Task<> Family::run() {
 // A standby keeps just the merger's sets. A merger that has none asks any peer.
 Task<> Family::adopt_peers_sets() {
   for (const Address& peer : std::vector(duty_.peers)) {
-    const Result<ListPaneSets::Reply> defs = co_await context_.rpc.call(peer, ListPaneSets{duty_.family}, kWaitMax);
+    const Result<ListPaneSets::Reply> defs =
+        co_await context_.rpc.call(peer, ListPaneSets{duty_.family}, kWaitMax);
     if (duty_.acts && !sets_.empty()) co_return;
     if (!defs || defs->empty()) {
       if (duty_.acts) continue;
@@ -159,13 +162,15 @@ Task<> Family::plan() {
     if (!may_be_served && !member.view->depends_on_window) unserved.push_back(member.view);
   }
   if (unserved.empty()) co_return;
-  const std::vector<SharedPaneSet> sets = co_await offload(context_.runtime, Priority::kPane, [views, unserved] {
-    std::vector<SharedPaneSet> sets = share(views);
-    std::erase_if(sets, [&](const SharedPaneSet& set) {
-      return std::ranges::none_of(unserved, [&](const SharedView& view) { return window::bind(view, *set) != nullptr; });
-    });
-    return sets;
-  });
+  const std::vector<SharedPaneSet> sets =
+      co_await offload(context_.runtime, Priority::kPane, [views, unserved] {
+        std::vector<SharedPaneSet> sets = share(views);
+        std::erase_if(sets, [&](const SharedPaneSet& set) {
+          return std::ranges::none_of(
+              unserved, [&](const SharedView& view) { return window::bind(view, *set) != nullptr; });
+        });
+        return sets;
+      });
   for (const SharedPaneSet& set : sets) add_set(set);
   co_await bind_views();
 }
@@ -231,7 +236,8 @@ ListPaneSets::Reply Family::list() const {
 }
 
 Task<CopyPanes::Reply> Family::copy(CopyPanes request) {
-  const auto kept = std::ranges::find(sets_, request.set, [](const Kept& kept) { return kept.live->set()->id; });
+  const auto kept =
+      std::ranges::find(sets_, request.set, [](const Kept& kept) { return kept.live->set()->id; });
   if (kept == sets_.end()) co_return std::nullopt;
   const std::shared_ptr<LiveSet> live = kept->live;
   co_return co_await live->copy(request);
@@ -242,7 +248,8 @@ Family::Standing Family::standing(ViewId view) const {
   if (found == members_.end()) return {};
   const Member& member = found->second;
   const Windows& windows = member.view->windows;
-  if (member.view->depends_on_window) return {"none", closed_through(windows, clock_->reading().marks.seal())};
+  if (member.view->depends_on_window)
+    return {"none", closed_through(windows, clock_->reading().marks.seal())};
   if (!member.served_by) return {};
   return {member.served_by->set()->name(), closed_through(windows, member.served_by->sealed_through())};
 }

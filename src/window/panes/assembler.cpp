@@ -34,7 +34,8 @@ class Assembler::Grouping {
     if (added.empty() || std::ranges::count(classes_, 1) == 0) return;
     if (panes.set->def.has_class_key()) {
       const int32_t* classes = panes.keys.columns.back().as<int32_t>().data() + first;
-      added = rows_where(added.size(), [classes, mask = classes_.data()](size_t i) { return mask[classes[i]] != 0; });
+      added = rows_where(added.size(),
+                         [classes, mask = classes_.data()](size_t i) { return mask[classes[i]] != 0; });
       for (uint32_t& group : added) group += first;
     } else {
       std::iota(added.begin(), added.end(), first);
@@ -53,7 +54,8 @@ class Assembler::Grouping {
   }
 
   size_t memory_bytes() const {
-    return (members_.capacity() + targets_.capacity()) * sizeof(uint32_t) + (coarser_ ? coarser_->memory_bytes() : 0);
+    return (members_.capacity() + targets_.capacity()) * sizeof(uint32_t) +
+           (coarser_ ? coarser_->memory_bytes() : 0);
   }
 
  private:
@@ -92,7 +94,8 @@ class Assembler::Totals {
     targets_ = picked(grouping.targets_, present);
     std::vector<uint8_t> reached(keys_.rows);
     for (const uint32_t target : targets_) reached[target] = 1;
-    groups_ = rows_where(reached.size(), [reached = reached.data()](size_t group) { return reached[group] != 0; });
+    groups_ =
+        rows_where(reached.size(), [reached = reached.data()](size_t group) { return reached[group] != 0; });
   }
 
   // Throws what the view's expressions throw.
@@ -115,9 +118,11 @@ class Assembler::Totals {
 
  private:
   // `positions` are in groups_.
-  Batch batch(const Binding& binding, std::span<const uint32_t> wanted, const std::optional<Rows>& positions) {
+  Batch batch(const Binding& binding, std::span<const uint32_t> wanted,
+              const std::optional<Rows>& positions) {
     const size_t first_state = ViewPlan::kFirstKey + binding.keys.size();
-    Batch batch{std::vector<Column>(first_state + binding.states.size()), positions ? positions->size() : groups_.size()};
+    Batch batch{std::vector<Column>(first_state + binding.states.size()),
+                positions ? positions->size() : groups_.size()};
     for (const uint32_t index : wanted) {
       Column& column = batch.columns[index];
       if (index < ViewPlan::kFirstKey) {
@@ -141,7 +146,8 @@ class Assembler::Totals {
 
   Batch keys(const std::optional<Rows>& positions) {
     Batch keys{.rows = positions ? positions->size() : groups_.size()};
-    for (uint32_t index = 0; index < keys_.columns.size(); ++index) keys.columns.push_back(key(index, positions));
+    for (uint32_t index = 0; index < keys_.columns.size(); ++index)
+      keys.columns.push_back(key(index, positions));
     return keys;
   }
 
@@ -200,7 +206,8 @@ std::vector<WindowResult> Assembler::assemble(const Panes& panes, const Slider& 
   std::map<decltype(groupings_)::key_type, std::vector<size_t>> alike;
   for (size_t i = 0; i < views.size(); ++i) alike[{views[i]->keys, views[i]->classes}].push_back(i);
 
-  std::vector<WindowResult> results(views.size(), {.window = window, .status = status, .error = slider.error()});
+  std::vector<WindowResult> results(views.size(),
+                                    {.window = window, .status = status, .error = slider.error()});
   for (const auto& [traits, indexes] : alike) {
     std::unique_ptr<Grouping>& grouping = groupings_[traits];
     if (!grouping) grouping = std::make_unique<Grouping>(*panes.set, *views[indexes[0]]);

@@ -19,8 +19,8 @@ class Assembler {
 
   // A result for each view, with the given status unless it fails. `slider` is at `window`, and has the
   // views' states.
-  std::vector<WindowResult> assemble(const Panes& panes, const Slider& slider, TimeRange window, Status status,
-                                     std::span<const SharedBinding> views);
+  std::vector<WindowResult> assemble(const Panes& panes, const Slider& slider, TimeRange window,
+                                     Status status, std::span<const SharedBinding> views);
 
   size_t memory_bytes() const;
 

@@ -87,7 +87,8 @@ Classifier::Search Classifier::search_for(const Dimension& dimension, uint32_t w
   }
   with_slot_type(dimension.operand.type.layout(), [&]<class T>(T) {
     if constexpr (std::is_same_v<T, int32_t> || std::is_same_v<T, int64_t>) {
-      if (search.steps.size() > kStepsMax) search.digits_by_value = digits_by_value<T>(search.constants.as<T>(), search.digits);
+      if (search.steps.size() > kStepsMax)
+        search.digits_by_value = digits_by_value<T>(search.constants.as<T>(), search.digits);
     }
   });
   return search;
@@ -96,14 +97,18 @@ Classifier::Search Classifier::search_for(const Dimension& dimension, uint32_t w
 void Classifier::add_string_digits(const Search& search, const Column& values, std::span<uint32_t> sums) {
   std::vector<std::string_view> constants;
   for (size_t i = 0; i < search.constants.size(); ++i) constants.push_back(search.constants.string(i));
-  const auto digit_of = [&](std::string_view text) { return search.digits[place_of<std::string_view>(constants, text)]; };
+  const auto digit_of = [&](std::string_view text) {
+    return search.digits[place_of<std::string_view>(constants, text)];
+  };
   if (values.strings.size() > sums.size()) {
     for (size_t row = 0; row < sums.size(); ++row) sums[row] += digit_of(values.string(row));
     return;
   }
   std::vector<uint32_t> by_entry(values.strings.size());
   for (size_t entry = 0; entry < by_entry.size(); ++entry) by_entry[entry] = digit_of(values.strings[entry]);
-  add_each(sums, [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) { return lookup[entries[row]]; });
+  add_each(sums, [lookup = by_entry.data(), entries = values.as<uint32_t>().data()](size_t row) {
+    return lookup[entries[row]];
+  });
 }
 
 template <class T>
@@ -136,7 +141,9 @@ void Classifier::add_digits(const Search& search, const Column& values, std::spa
         });
       }
     }
-    add_each(sums, [=, digits = search.digits.data()](size_t row) { return digits[place_of(constants, slots[row])]; });
+    add_each(sums, [=, digits = search.digits.data()](size_t row) {
+      return digits[place_of(constants, slots[row])];
+    });
   };
 
   const Rows nulls = flagged_rows(values.nulls);
@@ -155,7 +162,8 @@ Column Classifier::classify(const Batch& batch, std::optional<Rows>& rows) const
   ColumnBuilder column(expr::kInteger);
   auto* classes = column.extend<uint32_t>(count);
   std::fill_n(classes, count, 0);
-  for (const Search& search : searches_) add_digits(search, search.operand.evaluate(batch, rows), {classes, count});
+  for (const Search& search : searches_)
+    add_digits(search, search.operand.evaluate(batch, rows), {classes, count});
   const int32_t least = vectorized([count, out = classes, lookup = table_.data()] {
     uint32_t* __restrict const classes = out;
     int32_t least = 0;
@@ -168,7 +176,8 @@ Column Classifier::classify(const Batch& batch, std::optional<Rows>& rows) const
   });
   if (least != Classes::kUnwanted) return column.view();
 
-  Rows wanted = rows_where(count, [classes](size_t i) { return static_cast<int32_t>(classes[i]) != Classes::kUnwanted; });
+  Rows wanted = rows_where(
+      count, [classes](size_t i) { return static_cast<int32_t>(classes[i]) != Classes::kUnwanted; });
   const Column wanted_classes = column.view().take(wanted);
   if (rows) {
     for (uint32_t& row : wanted) row = (*rows)[row];

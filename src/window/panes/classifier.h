@@ -30,8 +30,8 @@ class Classifier {
     Column constants;
     std::vector<uint32_t> digits;  // By place: the code times its weight in the table's index.
     std::vector<Step> steps;
-    // If there are many steps, and the constants are integers close together: digits by value, from just below
-    // the least to just above the greatest.
+    // If there are many steps, and the constants are integers close together: digits by value, from just
+    // below the least to just above the greatest.
     std::vector<uint32_t> digits_by_value;
   };
 

@@ -25,16 +25,19 @@ std::string describe_sharers(const SharedView& view, std::span<const SharedView>
   if (names.empty()) return "Pane set: not shared";
   const size_t count = names.size();
   names.resize(std::min(count, kNamesListed));
-  return fmt::format("Pane set: shared with {} other view{} ({}{})", count, count == 1 ? "" : "s", fmt::join(names, ", "),
-                     count > names.size() ? ", ..." : "");
+  return fmt::format("Pane set: shared with {} other view{} ({}{})", count, count == 1 ? "" : "s",
+                     fmt::join(names, ", "), count > names.size() ? ", ..." : "");
 }
 
 }  // namespace
 
-std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family, const Schema& table) {
-  if (view->depends_on_window) return {"Pane set: none; each window is scanned anew, since records are tested against its bounds"};
+std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family,
+                                         const Schema& table) {
+  if (view->depends_on_window)
+    return {"Pane set: none; each window is scanned anew, since records are tested against its bounds"};
   const std::vector<SharedPaneSet> sets = share(family);
-  const PaneSet& set = **std::ranges::find_if(sets, [&](const SharedPaneSet& set) { return window::bind(view, *set) != nullptr; });
+  const PaneSet& set = **std::ranges::find_if(
+      sets, [&](const SharedPaneSet& set) { return window::bind(view, *set) != nullptr; });
   const PaneSetDef& def = set.def;
 
   std::vector<std::string> names;
@@ -45,9 +48,10 @@ std::vector<std::string> explain_sharing(const SharedView& view, std::span<const
   if (!def.filter.empty()) lines.push_back("  Filter: " + sql(expr::conjunction(def.filter)));
   if (!def.keys.empty()) lines.push_back("  Group key: " + listed(def.keys, sql));
   if (!def.classes.dimensions.empty()) {
-    lines.push_back(fmt::format("  Classes: {} by {}; this view takes {}", def.classes.count,
-                                listed(def.classes.dimensions, [&](const Dimension& dimension) { return sql(dimension.operand); }),
-                                std::ranges::count(window::bind(view, set)->classes, 1)));
+    lines.push_back(fmt::format(
+        "  Classes: {} by {}; this view takes {}", def.classes.count,
+        listed(def.classes.dimensions, [&](const Dimension& dimension) { return sql(dimension.operand); }),
+        std::ranges::count(window::bind(view, set)->classes, 1)));
   }
   if (!def.states.empty()) lines.push_back("  States: " + listed(def.states, sql));
   return lines;

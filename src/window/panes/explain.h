@@ -6,6 +6,7 @@
 namespace millrace::window {
 
 // `family` includes `view`.
-std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family, const Schema& table);
+std::vector<std::string> explain_sharing(const SharedView& view, std::span<const SharedView> family,
+                                         const Schema& table);
 
 }  // namespace millrace::window

@@ -8,8 +8,9 @@ namespace {
 using expr::Expr;
 using Sharers = std::vector<SharedView>;
 
-// Each class repeats the set's groups, whereas each further set repeats the scan. Views that split the records
-// between them need a class each either way; unrelated filters multiply, and soon cost more than they save.
+// Each class repeats the set's groups, whereas each further set repeats the scan. Views that split the
+// records between them need a class each either way; unrelated filters multiply, and soon cost more than they
+// save.
 constexpr double kClassesPerView = 4;
 constexpr double kCombinationsMax = 1 << 13;
 
@@ -37,7 +38,8 @@ bool is_worth_sharing(std::span<const SharedView> views) {
   double combinations = 1;
   for (const Dimension& dimension : dimensions_for(filters)) combinations *= dimension.code_count;
   const double classes_max = kClassesPerView * (views.size() + 1);
-  return combinations <= classes_max || (combinations <= kCombinationsMax && classes_for(filters).count <= classes_max);
+  return combinations <= classes_max ||
+         (combinations <= kCombinationsMax && classes_for(filters).count <= classes_max);
 }
 
 SharedPaneSet set_for(std::span<const SharedView> views) {

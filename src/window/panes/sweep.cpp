@@ -24,7 +24,8 @@ std::optional<TimeRange> last_with_records(const Panes& panes, const Windows& wi
 
 Chunk Sweeper::sweep(const Panes& panes, const SweepRequest& request) {
   constexpr size_t kCellsMax = 1 << 20;
-  const size_t count = std::clamp<size_t>(kCellsMax / (panes.keys.rows + 1), 1, std::max(request.windows_max, 1U));
+  const size_t count =
+      std::clamp<size_t>(kCellsMax / (panes.keys.rows + 1), 1, std::max(request.windows_max, 1U));
   const auto find = request.descending ? last_with_records : first_with_records;
 
   Chunk chunk{.rest = request.ends};
@@ -43,7 +44,8 @@ Chunk Sweeper::sweep(const Panes& panes, const SweepRequest& request) {
   for (const TimeRange window : windows) {
     const Status status = window.end <= request.sealed_through ? Status::kFinal : request.otherwise;
     slider_.move_to(panes, window);
-    chunk.results.push_back(std::move(assembler_.assemble(panes, slider_, window, status, {&binding_, 1})[0]));
+    chunk.results.push_back(
+        std::move(assembler_.assemble(panes, slider_, window, status, {&binding_, 1})[0]));
   }
   if (request.descending) std::ranges::reverse(chunk.results);
   return chunk;

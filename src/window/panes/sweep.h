@@ -33,7 +33,8 @@ struct SweepRequest {
 // Use it on one thread at a time, with the panes of one store.
 class Sweeper {
  public:
-  Sweeper(const PaneSet& set, SharedBinding binding) : binding_(std::move(binding)), slider_(set, binding_->states) {}
+  Sweeper(const PaneSet& set, SharedBinding binding)
+      : binding_(std::move(binding)), slider_(set, binding_->states) {}
 
   // Takes fewer windows the more groups there are, so that it stays short.
   Chunk sweep(const Panes& panes, const SweepRequest& request);

@@ -10,7 +10,8 @@ namespace {
 expr::Expr random_bound(sim::Random& random, std::string_view column) {
   constexpr std::string_view kRelations[] = {"=", "<", "<=", ">", ">=", "<>"};
   constexpr std::string_view kTariffs[] = {"a", "day", "flat", "g", "night"};
-  const std::string value = column == "tariff" ? std::string(kTariffs[random.below(5)]) : std::to_string(random.below(100));
+  const std::string value =
+      column == "tariff" ? std::string(kTariffs[random.below(5)]) : std::to_string(random.below(100));
   return compare(column, kRelations[random.below(random.below(8) == 0 ? 6 : 5)], value);
 }
 
@@ -21,7 +22,8 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
     const std::string_view columns[] = {kColumns[random.below(5)], kColumns[random.below(5)]};
     std::vector<Terms> filters(1 + random.below(seed % 2 == 0 ? 3 : 25));
     for (Terms& filter : filters) {
-      for (uint64_t left = 1 + random.below(2); left > 0; --left) filter.push_back(random_bound(random, columns[random.below(2)]));
+      for (uint64_t left = 1 + random.below(2); left > 0; --left)
+        filter.push_back(random_bound(random, columns[random.below(2)]));
     }
     std::vector<Record> records;
     while (records.size() < 500) records.push_back(random_record(random, {}));
@@ -30,7 +32,8 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
     const Classes classes = classes_for(filters);
     const Classifier classifier(classes);
     std::optional<Rows> rows;
-    if (!classifier.screen().empty()) rows = expr::Evaluator(expr::conjunction(classifier.screen())).filter(batch);
+    if (!classifier.screen().empty())
+      rows = expr::Evaluator(expr::conjunction(classifier.screen())).filter(batch);
     const Column found = classifier.classify(batch, rows);
     for (const Terms& filter : filters) {
       const ClassMask accepted = accepted_classes(classes, filter).value();
@@ -44,9 +47,11 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
 }
 
 TEST(Classes, RefuseAFilterThatWouldSplitOne) {
-  const Classes classes = classes_for(std::vector<Terms>{{compare("load", ">", "10")}, {compare("load", ">", "20")}});
+  const Classes classes =
+      classes_for(std::vector<Terms>{{compare("load", ">", "10")}, {compare("load", ">", "20")}});
   EXPECT_EQ(classes.count, 2);
-  EXPECT_EQ(accepted_classes(classes, {compare("load", ">", "10"), compare("load", "<=", "20")}), (ClassMask{1, 0}));
+  EXPECT_EQ(accepted_classes(classes, {compare("load", ">", "10"), compare("load", "<=", "20")}),
+            (ClassMask{1, 0}));
   EXPECT_FALSE(accepted_classes(classes, {compare("load", ">", "15")}));
   EXPECT_FALSE(accepted_classes(classes, {compare("load", ">=", "20")}));
   EXPECT_FALSE(accepted_classes(classes, {}));

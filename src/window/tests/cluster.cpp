@@ -37,7 +37,8 @@ void Told::take(const Event& event, size_t key_count) {
   window.status = event.status;
   if (is_closed(event.status)) window.rows.clear();
   for (const Event& part : std::exchange(parts, {})) {
-    for (const std::string& line : lines_of(part.removed)) EXPECT_EQ(window.rows.erase(key_of(line, key_count)), 1);
+    for (const std::string& line : lines_of(part.removed))
+      EXPECT_EQ(window.rows.erase(key_of(line, key_count)), 1);
     for (const std::string& line : lines_of(part.rows)) window.rows[key_of(line, key_count)] = line;
   }
 }
@@ -119,7 +120,8 @@ size_t ClusterTest::merger_of(const ViewPtr& view) {
   const auto asked = std::ranges::find_if(nodes, [](const Node& node) { return node.machine->running(); });
   const std::vector<ViewStatus> statuses = world->run(asked->windows->status());
   const Address merger = std::ranges::find(statuses, view, &ViewStatus::view)->merger;
-  return std::ranges::find(nodes, merger, [](const Node& node) { return node.machine->address(); }) - nodes.begin();
+  return std::ranges::find(nodes, merger, [](const Node& node) { return node.machine->address(); }) -
+         nodes.begin();
 }
 
 void ClusterTest::write(std::span<const Record> some, std::optional<Timestamp> progress) {
@@ -127,7 +129,8 @@ void ClusterTest::write(std::span<const Record> some, std::optional<Timestamp> p
   const std::vector<feed::Outcome> outcomes = world->run(request.write(batch_of(some), 50s));
   for (size_t i = 0; i < some.size(); ++i) {
     ASSERT_NE(outcomes[i], feed::Outcome::kUnacknowledged);
-    if (outcomes[i] == feed::Outcome::kSaved || outcomes[i] == feed::Outcome::kDuplicate) records.push_back(some[i]);
+    if (outcomes[i] == feed::Outcome::kSaved || outcomes[i] == feed::Outcome::kDuplicate)
+      records.push_back(some[i]);
   }
   using enum feed::Progress::Kind;
   world->run(request.finish(progress ? feed::Progress{kStated, *progress} : feed::Progress{kUnchanged}));
@@ -137,13 +140,16 @@ void ClusterTest::feed_for(Duration duration, size_t records_per_second) {
   for (const Duration until = world->elapsed() + duration; world->elapsed() < until; world->run_for(500ms)) {
     std::vector<Record> some;
     for (size_t i = 0; i < records_per_second / 2; ++i) {
-      some.push_back(random_record(world->random(), world->wall_time() - Duration(world->random().below(8'000'000))));
+      some.push_back(
+          random_record(world->random(), world->wall_time() - Duration(world->random().below(8'000'000))));
     }
     write(some, world->wall_time() - 8s);
   }
 }
 
-Timestamp ClusterTest::watermark() { return world->run(partition::read_clock(*router, table->id)).marks.seal(); }
+Timestamp ClusterTest::watermark() {
+  return world->run(partition::read_clock(*router, table->id)).marks.seal();
+}
 
 SubscribeRequest ClusterTest::all_views() const {
   SubscribeRequest request;
@@ -155,10 +161,12 @@ void ClusterTest::subscribe(size_t node, SubscribeRequest request) {
   // A new subscription starts its provisional windows from nothing.
   for (const ViewPtr& view : request.views) {
     told[view->id].parts.clear();
-    std::erase_if(told[view->id].windows, [](const auto& window) { return !is_closed(window.second.status); });
+    std::erase_if(told[view->id].windows,
+                  [](const auto& window) { return !is_closed(window.second.status); });
   }
   sim::Machine& machine = *nodes[node].machine;
-  machine.emplace<TaskScope>().spawn(listen(machine.runtime(), nodes[node].windows->subscribe(std::move(request))));
+  machine.emplace<TaskScope>().spawn(
+      listen(machine.runtime(), nodes[node].windows->subscribe(std::move(request))));
 }
 
 Task<> ClusterTest::listen(Runtime& runtime, std::unique_ptr<Subscription> subscription) {

@@ -45,7 +45,8 @@ class ClusterTest : public testing::Test {
     ViewPtr def;
   };
 
-  void form(size_t nodes = 3, uint64_t seed = 1, partition::TableOptions options = {}, size_t memory_bytes = size_t{256} << 20);
+  void form(size_t nodes = 3, uint64_t seed = 1, partition::TableOptions options = {},
+            size_t memory_bytes = size_t{256} << 20);
   void start(size_t node);
   int64_t metric(std::string_view name);
 

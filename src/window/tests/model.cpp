@@ -24,15 +24,19 @@ ModelView::Term random_term(sim::Random& random) {
   switch (random.below(8)) {
     case 0:
     case 1:
-      return {compare("district", "=", number), [=](const Record& r, TimeRange) { return r.district == district; }};
+      return {compare("district", "=", number),
+              [=](const Record& r, TimeRange) { return r.district == district; }};
     case 2:
-      return {compare("district", "<>", number), [=](const Record& r, TimeRange) { return r.district != district; }};
+      return {compare("district", "<>", number),
+              [=](const Record& r, TimeRange) { return r.district != district; }};
     case 3:
       return {compare("tariff", "=", tariff), [=](const Record& r, TimeRange) { return r.tariff == tariff; }};
     case 4:
-      return {compare("load", ">", std::to_string(load)), [=](const Record& r, TimeRange) { return r.load > load; }};
+      return {compare("load", ">", std::to_string(load)),
+              [=](const Record& r, TimeRange) { return r.load > load; }};
     case 5:
-      return {compare("voltage", "<=", std::to_string(load)), [=](const Record& r, TimeRange) { return r.voltage <= load; }};
+      return {compare("voltage", "<=", std::to_string(load)),
+              [=](const Record& r, TimeRange) { return r.voltage <= load; }};
     case 6:
       return {expr::call("in", {col("district"), expr::number(number), expr::number("1")}),
               [=](const Record& r, TimeRange) { return r.district == district || r.district == 1; }};
@@ -45,8 +49,12 @@ ModelView::Term random_term(sim::Random& random) {
 
 partition::TableDef readings_table() {
   return {.name = "readings",
-          .schema = {{"meter", expr::kBigint}, {"ts", expr::kTimestamp}, {"district", expr::kInteger},
-                     {"tariff", expr::kText}, {"load", expr::kBigint}, {"voltage", expr::kDouble}},
+          .schema = {{"meter", expr::kBigint},
+                     {"ts", expr::kTimestamp},
+                     {"district", expr::kInteger},
+                     {"tariff", expr::kText},
+                     {"load", expr::kBigint},
+                     {"voltage", expr::kDouble}},
           .key = {0, 1},
           .hash_key = {0},
           .event_time = 1};
@@ -87,7 +95,8 @@ Expr compare(std::string_view column, std::string_view relation, std::string_vie
 Lines lines_of(const Batch& rows) {
   Lines lines(rows.rows);
   for (size_t row = 0; row < rows.rows; ++row) {
-    for (const Column& column : rows.columns) lines[row] += (column.is_null(row) ? "" : format::to_text(column, row)) + "|";
+    for (const Column& column : rows.columns)
+      lines[row] += (column.is_null(row) ? "" : format::to_text(column, row)) + "|";
   }
   std::ranges::sort(lines);
   return lines;
@@ -103,18 +112,22 @@ ViewPlan ModelView::plan() const {
     plan.keys.push_back(col(key));
   }
   const auto output = [&](const expr::AggregateCall& call) {
-    return plan.outputs.emplace_back(expr::plan_aggregate(call, plan.states, ViewPlan::kFirstKey + keys.size()));
+    return plan.outputs.emplace_back(
+        expr::plan_aggregate(call, plan.states, ViewPlan::kFirstKey + keys.size()));
   };
   const Expr count = output({"count"});
   output({"sum", {col("load")}});
   output({"max", {col("load")}});
-  if (skipped) plan.having = expr::call("<>", {expr::call("%", {count, expr::number("3")}), expr::number(std::to_string(*skipped))});
+  if (skipped)
+    plan.having = expr::call(
+        "<>", {expr::call("%", {count, expr::number("3")}), expr::number(std::to_string(*skipped))});
   return plan;
 }
 
 catalog::ViewDef ModelView::def(std::string name, partition::TableId table) const {
   catalog::ViewDef def{.name = std::move(name), .table = table, .plan = to_bytes(plan())};
-  for (const Expr& output : plan().outputs) def.columns.push_back({fmt::format("c{}", def.columns.size()), output.type});
+  for (const Expr& output : plan().outputs)
+    def.columns.push_back({fmt::format("c{}", def.columns.size()), output.type});
   return def;
 }
 
@@ -131,9 +144,12 @@ std::map<Timestamp, Lines> ModelView::results(std::span<const Record> records, T
                                                        {"tariff", text_of(record.tariff)}};
     std::string key;
     for (const std::string& name : keys) key += values.at(name);
-    for (Timestamp start = floor_to(record.time, window.slide); start + window.size > record.time; start -= window.slide) {
+    for (Timestamp start = floor_to(record.time, window.slide); start + window.size > record.time;
+         start -= window.slide) {
       const TimeRange range{start, start + window.size};
-      if (!ends.contains(range.end) || !std::ranges::all_of(terms, [&](const Term& term) { return term.holds(record, range); })) continue;
+      if (!ends.contains(range.end) ||
+          !std::ranges::all_of(terms, [&](const Term& term) { return term.holds(record, range); }))
+        continue;
       Totals& totals = groups[{range.end, key}];
       ++totals.count;
       if (record.load) totals.sum = totals.sum.value_or(0) + *record.load;
@@ -143,16 +159,20 @@ std::map<Timestamp, Lines> ModelView::results(std::span<const Record> records, T
   std::map<Timestamp, Lines> results;
   for (const auto& [group, totals] : groups) {
     if (totals.count % 3 == skipped) continue;
-    results[group.first].push_back(fmt::format("{}{}|{}{}", group.second, totals.count, text_of(totals.sum), text_of(totals.max)));
+    results[group.first].push_back(
+        fmt::format("{}{}|{}{}", group.second, totals.count, text_of(totals.sum), text_of(totals.max)));
   }
   for (auto& [end, lines] : results) std::ranges::sort(lines);
   return results;
 }
 
 ModelView random_view(sim::Random& random) {
-  static const std::vector<WindowSpec> kWindows = {{10s, 10s}, {1min, 10s}, {30s, 10s}, {25s, 10s}, {12s, 2s}, {1min, 1min}, {4s, 10s}};
-  static const std::vector<std::vector<std::string>> kKeys = {{}, {"district"}, {"district"}, {"tariff", "district"}, {"district", "tariff"}, {"meter"}};
-  ModelView view{.window = kWindows[random.below(kWindows.size())], .keys = kKeys[random.below(kKeys.size())]};
+  static const std::vector<WindowSpec> kWindows = {{10s, 10s}, {1min, 10s},  {30s, 10s}, {25s, 10s},
+                                                   {12s, 2s},  {1min, 1min}, {4s, 10s}};
+  static const std::vector<std::vector<std::string>> kKeys = {
+      {}, {"district"}, {"district"}, {"tariff", "district"}, {"district", "tariff"}, {"meter"}};
+  ModelView view{.window = kWindows[random.below(kWindows.size())],
+                 .keys = kKeys[random.below(kKeys.size())]};
   for (uint64_t left = random.below(3); left > 0; --left) view.terms.push_back(random_term(random));
   if (random.below(3) == 0) view.skipped = random.below(3);
   return view;
