@@ -18,7 +18,7 @@ find_package(GTest REQUIRED)
 include(cmake/layer.cmake)
 
 # In the order of their dependencies: each layer uses only those before it.
-set(layers base runtime sim column format expr consensus lsm partition catalog feed window query backup server kafka node
+set(layers base runtime sim column format expr consensus lsm partition catalog feed client window query backup server kafka node
            simulation grid cli)
 foreach(layer IN LISTS layers)
   if(EXISTS ${CMAKE_SOURCE_DIR}/src/${layer}/CMakeLists.txt)

@@ -10,7 +10,7 @@ function(millrace_layer name)
   list(FILTER sources EXCLUDE REGEX "^${CMAKE_CURRENT_SOURCE_DIR}/(tests/|fuzz/|main\\.cpp)")
 
   add_library(millrace_${name} STATIC ${sources})
-  target_include_directories(millrace_${name} PUBLIC ${CMAKE_SOURCE_DIR}/src)
+  target_include_directories(millrace_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_SOURCE_DIR}/src>)
   target_link_libraries(millrace_${name} PUBLIC ${ARG_USES})
 
   if(tests)

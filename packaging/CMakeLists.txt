@@ -1,5 +1,6 @@
 install(TARGETS millrace)
 install(DIRECTORY ../docs DESTINATION share/doc/millrace)
+install(FILES alerts.yml DESTINATION share/millrace)
 install(FILES millrace.service DESTINATION /lib/systemd/system)
 install(FILES node.toml DESTINATION /etc/millrace)
 

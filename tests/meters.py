@@ -39,7 +39,8 @@ class Meters:
         node.sql(f"""CREATE TABLE {self.table} (
                        meter bigint, ts timestamptz, kw numeric(9,3), note text, extra jsonb,
                        PRIMARY KEY (meter, ts)
-                     ) WITH (event_time = 'ts', lateness = '5 seconds', partitions = {partitions} {options})""")
+                     ) WITH (event_time = 'ts', lateness = '5 seconds',
+                             partitions = {partitions} {options})""")
         if view:
             self.create_view(self.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
 

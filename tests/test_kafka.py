@@ -44,7 +44,7 @@ class Topic(Meters):
 
     def feeds(self) -> dict[str, str]:
         query = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{self.table}'"
-        return dict(self.node.sql(query))
+        return {feed: state for feed, state in self.node.sql(query)}
 
     def committed(self, partition: int = 0) -> int:
         return self.broker.committed(self.table, partition, group=self.table)

@@ -7,7 +7,7 @@
 
 #include <filesystem>
 
-#include "catalog/client.h"
+#include "catalog/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "partition/clock/client.h"
@@ -104,10 +104,7 @@ class Feeder {
 
   // Returns the exit status.
   Task<int> run() {
-    table_ = catalog::find(or_throw(co_await catalog::fetch_state(client_.rpc, client_.seeds)).tables,
-                           options_.table);
-    if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", options_.table);
-    background_.spawn(follow_placement());
+    co_await table_.open(options_.table);
     if (::isatty(STDERR_FILENO) != 0) background_.spawn(show_progress());
 
     const std::optional<Error> error = co_await server::failure_of(send_all());
@@ -115,7 +112,8 @@ class Feeder {
     background_.cancel();
     print_summary();
     if (error) throw Error(*error);
-    if (!options_.keep_open) co_await partition::close_feed(router_, table_->id, options_.name);
+    if (!options_.keep_open)
+      co_await partition::close_feed(table_.router(), table_.definition()->id, options_.name);
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
@@ -125,7 +123,7 @@ class Feeder {
   static constexpr uint64_t kCausesMax = 10;
 
   Task<> send_all() {
-    co_await partition::open_feed(router_, table_->id, options_.name);
+    co_await partition::open_feed(table_.router(), table_.definition()->id, options_.name);
     for (const std::string& file : options_.files) {
       const auto input = std::make_shared<const Input>(file);
       const bool endless = options_.files.size() == 1 && file == "-" && !total_bytes_ && !options_.hold;
@@ -137,7 +135,7 @@ class Feeder {
   }
 
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
-    format::ReadOptions reading = server::read_options_for(*table_);
+    format::ReadOptions reading = server::read_options_for(*table_.definition());
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
     if (!options_.epoch.empty()) reading.values.epoch = format::parse_epoch_unit(options_.epoch);
@@ -167,29 +165,13 @@ class Feeder {
 
   void begin_request() {
     request_began_ = client_.runtime.now();
-    upload_.emplace(client_.runtime, feeds_.begin(table_, options_.name),
+    upload_.emplace(client_.runtime, feeds_.begin(table_.definition(), options_.name),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
 
   Task<> end_request() {
     if (upload_) co_await upload_->finish({});
     upload_.reset();
-  }
-
-  // Replicas may move during a long load.
-  Task<> follow_placement() {
-    while (true) {
-      co_await sleep(client_.runtime, 5s);
-      std::vector<Address> nodes = client_.seeds;
-      nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
-      const Result<catalog::State> state = co_await catalog::fetch_state(client_.rpc, std::move(nodes));
-      if (!state) continue;
-      if (partition::TablePtr newer = catalog::find(state->tables, table_->id)) {
-        table_ = std::move(newer);
-      } else {
-        dropped_ = true;
-      }
-    }
   }
 
   uint64_t handled() const {
@@ -219,15 +201,13 @@ class Feeder {
                tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() > 0)
-      fmt::print(stderr, "{}; see {}_aside\n", tally_.describe_aside(), table_->name);
+      fmt::print(stderr, "{}; see {}_aside\n", tally_.describe_aside(), options_.table);
   }
 
   const Options& options_;
   Client& client_;
-  partition::TablePtr table_;
-  bool dropped_ = false;
-  partition::Router router_{client_.rpc, [this](partition::TableId) { return dropped_ ? nullptr : table_; }};
-  feed::Client feeds_{router_};
+  catalog::RemoteTable table_{client_.rpc, client_.seeds};
+  feed::Client feeds_{table_.router()};
   std::optional<server::Upload> upload_;
   Instant began_ = client_.runtime.now();
   Instant request_began_;

@@ -7,6 +7,7 @@
 #include "cli/client.h"
 #include "cli/command.h"
 #include "kafka/service.h"
+#include "node/gauges.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
 #include "server/server.h"
@@ -106,6 +107,7 @@ TlsContext tls_for_users(const Options& options, const std::optional<Authority>&
     spdlog::info("it is empty, and waits for `millrace init` or for a cluster at its --join addresses");
   TaskScope tasks;
   tasks.spawn(keep_within_memory(runtime));
+  tasks.spawn(node::keep_gauges(node));
   runtime.on_interrupt([&] { runtime.stop(); });
   runtime.run();
 

@@ -1,0 +1,66 @@
+# Example alerts for Prometheus. They expect every node's /metrics to be scraped by a job named "millrace".
+groups:
+  - name: millrace
+    rules:
+      - alert: MillraceNodeDown
+        expr: up{job="millrace"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. One more loss may stop writes."
+
+      - alert: MillraceNoMajority
+        expr: millrace_replicas_without_majority > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a majority for {{ $value }} replicas. See `millrace status`."
+
+      - alert: MillraceReplicasRecovering
+        expr: millrace_replicas_recovering > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} are not back at work. `millrace status` says why."
+
+      - alert: MillraceWatermarkBehind
+        expr: millrace_watermark_lag_seconds > 120
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Finals are {{ $value | humanizeDuration }} late. millrace.feeds shows what holds the watermark."
+
+      - alert: MillraceRecordsSetAside
+        expr: >-
+          sum by (outcome) (increase(millrace_records_total{outcome=~"late|future|expired|conflict|invalid"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Records are being set aside as {{ $labels.outcome }}. See the tables named *_aside."
+
+      - alert: MillraceDiskFilling
+        expr: predict_linear(millrace_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "At this rate {{ $labels.instance }} has no room within six hours."
+
+      - alert: MillraceMergesBehind
+        expr: millrace_lsm_merges_behind > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Merges on {{ $labels.instance }} do not keep up."
+
+      # These counters appear with their first event, which increase() would miss.
+      - alert: MillraceDamageFound
+        expr: millrace_lsm_damage_found_total > 0 or millrace_log_damaged_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data since it started. Check its disk."
+
+      - alert: MillraceKafkaFailing
+        expr: increase(millrace_kafka_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A subscription on {{ $labels.instance }} is failing. See millrace.subscriptions."

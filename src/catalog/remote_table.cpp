@@ -1,0 +1,28 @@
+#include "catalog/remote_table.h"
+
+#include "catalog/client.h"
+
+namespace millrace::catalog {
+
+Task<> RemoteTable::open(std::string name) {
+  table_ = find(or_throw(co_await fetch_state(rpc_, seeds_)).tables, name);
+  if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
+  tasks_.spawn(follow());
+}
+
+Task<> RemoteTable::follow() {
+  while (true) {
+    co_await sleep(rpc_.runtime(), 5s);
+    std::vector<Address> nodes = seeds_;
+    nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+    const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
+    if (!state) continue;
+    if (partition::TablePtr newer = find(state->tables, table_->id)) {
+      table_ = std::move(newer);
+    } else {
+      dropped_ = true;
+    }
+  }
+}
+
+}  // namespace millrace::catalog

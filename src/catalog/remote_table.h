@@ -1,0 +1,31 @@
+// A stream table as a process outside the cluster reaches it.
+#pragma once
+
+#include "partition/router.h"
+
+namespace millrace::catalog {
+
+// Keeps the definition current, since replicas may move during a long load.
+class RemoteTable {
+ public:
+  RemoteTable(Rpc& rpc, std::vector<Address> seeds) : rpc_(rpc), seeds_(std::move(seeds)) {}
+
+  // Call it once, before the rest. Throws Error if no seed answers or there is no such table.
+  Task<> open(std::string name);
+
+  // The newest that was seen, even if the table has been dropped since.
+  const partition::TablePtr& definition() const { return table_; }
+  partition::Router& router() { return router_; }
+
+ private:
+  Task<> follow();
+
+  Rpc& rpc_;
+  std::vector<Address> seeds_;
+  partition::TablePtr table_;
+  bool dropped_ = false;
+  partition::Router router_{rpc_, [this](partition::TableId) { return dropped_ ? nullptr : table_; }};
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::catalog

@@ -1,0 +1,71 @@
+// Sends records to a Millrace table, straight to its partitions' leaders. This is the installed library's one
+// header: it needs only C++17, and includes nothing else of Millrace.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace millrace::client {
+
+using Time = std::chrono::time_point<std::chrono::system_clock, std::chrono::microseconds>;
+
+// Text is read as SQL would read it for the column's type, so it serves for uuid, jsonb and exact numerics.
+using Value = std::variant<std::nullptr_t, bool, int64_t, double, std::string_view, Time>;
+
+struct Options {
+  std::vector<std::string> cluster = {"127.0.0.1:7400"};  // The --listen addresses of some nodes.
+  std::string user;
+  std::string password;
+  std::string ca_file;  // Turns TLS on, trusting this certificate.
+  // How long records are retried while their partition has no majority or no room.
+  std::chrono::seconds patience = std::chrono::minutes(5);
+  // If not, progress moves only by advance(), as it must for records that are not in time order.
+  bool progress_from_records = true;
+  // If not, flush() throws when records were set aside.
+  bool expect_aside = false;
+};
+
+struct Counts {
+  uint64_t saved = 0;
+  uint64_t duplicate = 0;
+  uint64_t set_aside = 0;
+};
+
+struct Failure : std::runtime_error {
+  Failure(std::string code, const std::string& message) : runtime_error(message), sqlstate(std::move(code)) {}
+
+  std::string sqlstate;
+};
+
+// One named sender, for one thread at a time. Every method may throw Failure. A wrong value or records set
+// aside leave it usable. After any other failure, make a new Feed of the same name and send again all that
+// came after the last flush(), which is always safe.
+class Feed {
+ public:
+  // Connects, and opens the feed, so that the table's watermark waits for it.
+  Feed(const Options& options, const std::string& table, const std::string& name);
+  // Does not wait: records since the last flush() may or may not be saved. The feed stays open.
+  ~Feed();
+
+  // One record, in the order of the table's columns; those left out at the end are NULL. Records are sent
+  // in the background as batches fill, and this waits while too many are unacknowledged.
+  void add(const std::vector<Value>& record);
+  // Sends the rest, and waits until every record has its outcome. Counts those since the previous call.
+  Counts flush();
+  // Flushes, and then states that nothing older than `progress` is left to send.
+  Counts advance(Time progress);
+  // Flushes, and then lets the watermark go on without this feed.
+  Counts close();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace millrace::client

@@ -1,0 +1,29 @@
+// Gathers an application's values into a batch.
+#pragma once
+
+#include "client/feed.h"
+#include "format/parse.h"
+#include "partition/table.h"
+
+namespace millrace::client {
+
+class Rows {
+ public:
+  explicit Rows(const partition::TableDef& table);
+
+  // Throws Error, naming the column, and then has added nothing.
+  void add(std::span<const Value> record);
+  bool empty() const { return batch_.size() == 0; }
+  bool full() const;
+  Batch take();
+
+ private:
+  void append(size_t column, const Value& value);
+
+  Schema schema_;
+  std::vector<format::ValueParser> parsers_;
+  BatchBuilder batch_;
+  size_t text_bytes_ = 0;
+};
+
+}  // namespace millrace::client
