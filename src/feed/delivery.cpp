@@ -59,8 +59,10 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     }
     std::erase_if(rows, [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; });
     const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
-    auto call = router.rpc().call(
-        std::move(node), WriteRows{write.table, write.feed, write.rows.take(rows), write.unparsed}, timeout);
+    auto call = router.rpc().call(std::move(node),
+                                  WriteRows{write.table, write.feed, write.rows.take(rows), write.unparsed,
+                                            static_cast<uint32_t>(write.rows.rows)},
+                                  timeout);
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())

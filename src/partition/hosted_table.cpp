@@ -122,7 +122,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
   const TablePtr table = context_.table;
   check_request(*table, request);
   const std::vector<PartitionId> partitions = partitions_of(*table, request.rows, request.unparsed);
-  const std::shared_ptr<void> admitted = context_.pacer.admit(request.rows.rows, request.rows.memory_bytes());
+  const std::shared_ptr<void> admitted =
+      context_.pacer.admit(request.rows.rows, request.batch_rows, request.rows.memory_bytes());
 
   const Future<std::vector<Outcome>> answer(context_.runtime);
   auto write = std::make_shared<Write>(request.unparsed ? Write::Kind::kUnparsed : Write::Kind::kRecords,

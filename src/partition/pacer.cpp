@@ -7,19 +7,20 @@ namespace {
 
 constexpr Duration kLingerMax = 25ms;
 // The rate at which the linger reaches its maximum.
-constexpr double kBusyRowsPerSecond = 60'000;
+constexpr double kBusyRowsPerSecond = 150'000;
 // With this many rows waiting, the fixed costs no longer matter.
 constexpr size_t kRowsPerBeat = 16'384;
 constexpr Duration kMemory = 200ms;
 
 }  // namespace
 
-std::shared_ptr<void> Pacer::admit(size_t rows, size_t bytes) {
+std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows, size_t bytes) {
   if (requests_ > 0 && request_bytes_ + bytes > runtime_.memory().limit_bytes() / 20) return nullptr;
   if (requests_++ > 0) overlapped_at_ = runtime_.now();
   request_bytes_ += bytes;
   const bool was_short = rows_since_beat_ < kRowsPerBeat;
   rows_since_beat_ += rows;
+  batch_rows_since_beat_ += batch_rows;
   if (was_short && rows_since_beat_ >= kRowsPerBeat) timer_ = runtime_.after(0ms, [this] { beat(); });
   return {this, [bytes](Pacer* pacer) {
             --pacer->requests_;
@@ -46,7 +47,8 @@ Duration Pacer::linger() const {
 void Pacer::beat() {
   using Seconds = std::chrono::duration<double>;
   const Duration elapsed = runtime_.now() - std::exchange(last_beat_, runtime_.now());
-  const auto rows = static_cast<double>(std::exchange(rows_since_beat_, 0));
+  rows_since_beat_ = 0;
+  const auto rows = static_cast<double>(std::exchange(batch_rows_since_beat_, 0));
   rows_per_second_ =
       (rows_per_second_ * Seconds(kMemory).count() + rows) / Seconds(kMemory + elapsed).count();
 

@@ -13,7 +13,8 @@ class Pacer {
   explicit Pacer(Runtime& runtime) : runtime_(runtime) {}
 
   // Counts a request that is being taken in, until the result is destroyed. Null if there is no room for it.
-  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t bytes);
+  // Its `rows` are this node's share of a sender's `batch_rows`.
+  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows, size_t bytes);
 
   // Calls `propose` at the next beat, unless it has been destroyed by then.
   void at_next_beat(std::weak_ptr<Callback> propose);
@@ -27,6 +28,8 @@ class Pacer {
   Timer timer_;
   Instant last_beat_;
   size_t rows_since_beat_ = 0;
+  // Counted by whole batches, since in a large cluster a flood brings each node few rows but many requests.
+  size_t batch_rows_since_beat_ = 0;
   double rows_per_second_ = 0;
   size_t requests_ = 0;
   size_t request_bytes_ = 0;

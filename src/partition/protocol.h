@@ -21,6 +21,8 @@ struct WriteRows {
   // The table's columns, perhaps without the newest. If `unparsed`, one text column instead.
   Batch rows;
   bool unparsed = false;
+  // The size of the batch that these rows are one node's share of. It only guides pacing.
+  uint32_t batch_rows = 0;
 
   Permission permission() const { return {Right::kWrite, table}; }
 };
