@@ -77,14 +77,15 @@ Bytes ComponentReader::read_bytes(uint64_t offset, size_t size, size_t ahead_byt
   if (offset >= held_offset_ && offset + size <= held_offset_ + held_.size())
     return held_.slice(offset - held_offset_, size);
 
-  if (!file_) file_ = open_file(*component_, access_ == Access::kOnce);
   Bytes bytes;
   if (access_ == Access::kCached) {
+    if (!file_) file_ = open_file(*component_, false);
     bytes = file_->read(offset, size);
   } else {
     const size_t before = offset % kDirectAlignment;
     const size_t pages = (before + size + ahead_bytes) / kDirectAlignment + 1;
-    bytes = file_->read(offset - before, pages * kDirectAlignment);
+    // Opened each time, since a few merges have a thousand inputs between them.
+    bytes = open_file(*component_, true)->read(offset - before, pages * kDirectAlignment);
     if (ahead_bytes > 0) std::tie(held_, held_offset_) = std::pair(bytes, offset - before);
     bytes = bytes.slice(std::min(before, bytes.size()), size);
   }

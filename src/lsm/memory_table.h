@@ -30,8 +30,7 @@ class MemoryTable {
 
   // Corrects `verdicts` for rows whose key is held, and stages those that remain kInserted.
   void admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now);
-  // The rest are as in Tree.
-  // `rows` ascend.
+  // The rest are as in Tree. `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
   Batch take_staged(Position position);
   void commit(Position position, const Commit& preceding);

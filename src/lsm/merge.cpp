@@ -41,7 +41,6 @@ Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape 
       order_(shape_.order()),
       all_columns_(consecutive(shape_.types.size())),
       kept_{cutoff},
-
       inputs_(inputs.begin(), inputs.end()),
       writer_(std::move(output), shape_) {
   for (const ComponentPtr& input : inputs) trims_ |= input->info.extent.begin < cutoff;

@@ -59,7 +59,6 @@ class Merge {
   std::vector<uint32_t> all_columns_;
   TimeRange kept_;
   bool trims_ = false;
-
   std::vector<Input> inputs_;
   ComponentWriter writer_;
 };

@@ -40,7 +40,6 @@ Upkeep::Upkeep(Scheduler& scheduler, Contents& contents)
       runtime_(scheduler.storage()->runtime),
       tuning_(scheduler.storage()->tuning),
       contents_(contents),
-
       last_flush_(runtime_.now()),
       enrolment_(scheduler.enrol(*this)) {}
 
@@ -140,6 +139,16 @@ void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 
+Task<ComponentPtr> Upkeep::write(RowSource rows, const Shape& shape, Position last_position) {
+  const Store& store = contents_.store();
+  auto writer = std::make_shared<ComponentWriter>(
+      store.new_component(store.generation() + 1, last_position, false), shape);
+  return offload(runtime_, Priority::kFlush, [writer = std::move(writer), rows = std::move(rows)] {
+    writer->add(rows);
+    return writer->finish();
+  });
+}
+
 Task<> Upkeep::run_flush(bool to_free_memory) {
   for (const Position latest = contents_.latest().position; contents_.applied().position < latest;) {
     contents_.replay_some();
@@ -147,35 +156,28 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   }
   leader_merges_ = false;
   FlushPlan plan = plan_flush(to_free_memory);
-  Store& store = contents_.store();
   Store::Edit edit{.cutoff = contents_.cutoff()};
-  const auto write = [&](RowSource rows, Position last_position) -> Task<> {
-    const auto writer = std::make_shared<ComponentWriter>(
-        store.new_component(store.generation() + 1, last_position, false), plan.shape);
-    edit.added.push_back(co_await offload(runtime_, Priority::kFlush, [writer, rows = std::move(rows)] {
-      writer->add(rows);
-      return writer->finish();
-    }));
-  };
 
   const StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max};
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
-  if (strays.written.rows > 0)
-    co_await write(RowSource::of(std::move(strays.written)),
-                   strays.last_written > 0 ? strays.last_written : plan.at.position);
+  if (strays.written.rows > 0) {
+    // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
+    const Position last = strays.last_written > 0 ? strays.last_written : plan.at.position;
+    edit.added.push_back(co_await write(RowSource::of(std::move(strays.written)), plan.shape, last));
+  }
   for (const SliceView& slice : plan.slices) {
     for (size_t begin = 0; begin < slice.size() && slice.time.end > edit.cutoff; begin += kFlushRowsMax) {
       const size_t end = std::min(slice.size(), begin + kFlushRowsMax);
-      co_await write(source_of(slice, begin, end), slice.position_of(end - 1));
+      edit.added.push_back(
+          co_await write(source_of(slice, begin, end), plan.shape, slice.position_of(end - 1)));
     }
   }
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
-  co_await store.apply(edit);
+  co_await contents_.store().apply(edit);
 
   strays_carried_ = strays.carried.size();
   strays_settled_before_ = rules.settled_before;
@@ -260,9 +262,9 @@ Task<> Upkeep::run_merge(Components inputs) {
                                      contents_.memory().shape(), edit.cutoff);
   while (co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); })) {
   }
-  if (ComponentPtr output =
-          co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); }))
-    edit.added.push_back(std::move(output));
+  const ComponentPtr output =
+      co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); });
+  if (output) edit.added.push_back(output);  // Unless every row has expired.
   co_await contents_.store().apply(std::move(edit));
   ++runtime_.metrics()["lsm_merges_total"];
   runtime_.metrics()["lsm_merged_bytes_total"] += bytes_of(inputs);

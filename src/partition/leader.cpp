@@ -78,7 +78,12 @@ void Leader::propose() {
       context_.clock->sure_time().has_value(),
       std::max(header_.cutoff, options.retention ? now - *options.retention : kBeginningOfTime),
       now + options.max_ahead + 1us};
-  const bool can_take = context_.scheduler.has_room() && group_.has_room() && !context_.clock->is_starting();
+  // After a loss was accepted, the log may end before the trees do. They would take new rows at those
+  // positions for ones that they hold, so entries without rows fill the gap.
+  const bool in_gap = group_.next_index() <= store_.seen_through();
+  if (in_gap) amend([](Header& /*unchanged*/) {});
+  const bool can_take =
+      !in_gap && context_.scheduler.has_room() && group_.has_room() && !context_.clock->is_starting();
 
   Proposal proposal{group_.next_index()};
   std::vector<Part> taken;

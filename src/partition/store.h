@@ -36,6 +36,7 @@ class Store {
   void follow(lsm::Position position, const Entry& entry);
 
   lsm::Position durable_position() const;
+  lsm::Position seen_through() const { return std::max(records_.seen_through(), aside_.seen_through()); }
   void persist_through(lsm::Position position);
   consensus::Snapshot snapshot() const;
   bool holds(std::string_view file) const { return records_.holds(file) || aside_.holds(file); }

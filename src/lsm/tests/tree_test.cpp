@@ -250,6 +250,14 @@ TEST_F(TreeTest, RepairFetchesOnlyTheDamagedFile) {
   EXPECT_GE(scan(leader.tree->snapshot()).size(), 50 * paths.size());
 }
 
+TEST_F(TreeTest, KnowsHowFarItsCheckpointIsAheadOfTheLog) {
+  stream(100);
+  leader.restart();
+  // The last flush left the latest slices to the log.
+  EXPECT_GE(leader.tree->seen_through(), leader.tree->position() + 3);
+  EXPECT_LE(leader.tree->seen_through(), 10);
+}
+
 TEST_F(TreeTest, RefusesANewerFormat) {
   leader.machine.runtime().disk().make_directory("tables/1");
   write_document(leader.machine.runtime().disk(), "tables/1/manifest", 99, "");

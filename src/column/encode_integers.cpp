@@ -1,18 +1,16 @@
-#include "column/integers.h"
-
+// Chooses an encoding from a small sample, and then checks it on all the values.
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <numeric>
 
-#include "column/bit_pack.h"
 #include "column/flags.h"
+#include "column/integer_format.h"
 
 namespace millrace {
 namespace {
 
-// These numbers are stored. An encoding holds arrays only in those of lower number, which bounds the nesting.
-enum class Encoding : uint8_t { kPlain, kPacked, kPatched, kVaried, kSteps, kScaled, kRuns };
+using namespace integer_format;
 
 constexpr size_t kThoroughCountMin = 48;
 constexpr size_t kSamples = 64;
@@ -20,16 +18,8 @@ constexpr double kPatchesOverheadBits = 512;
 constexpr double kRowNumberBits = 10;  // About what it takes to say where a run or an outlier is.
 
 template <class T>
-using Unsigned = std::make_unsigned_t<T>;
-
-template <class T>
 T minus(T a, T b) {
   return static_cast<T>(static_cast<Unsigned<T>>(a) - static_cast<Unsigned<T>>(b));
-}
-
-template <class T>
-std::span<Unsigned<T>> as_unsigned(const Buffer& buffer) {
-  return elements<Unsigned<T>>(buffer);
 }
 
 // Values outside the frame come back wrong.
@@ -281,133 +271,6 @@ void put_thoroughly(std::span<const T> values, Encoding most, Buffer& out) {
   Patching<T>::best(values, frame, cluster).put(values, out);
 }
 
-template <class T>
-Buffer get(size_t count, Encoding most, Reader& in);
-
-// Buffer's padding takes what BitPacking writes past the end.
-template <class T>
-Buffer uninitialised(size_t count) {
-  Buffer values;
-  values.extend<T>(count);
-  return values;
-}
-
-template <class T>
-Buffer get_packed(size_t count, Reader& in) {
-  using Packing = BitPacking<Unsigned<T>>;
-  const unsigned width = in.get<uint8_t>();
-  const auto base = in.get<Unsigned<T>>();
-  check_encoding(width <= Packing::kBits);
-  const char* packed = in.view(Packing::bytes(count, width)).data();
-  Buffer values = uninitialised<T>(count);
-  Packing::unpack(packed, base, width, as_unsigned<T>(values));
-  return values;
-}
-
-template <class T>
-Buffer get_patched(size_t count, Reader& in) {
-  Buffer values = get<T>(count, Encoding::kPacked, in);
-  const Buffer numbers = decode_row_numbers(count, in);
-  const auto rows = elements<uint32_t>(numbers);
-  const Buffer patches = get<T>(rows.size(), Encoding::kPacked, in);
-  for (size_t i = 0; i < rows.size(); ++i) elements<T>(values)[rows[i]] = elements<T>(patches)[i];
-  return values;
-}
-
-template <class T>
-Buffer get_varied(size_t count, Reader& in) {
-  using U = Unsigned<T>;
-  using Packing = BitPacking<U>;
-  const auto centre = in.get<U>();
-  const Buffer buffer = get<int32_t>(Packing::steps(count), Encoding::kPacked, in);
-  const auto widths = elements<const int32_t>(buffer);
-  const Frame<int32_t> range = frame_of(widths);
-  check_encoding(range.low > 0 && range.high <= static_cast<int32_t>(Packing::kBits));
-  const char* packed =
-      in.view(Packing::bytes_for(std::accumulate(widths.begin(), widths.end(), size_t{0}))).data();
-  Buffer values = uninitialised<T>(count);
-  Packing::unpack_varied(packed, 0, [widths](size_t step) { return widths[step]; }, as_unsigned<T>(values));
-  vectorized([centre, all = as_unsigned<T>(values)] {
-    for (U& value : all) value = (value >> 1 ^ -(value & 1)) + centre;
-  });
-  return values;
-}
-
-template <class T>
-Buffer get_steps(size_t count, Reader& in) {
-  const auto sum = in.get<Unsigned<T>>();
-  Buffer values = get<T>(count, Encoding::kVaried, in);
-  // Running sums, eight at a time. The last eight may reach into the padding.
-  vectorized([sum, count, data = as_unsigned<T>(values).data()] {
-    using Eight = Unsigned<T> __attribute__((ext_vector_type(8)));
-    constexpr Eight kZeros = 0;
-    Eight carried = sum;
-    for (size_t done = 0; done < count; done += 8) {
-      Eight sums;
-      std::memcpy(&sums, data + done, sizeof(sums));
-      sums += __builtin_shufflevector(kZeros, sums, 7, 8, 9, 10, 11, 12, 13, 14);
-      sums += __builtin_shufflevector(kZeros, sums, 6, 7, 8, 9, 10, 11, 12, 13);
-      sums += __builtin_shufflevector(kZeros, sums, 4, 5, 6, 7, 8, 9, 10, 11);
-      const Eight result = sums + carried;
-      std::memcpy(data + done, &result, sizeof(result));
-      carried += sums.s77777777;
-    }
-  });
-  return values;
-}
-
-template <class T>
-Buffer get_scaled(size_t count, Reader& in) {
-  const auto low = in.get<Unsigned<T>>();
-  const auto factor = in.get<Unsigned<T>>();
-  Buffer values = get<T>(count, Encoding::kSteps, in);
-  vectorized([=, all = as_unsigned<T>(values)] {
-    for (auto& value : all) value = value * factor + low;
-  });
-  return values;
-}
-
-template <class T>
-Buffer get_runs(size_t count, Reader& in) {
-  const Buffer numbers = decode_row_numbers(count - 1, in);
-  const auto ends = elements<uint32_t>(numbers);
-  const Buffer heads = get<T>(ends.size() + 1, Encoding::kScaled, in);
-  Buffer values = uninitialised<T>(count);
-  vectorized([=, heads = as_unsigned<T>(heads), to = as_unsigned<T>(values).data()] {
-    size_t done = 0;
-    for (size_t run = 0; run < ends.size(); done = ends[run++] + 1) {
-      BitPacking<Unsigned<T>>::fill(to + done, ends[run] + 1 - done, heads[run]);
-    }
-    BitPacking<Unsigned<T>>::fill(to + done, count - done, heads.back());
-  });
-  return values;
-}
-
-template <class T>
-Buffer get(size_t count, Encoding most, Reader& in) {
-  Buffer values;
-  if (count == 0) return values;
-  const auto encoding = in.get<Encoding>();
-  check_encoding(encoding <= most);
-  switch (encoding) {
-    case Encoding::kPacked:
-      return get_packed<T>(count, in);
-    case Encoding::kPatched:
-      return get_patched<T>(count, in);
-    case Encoding::kVaried:
-      return get_varied<T>(count, in);
-    case Encoding::kSteps:
-      return get_steps<T>(count, in);
-    case Encoding::kScaled:
-      return get_scaled<T>(count, in);
-    case Encoding::kRuns:
-      return get_runs<T>(count, in);
-    case Encoding::kPlain:
-      values.append(in.view(count * sizeof(T)));
-  }
-  return values;
-}
-
 }  // namespace
 
 template <class T>
@@ -415,15 +278,8 @@ void encode_integers(std::span<const T> values, Effort effort, Buffer& out) {
   effort == Effort::kQuick ? put_quickly(values, out) : put_thoroughly(values, Encoding::kRuns, out);
 }
 
-template <class T>
-Buffer decode_integers(size_t count, Reader& in) {
-  return get<T>(count, Encoding::kRuns, in);
-}
-
 template void encode_integers(std::span<const int32_t>, Effort, Buffer&);
 template void encode_integers(std::span<const int64_t>, Effort, Buffer&);
-template Buffer decode_integers<int32_t>(size_t, Reader&);
-template Buffer decode_integers<int64_t>(size_t, Reader&);
 
 // Stored as the gap before each.
 void encode_row_numbers(std::span<const uint32_t> numbers, Buffer& out) {
@@ -431,19 +287,6 @@ void encode_row_numbers(std::span<const uint32_t> numbers, Buffer& out) {
   std::vector<int32_t> gaps(numbers.begin(), numbers.end());
   for (size_t i = 1; i < numbers.size(); ++i) gaps[i] = numbers[i] - numbers[i - 1] - 1;
   put_quickly<int32_t>(gaps, out);
-}
-
-Buffer decode_row_numbers(size_t rows, Reader& in) {
-  const size_t count = in.get<uint32_t>();
-  check_encoding(count <= rows);
-  Buffer numbers = get<int32_t>(count, Encoding::kPacked, in);
-  uint64_t next = 0;
-  for (uint32_t& number : elements<uint32_t>(numbers)) {
-    next += uint64_t{number} + 1;
-    number = next - 1;
-  }
-  check_encoding(next <= rows);
-  return numbers;
 }
 
 }  // namespace millrace
