@@ -1,5 +1,7 @@
 #include "simulation/subscriber.h"
 
+#include <fmt/format.h>
+
 namespace millrace::simulation {
 namespace {
 
@@ -73,6 +75,9 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
 
 void Subscriber::take(const window::Event& event) {
   if (event.type == window::Event::Type::kProgress) {
+    spdlog::debug("{} is final through {}, the watermark is {}, and it waits for {}", view_.name,
+                  show(event.final_through.value_or(kBeginningOfTime)),
+                  show(event.watermark.value_or(kBeginningOfTime)), fmt::join(event.waiting_for, ", "));
     final_through_ = std::max(final_through_, event.final_through.value_or(kBeginningOfTime));
     return;
   }
