@@ -65,6 +65,12 @@ Merged readings took 4.82 bytes, two thirds of it load, time and voltage. Choosi
 its outliers exactly saved 0.9 bits on voltage. A width for every eight differences saved 2.3 on load, where small and
 large meters share a block. That gives 4.44, before the index.
 
+## Where a record's time goes now
+
+The aim was 130 ns over all replicas, and it is missed. On three nodes at 750,000 records a second, on the same loaded
+machine, flushing and copying took 195 ns and merging 90. A profile of a slower run put admission at about 215. No one
+step dominates: most is waiting for memory, as in the identity probe (51 ns) and the flush's gather (30).
+
 ## What did not work
 
 - Placing keys in the identity set by their time, so that a batch would touch few pages, made admission slower: 136
