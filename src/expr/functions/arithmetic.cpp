@@ -74,7 +74,9 @@ void add_integer_operators(Registry& registry) {
     speculate<Slot>(
         overload,
         [from_quotient](Slot a, Slot b) {
-          return from_quotient(a, b, static_cast<Slot>(static_cast<double>(a) / static_cast<double>(b)));
+          // A NULL divisor's slot is zero.
+          const double quotient = static_cast<double>(b > 0 ? a : 0) / static_cast<double>(b > 0 ? b : 1);
+          return from_quotient(a, b, static_cast<Slot>(quotient));
         },
         [](double a, double b) { return (b <= 0) || (__builtin_fabs(a) + b >= 0x1p52); });
   };

@@ -2,149 +2,24 @@
 
 #include <algorithm>
 
-#include "column/builder.h"
-#include "column/kernels.h"
-#include "expr/rewrite.h"
 #include "query/overloaded.h"
+#include "query/plan/lineage.h"
+#include "query/plan/scan_bounds.h"
 
 namespace millrace::query {
 namespace {
 
-using Relation = expr::Bound::Relation;
-
-// Past this many combinations of key values, every partition is asked.
-constexpr size_t kKeysMax = 4096;
-
-bool limits_below(Relation relation) {
-  return relation != Relation::kLess && relation != Relation::kLessOrEqual;
-}
-bool limits_above(Relation relation) {
-  return relation != Relation::kGreater && relation != Relation::kGreaterOrEqual;
-}
-
-Column column_of(std::span<const Expr> constants) {
-  ColumnBuilder values(constants.front().type);
-  for (const Expr& constant : constants) values.append(expr::repeat(constant), 0, 1);
-  return values.view();
-}
-
-lsm::Bound storage_bound(const expr::Bound& bound, uint32_t table_column) {
-  const Batch values{{column_of(bound.values)}, bound.values.size()};
-  const Rows order = sorted_rows(values, std::array{SortKey{0}});
-  lsm::Bound hint{.column = table_column};
-  if (limits_below(bound.relation)) hint.low = values.columns[0].take(std::span(order).first(1));
-  if (limits_above(bound.relation)) hint.high = values.columns[0].take(std::span(order).last(1));
-  return hint;
-}
-
-// Every combination of the values that `bounds` allow the hash key, if they are few.
-std::optional<Batch> possible_keys(const TableScan& scan, std::span<const expr::Bound> bounds) {
-  Batch keys{.rows = 1};
-  for (const uint32_t key_column : scan.table->hash_key) {
-    const auto bound = std::ranges::find_if(bounds, [&](const expr::Bound& candidate) {
-      return candidate.relation == Relation::kEqual && scan.columns[candidate.column] == key_column;
-    });
-    if (bound == bounds.end() || keys.rows * bound->values.size() > kKeysMax) return std::nullopt;
-    Rows earlier;
-    Rows added;
-    for (uint32_t i = 0; i < keys.rows * bound->values.size(); ++i) {
-      earlier.push_back(i % keys.rows);
-      added.push_back(i / keys.rows);
-    }
-    keys = keys.take(earlier);
-    keys.columns.push_back(column_of(bound->values).take(added));
-  }
-  return keys;
-}
-
-std::vector<partition::PartitionId> partitions_with(const TableScan& scan,
-                                                    std::span<const expr::Bound> bounds) {
-  const std::optional<Batch> keys = possible_keys(scan, bounds);
-  if (!keys || keys->columns.empty()) return scan.table->partition_ids();
-  std::vector<uint64_t> hashes(keys->rows);
-  for (const Column& column : keys->columns) mix_hashes(column, hashes);
-  std::set<partition::PartitionId> found;
-  for (const uint64_t hash : hashes) found.insert(scan.table->partition_of(hash));
-  return {found.begin(), found.end()};
-}
-
-// Narrows the scan by the plan's first filter, and drops the terms that the scan then applies itself.
-void narrow_scan(Plan& plan, const TableScan& scan, Fragment& fragment) {
+// Gives the time range of the plan's first filter to the scan, which applies it exactly.
+TimeRange take_scan_time(Plan& plan, const TableScan& scan) {
   auto* filter = plan.ops.empty() ? nullptr : std::get_if<Filter>(&plan.ops.front());
-  if (!filter) return;
-  std::vector<Expr> terms = expr::conjuncts(filter->condition);
   const auto time = std::ranges::find(scan.columns, scan.table->event_time);
-  if (time != scan.columns.end()) fragment.scan.time = take_time_range(terms, time - scan.columns.begin());
-
-  std::vector<expr::Bound> bounds;
-  for (const Expr& term : terms) {
-    std::optional<expr::Bound> bound = expr::as_bound(term);
-    if (!bound || bound->values.empty()) continue;
-    fragment.scan.bounds.push_back(storage_bound(*bound, scan.columns[bound->column]));
-    bounds.push_back(std::move(*bound));
-  }
-  fragment.partitions = partitions_with(scan, bounds);
-  if (std::ranges::any_of(terms, &Expr::is_constant)) fragment.partitions.clear();  // FALSE or NULL.
-
+  if (!filter || time == scan.columns.end() || scan.aside) return {};
+  std::vector<Expr> terms = expr::conjuncts(filter->condition);
+  const TimeRange range = take_time_range(terms, time - scan.columns.begin());
   filter->condition = expr::conjunction(terms);
   if (terms.empty()) plan.ops.erase(plan.ops.begin());
+  return range;
 }
-
-// Follows the table's columns through the operators, to see which of them keep to one partition.
-class Lineage {
- public:
-  explicit Lineage(const TableScan& scan)
-      : hash_key_(scan.aside ? std::vector<uint32_t>() : scan.table->hash_key), origins_(scan.columns) {
-    if (!scan.aside) never_null_.insert(scan.table->key.begin(), scan.table->key.end());
-  }
-
-  // Whether rows that agree in `keys` are always in the same partition.
-  bool colocates(std::span<const Expr> keys) const {
-    return !hash_key_.empty() && std::ranges::all_of(hash_key_, [&](uint32_t column) {
-      return std::ranges::any_of(keys, [&](const Expr& key) { return origin(key) == column; });
-    });
-  }
-
-  void follow(const Op& op) {
-    if (const auto* filter = std::get_if<Filter>(&op)) note_condition(filter->condition);
-    if (const auto* project = std::get_if<Project>(&op)) redefine(project->values);
-    if (const auto* aggregate = std::get_if<Aggregate>(&op)) redefine(aggregate->keys);
-  }
-
-  // Whether rows that are worse in `key` than some others may be left unread.
-  std::optional<Fragment::Race> race_on(const Order& key) const {
-    const uint32_t column = origin(key.value);
-    if (column == kComputed || (key.nulls_first && !never_null_.contains(column))) return std::nullopt;
-    return Fragment::Race{column, key.descending};
-  }
-
- private:
-  static constexpr uint32_t kComputed = UINT32_MAX;
-
-  uint32_t origin(const Expr& value) const {
-    return value.is_column() && value.index < origins_.size() ? origins_[value.index] : kComputed;
-  }
-
-  void note_condition(const Expr& condition) {
-    for (const Expr& term : expr::conjuncts(condition)) {
-      if (term.is_call("not") && term.args[0].is_call("is null")) {
-        never_null_.insert(origin(term.args[0].args[0]));
-      } else if (const std::optional<expr::Bound> bound = expr::as_bound(term)) {
-        never_null_.insert(origin(expr::column(bound->column, {})));
-      }
-    }
-  }
-
-  void redefine(std::span<const Expr> values) {
-    std::vector<uint32_t> origins;
-    for (const Expr& value : values) origins.push_back(origin(value));
-    origins_ = std::move(origins);
-  }
-
-  std::vector<uint32_t> hash_key_;
-  std::vector<uint32_t> origins_;
-  std::set<uint32_t> never_null_;
-};
 
 // The keys by which an operator gathers rows, if it does.
 std::optional<std::vector<Expr>> gathering_keys(const Op& op) {
@@ -188,8 +63,7 @@ void reduce_ahead(Op& op, const Lineage& lineage, Fragment& fragment) {
                  },
                  [&](const Sort& sort) {
                    if (sort.limit || sort.distinct_keys > 0) fragment.ops.emplace_back(sort);
-                   if (sort.limit && !fragment.per_partition && !fragment.aside)
-                     fragment.race = lineage.race_on(sort.keys.front());
+                   if (sort.limit) fragment.race = lineage.race_on(sort.keys.front());
                    fragment.per_partition |= sort.distinct_keys > 0 && lineage.colocates(distinct_keys(sort));
                  },
                  [&](const Limit& limit) {
@@ -213,34 +87,14 @@ std::vector<Type> Fragment::output_types() const {
   return types;
 }
 
-TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column) {
-  TimeRange range;
-  std::erase_if(terms, [&](const Expr& term) {
-    const std::optional<expr::Bound> bound = expr::as_bound(term);
-    if (!bound || bound->column != column || bound->values.empty()) return false;
-    const auto [low, high] = std::ranges::minmax(bound->values, {}, &Expr::as<int64_t>);
-    const auto edge = [](const Expr& value, bool just_after) {
-      return std::clamp(timestamp(value.as<int64_t>()), kBeginningOfTime, kEndOfTime) + Duration(just_after);
-    };
-    if (limits_below(bound->relation)) {
-      range.begin = std::max(range.begin, edge(low, bound->relation == Relation::kGreater));
-    }
-    if (limits_above(bound->relation)) {
-      range.end = std::min(range.end, edge(high, bound->relation != Relation::kLess));
-    }
-    return bound->values.size() == 1;
-  });
-  range.end = std::max(range.begin, range.end);
-  return range;
-}
-
 Fragment split_off_fragment(Plan& plan, const std::function<bool(const Join&)>& can_send) {
   const auto& scan = std::get<TableScan>(plan.source);
-  Fragment fragment{.table = scan.table->id,
-                    .table_width = static_cast<uint32_t>(scan.table->schema.size()),
-                    .aside = scan.aside,
-                    .partitions = scan.table->partition_ids()};
-  if (!scan.aside) narrow_scan(plan, scan, fragment);
+  Fragment fragment{
+      .table = scan.table->id,
+      .table_width = static_cast<uint32_t>(scan.table->schema.size()),
+      .aside = scan.aside,
+  };
+  fragment.scan.time = take_scan_time(plan, scan);
   fragment.scan.columns = scan.columns;
   fragment.scan.fields = scan.fields;
   fragment.scan_types = types_of(plan.source_columns);
@@ -256,6 +110,9 @@ Fragment split_off_fragment(Plan& plan, const std::function<bool(const Join&)>& 
   }
   if (op != plan.ops.end()) reduce_ahead(*op, lineage, fragment);
   plan.ops.erase(plan.ops.begin(), op);
+
+  std::ranges::transform(lineage.bounds(), std::back_inserter(fragment.scan.bounds), storage_bound);
+  if (!lineage.drops_all()) fragment.partitions = partitions_with(*scan.table, lineage.bounds());
   return fragment;
 }
 

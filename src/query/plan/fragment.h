@@ -33,7 +33,4 @@ struct Fragment {
 // fragment's results. A join goes along only if `can_send` says that its right side is at hand and small.
 Fragment split_off_fragment(Plan& plan, const std::function<bool(const Join&)>& can_send);
 
-// The times that a condition's terms leave for a timestamp column. Removes the terms that say no more.
-TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column);
-
 }  // namespace millrace::query

@@ -1,7 +1,7 @@
 #include "query/plan/view_read.h"
 
 #include "expr/rewrite.h"
-#include "query/plan/fragment.h"
+#include "query/plan/scan_bounds.h"
 #include "window/plan.h"
 
 namespace millrace::query {

@@ -94,6 +94,20 @@ TEST(Distribution, FieldsOfJsonbReadTheSameFromMemoryAndFromDisk) {
   EXPECT_THAT(cluster.sql(query), answer);
 }
 
+TEST(Distribution, TheKeysOfASmallJoinChooseThePartitions) {
+  SqlCluster cluster;
+  load(cluster, 100);
+  cluster.sql("CREATE TABLE wanted (id bigint)");
+  cluster.sql("INSERT INTO wanted VALUES (7), (NULL)");
+  for (const std::string rows : {"t JOIN wanted USING (id)", "t WHERE id IN (TABLE wanted)"}) {
+    EXPECT_THAT(cluster.sql("SELECT id FROM " + rows), ElementsAre("7"));
+    EXPECT_THAT(cluster.sql("EXPLAIN ANALYZE SELECT id FROM " + rows),
+                testing::Contains(HasSubstr("rows in 1 partitions")));
+  }
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM t WHERE NOT EXISTS (SELECT FROM wanted w WHERE w.id = t.id)"),
+              ElementsAre("99"));
+}
+
 TEST(Distribution, ALargeResultStreamsWithinALittleMemory) {
   SqlCluster cluster;
   load(cluster, 1000);
@@ -119,7 +133,8 @@ TEST(Distribution, ATimeoutStopsTheWorkOnEveryNode) {
   SqlCluster cluster;
   load(cluster, 1000);
   const size_t idle_bytes = cluster.machine(1).runtime().memory().used_bytes();
-  cluster.sql("SET statement_timeout = '100ms'");
+  cluster.world.conditions.job_delay_max = 20ms;  // Work takes no simulated time.
+  cluster.sql("SET statement_timeout = '150ms'");
   EXPECT_THAT(
       cluster.sql("SELECT sum(a + b) FROM t, generate_series(1, 50000) a, generate_series(1, 50000) b"),
       ElementsAre(StartsWith("ERROR 57014")));

@@ -1,0 +1,18 @@
+// What comparisons with constants let a scan skip: times, blocks and partitions.
+#pragma once
+
+#include "expr/rewrite.h"
+#include "lsm/snapshot.h"
+#include "partition/table.h"
+
+namespace millrace::query {
+
+// The times that a condition's terms leave for a timestamp column. Removes the terms that say no more.
+TimeRange take_time_range(std::vector<expr::Expr>& terms, uint32_t column);
+
+// These bounds are on the table's own columns, and have at least one value.
+lsm::Bound storage_bound(const expr::Bound& bound);
+std::vector<partition::PartitionId> partitions_with(const partition::TableDef& table,
+                                                    std::span<const expr::Bound> bounds);
+
+}  // namespace millrace::query
