@@ -21,9 +21,7 @@ include(cmake/layer.cmake)
 set(layers base runtime sim column format expr consensus lsm partition catalog feed client window query backup server kafka node
            simulation grid cli)
 foreach(layer IN LISTS layers)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
-    add_subdirectory(src/${layer})
-  endif()
+  add_subdirectory(src/${layer})
 endforeach()
 
 if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
