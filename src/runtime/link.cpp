@@ -7,6 +7,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "runtime/endpoint.h"
+#include "runtime/socket_owner.h"
 
 namespace millrace {
 namespace {
@@ -56,8 +57,9 @@ void Link::with_stream(Action action) {
   tls_ ? action(*tls_) : action(socket_);
 }
 
-void Link::dial(const Address& address, TlsContext tls) {
+void Link::dial(const Address& address, TlsContext tls, std::optional<uid_t> account) {
   context_ = std::move(tls);
+  account_ = account;
   const Result<HostPort> target = parse_address(address);
   if (!target) return fail_after(kRedialPause, target.error().message());
 
@@ -73,20 +75,26 @@ void Link::dial(const Address& address, TlsContext tls) {
 
 void Link::connect(const std::vector<tcp::endpoint>& endpoints) {
   fail_after(kConnectTimeout, "connecting timed out");
-  asio::async_connect(socket_, endpoints, then([this](const auto&) {
-                        // Dialling a free local port can pick that same port, and so keep its owner out.
-                        ErrorCode error;
-                        if (socket_.local_endpoint(error) == socket_.remote_endpoint(error)) {
-                          std::ignore = socket_.set_option(Socket::linger(true, 0), error);
-                          return fail("nothing listens there");
-                        }
-                        // The greeting has a password in it.
-                        if (!context_ && !peer_is_local())
-                          return fail("another machine needs TLS: pass --ca-file", true);
-                        tune(socket_);
-                        fail_after(kGreetingTimeout, "no greeting");
-                        context_ ? secure(asio::ssl::stream_base::client) : start();
-                      }));
+  asio::async_connect(socket_, endpoints, then([this](const auto&) { on_connected(); }));
+}
+
+void Link::on_connected() {
+  // Dialling a free local port can pick that same port, and so keep its owner out.
+  ErrorCode error;
+  const tcp::endpoint remote = socket_.remote_endpoint(error);
+  if (error) return on_error(error);
+  if (socket_.local_endpoint(error) == remote) {
+    std::ignore = socket_.set_option(Socket::linger(true, 0), error);
+    return fail("nothing listens there");
+  }
+  // The greeting has a password in it.
+  if (!context_ && !peer_is_local()) return fail("another machine needs TLS: pass --ca-file", true);
+  if (account_ && listener_owner(remote) != account_) {
+    return fail_after(kRedialPause, "nodes of different accounts need a --secret-file", true);
+  }
+  tune(socket_);
+  fail_after(kGreetingTimeout, "no greeting");
+  context_ ? secure(asio::ssl::stream_base::client) : start();
 }
 
 void Link::accept(TlsContext tls) {
@@ -94,10 +102,11 @@ void Link::accept(TlsContext tls) {
   tune(socket_);
   fail_after(kGreetingTimeout, "no greeting");
   const auto first = std::make_shared<char>();
-  socket_.async_receive(asio::buffer(first.get(), 1), Socket::message_peek, then([this, first](size_t) {
-                          *first == kTlsHandshakeByte&& context_ ? secure(asio::ssl::stream_base::server)
-                                                                 : start();
-                        }));
+  const auto begin = [this, first](size_t) {
+    const bool starts_tls = context_ && *first == kTlsHandshakeByte;
+    starts_tls ? secure(asio::ssl::stream_base::server) : start();
+  };
+  socket_.async_receive(asio::buffer(first.get(), 1), Socket::message_peek, then(begin));
 }
 
 void Link::secure(asio::ssl::stream_base::handshake_type side) {
@@ -118,6 +127,11 @@ bool Link::peer_has_certificate() {
 bool Link::peer_is_local() const {
   ErrorCode error;
   return socket_.remote_endpoint(error).address().is_loopback() && !error;
+}
+
+bool Link::dialled_by(uid_t account) const {
+  ErrorCode error;
+  return connection_owner(socket_.remote_endpoint(error), socket_.local_endpoint(error)) == account;
 }
 
 void Link::close() {

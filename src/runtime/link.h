@@ -30,8 +30,9 @@ class Link : public std::enable_shared_from_this<Link> {
 
   Link(Socket socket, const Events& events);
 
-  // `tls` may be null. An accepted link uses it only if the peer starts TLS.
-  void dial(const Address& address, TlsContext tls);
+  // `tls` may be null. An accepted link uses it only if the peer starts TLS. With `account`, nothing is
+  // sent to a port that another account listens on.
+  void dial(const Address& address, TlsContext tls, std::optional<uid_t> account);
   void accept(TlsContext tls);
   void send(Bytes message);
   void close();
@@ -42,6 +43,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool encrypted() const { return tls_.has_value(); }
   bool peer_has_certificate();
   bool peer_is_local() const;
+  bool dialled_by(uid_t account) const;
 
  private:
   using ErrorCode = boost::system::error_code;
@@ -59,6 +61,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void with_stream(Action action);
 
   void connect(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  void on_connected();
   void secure(boost::asio::ssl::stream_base::handshake_type side);
   void start();
   void fail_after(Duration delay, std::string why, bool notable = false);
@@ -76,6 +79,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const Events& events_;
   boost::asio::steady_timer deadline_;
   TlsContext context_;
+  std::optional<uid_t> account_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_;
   bool started_ = false;
   bool greeted_ = false;

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "runtime/endpoint.h"
 #include "runtime/link.h"
+#include "runtime/socket_owner.h"
 
 namespace millrace {
 namespace {
@@ -39,6 +40,12 @@ class TcpNetwork final : public Network {
     if (options_.advertise.empty()) {
       options_.advertise = fmt::format("{}:{}", options_.listen.substr(0, options_.listen.rfind(':')),
                                        acceptor_->local_endpoint().port());
+    }
+    if (!options_.tls) {
+      account_ = listener_owner(acceptor_->local_endpoint());
+      if (!account_)
+        spdlog::warn(
+            "this kernel does not say who owns a socket; if others use this machine, use --secret-file");
     }
     accept();
   }
@@ -100,7 +107,7 @@ class TcpNetwork final : public Network {
   Link* dial(const Address& to) {
     Link* link = add_link(tcp::socket(io_), to);
     link->send(to_bytes(Hello{self(), to, options_.credentials}));
-    link->dial(to, options_.tls);
+    link->dial(to, options_.tls, account_);
     return link;
   }
 
@@ -129,6 +136,9 @@ class TcpNetwork final : public Network {
   }
 
   Refusal refusal_for(Link& link, const Hello& hello) const {
+    if (account_ && !hello.from.empty() && !link.dialled_by(*account_)) {
+      return "nodes of different accounts need a --secret-file";
+    }
     if (!options_.tls || link.peer_has_certificate()) return std::nullopt;
     if (!hello.from.empty()) return "it needs nodes to have the cluster's --secret-file";
     if (!link.encrypted() && !link.peer_is_local()) return "it needs TLS: pass --ca-file";
@@ -193,6 +203,8 @@ class TcpNetwork final : public Network {
   asio::io_context& io_;
   NetworkOptions options_;
   std::optional<tcp::acceptor> acceptor_;
+  // Without TLS, only this account's programs are taken for nodes. They could read the data directory anyway.
+  std::optional<uid_t> account_;
   asio::steady_timer accept_pause_;
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   const Link::Events events_{

@@ -1,9 +1,13 @@
 #include <gtest/gtest.h>
+#include <sys/fsuid.h>
 
 #include <fstream>
 #include <thread>
 
+#include "base/handle.h"
 #include "base/rpc.h"
+#include "runtime/endpoint.h"
+#include "runtime/socket_owner.h"
 #include "runtime/system_runtime.h"
 
 namespace millrace {
@@ -101,6 +105,30 @@ TEST(NetworkTest, OnlyHoldersOfTheSecretAreNodes) {
   EXPECT_EQ(identity(address, {.credentials = {"ann"}}), "user ann");
   EXPECT_EQ(identity(Server().address(), {.tls = client_context(trusted)}), "refused");
   std::remove(trusted.c_str());
+}
+
+// The sockets that `make` opens on this thread belong to another account.
+auto as_another_account(auto make) {
+  setfsuid(65534);
+  const auto restore = on_release([] { setfsuid(geteuid()); });
+  return make();
+}
+
+TEST(NetworkTest, WithoutASecretOnlyOneAccountsProgramsAreNodes) {
+  const Server server;
+  const Address address = server.address();
+  if (geteuid() != 0 || !listener_owner(resolve_address(address))) GTEST_SKIP() << "needs root and sock_diag";
+
+  const NetworkOptions node{.advertise = "127.0.0.1:1"};
+  EXPECT_EQ(identity(address, node), "node");
+  EXPECT_EQ(as_another_account([&] { return identity(address, node); }), "refused");
+  EXPECT_EQ(as_another_account([&] { return identity(address, {.credentials = {"ann"}}); }), "user ann");
+
+  boost::asio::io_context io;
+  auto stranger = as_another_account([&] { return listen_on(io, "127.0.0.1:0"); });
+  const Address taken = fmt::format("127.0.0.1:{}", stranger.local_endpoint().port());
+  EXPECT_EQ(identity(taken, {.listen = "127.0.0.1:0"}), "refused");
+  EXPECT_EQ(stranger.accept().available(), 0);
 }
 
 TEST(NetworkTest, NoRoomIsMadeForALargeMessageFromAClientThatCannotLogIn) {
