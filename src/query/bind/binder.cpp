@@ -82,6 +82,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   }
   const std::vector<uint32_t> columns = listed_columns(table, names);
   std::vector<Type> types;
+  types.reserve(columns.size());
   for (const uint32_t column : columns) types.push_back(table[column].type);
 
   Level level{.binder = binder};

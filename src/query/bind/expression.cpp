@@ -81,7 +81,7 @@ class ExprBinder {
       case PG_QUERY__NODE__NODE_TYPE_CAST:
         return cast(*node.type_cast);
       case PG_QUERY__NODE__NODE_A_EXPR:
-        return operation(*node.a_expr);
+        return counted(operation(*node.a_expr));
       case PG_QUERY__NODE__NODE_BOOL_EXPR:
         return logic(*node.bool_expr);
       case PG_QUERY__NODE__NODE_NULL_TEST:
@@ -99,7 +99,7 @@ class ExprBinder {
       case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
         return bind_keyword_function(level_, column_name_for(node));
       case PG_QUERY__NODE__NODE_FUNC_CALL:
-        return bind_function(level_, *node.func_call, clause_);
+        return counted(bind_function(level_, *node.func_call, clause_));
       case PG_QUERY__NODE__NODE_SUB_LINK:
         return bind_subquery(level_, *node.sub_link, clause_);
       case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
@@ -120,6 +120,13 @@ class ExprBinder {
 
   Expr again(const Expr& value) const {
     level_.binder.note_copy(node_count(value));
+    return value;
+  }
+
+  // A short call can fold into a long constant.
+  Expr counted(Expr value) const {
+    constexpr size_t kBytesPerNode = 64;
+    if (value.value) level_.binder.note_copy(value.value->size() / kBytesPerNode);
     return value;
   }
 

@@ -11,6 +11,13 @@ constexpr size_t kPartialShare = 32;
 
 size_t weight_of(const Batch& batch) { return batch.rows + batch.memory_bytes(); }
 
+// Any call may be slow, even on one row.
+bool only_moves_values(const Op& op) {
+  const auto* project = std::get_if<Project>(&op);
+  if (!project) return std::holds_alternative<Limit>(op);
+  return std::ranges::all_of(project->values, [](const Expr& value) { return value.args.empty(); });
+}
+
 Sort sort_for(const Window& window) {
   Sort sort;
   for (const Expr& key : window.partition) sort.keys.push_back({key});
@@ -22,17 +29,14 @@ Sort sort_for(const Window& window) {
 
 Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input,
                    const std::shared_ptr<QueryMemory>& memory)
-    : holding_(memory) {
+    : only_moves_values_(std::ranges::all_of(ops, only_moves_values)), holding_(memory) {
   for (const Op& op : ops) {
     stages_.push_back(std::visit(Overloaded{
                                      [&](const Aggregate& groups) {
                                        return make_stage(groups, memory->limit_bytes() / kPartialShare);
                                      },
                                      [&](const Sort& sort) { return make_stage(sort, input); },
-                                     [&](const Join& join) {
-                                       weight_ += weight_of(join.right_rows);
-                                       return make_stage(join, input);
-                                     },
+                                     [&](const Join& join) { return make_stage(join, input); },
                                      [&](const Window& window) {
                                        if (const Sort sort = sort_for(window); !sort.keys.empty())
                                          stages_.push_back(make_stage(sort, input));
@@ -45,7 +49,7 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input,
   }
 }
 
-bool Pipeline::is_light() const { return weight_ <= kLightBytes; }
+bool Pipeline::is_light() const { return only_moves_values_ && weight_ <= kLightBytes; }
 
 void Pipeline::feed(std::optional<Batch> input) {
   needs_input_ = false;
@@ -80,7 +84,6 @@ std::optional<Batch> Pipeline::step() {
 }
 
 std::optional<Batch> Pipeline::hand_on(Chunk chunk, size_t stage) {
-  weight_ += chunk.size();
   std::optional<Batch> output;
   if (chunk.size() > 0 && stage == stages_.size()) {
     output = std::move(chunk).dense();

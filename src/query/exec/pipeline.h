@@ -33,7 +33,7 @@ class Pipeline {
 
   bool needs_input() const { return needs_input_; }
   bool ended() const { return ended_; }
-  // Whether it has met so little data that a step is too short to hand to a worker.
+  // Whether a step is sure to be too short to hand to a worker.
   bool is_light() const;
 
   // The last stage's.
@@ -53,7 +53,8 @@ class Pipeline {
   size_t finished_ = 0;  // The stages before this have had all their input.
   bool needs_input_ = false;
   bool ended_ = false;
-  size_t weight_ = 0;
+  bool only_moves_values_;
+  size_t weight_ = 0;  // Of all input so far.
   Holding holding_;
 };
 
