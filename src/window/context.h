@@ -1,9 +1,18 @@
 // What the parts of this layer share on one node.
 #pragma once
 
+#include <set>
+
 #include "partition/host.h"
 
 namespace millrace::window {
+
+// This layer's part of the node's memory budget.
+struct Ledger {
+  size_t limit_bytes = 0;
+  size_t used_bytes = 0;
+  std::multiset<size_t> charges;
+};
 
 struct Context {
   Context(partition::Host& partitions, partition::Router& router)
@@ -11,35 +20,43 @@ struct Context {
         runtime(router.runtime()),
         partitions(partitions),
         router(router),
-        memory(std::make_shared<MemoryBudget>(runtime.memory().windows_bytes_max())) {}
+        memory(std::make_shared<Ledger>(runtime.memory().windows_bytes_max())) {}
 
   Rpc& rpc;
   Runtime& runtime;
   partition::Host& partitions;
   partition::Router& router;
-  std::shared_ptr<MemoryBudget> memory;  // This layer's part of the node's budget.
+  std::shared_ptr<Ledger> memory;
 };
 
-// Bytes counted against both the layer's budget and the node's. Safe to destroy on any thread.
+// Bytes counted against both the layer's budget and the node's. Use it only on the event loop.
 class Charge {
  public:
   explicit Charge(const Context& context)
-      : budget_(context.memory), layer_(*budget_), node_(context.runtime.memory()) {}
+      : ledger_(context.memory), entry_(ledger_->charges.insert(0)), node_(context.runtime.memory()) {}
+  Charge(const Charge&) = delete;
+  ~Charge() {
+    ledger_->used_bytes -= *entry_;
+    ledger_->charges.erase(entry_);
+  }
 
   void set(size_t bytes) {
-    layer_.set(bytes);
+    ledger_->used_bytes += bytes - *entry_;
+    ledger_->charges.erase(std::exchange(entry_, ledger_->charges.insert(bytes)));
     node_.set(bytes);
   }
 
-  // One user may have half the budget. When it is spent, the large users must give way.
+  // One user may have half the budget. When that is spent the largest must give way, and if that one is slow
+  // to notice, so must any that is large.
   bool is_excessive() const {
-    const size_t limit = budget_->limit_bytes();
-    return layer_.bytes() > (budget_->used_bytes() > limit ? limit / 16 : limit / 2);
+    const auto& [limit, used, charges] = *ledger_;
+    return *entry_ > limit / 2 || (used > limit && *entry_ == *charges.rbegin()) ||
+           (used > limit + limit / 4 && *entry_ > limit / 16);
   }
 
  private:
-  std::shared_ptr<MemoryBudget> budget_;
-  MemoryCharge layer_;
+  std::shared_ptr<Ledger> ledger_;
+  std::multiset<size_t>::iterator entry_;
   MemoryCharge node_;
 };
 

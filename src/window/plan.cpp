@@ -2,10 +2,13 @@
 
 namespace millrace::window {
 
-void check(const ViewPlan& plan) {
-  if (plan.format != ViewPlan().format) {
+void check_format(uint32_t format) {
+  if (format != ViewPlan().format) {
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
   }
+  }
+
+void check(const ViewPlan& plan) {
   const Windows windows(plan.window);
   if (std::min(plan.window.slide, plan.window.size) < ViewPlan::kSlideMin) {
     throw Error(sqlstate::kInvalidParameter, "a view's size and slide must be at least {} ms",

@@ -36,5 +36,6 @@ struct ViewPlan {
 
 // Throws if a view cannot have this plan.
 void check(const ViewPlan& plan);
+void check_format(uint32_t format);
 
 }  // namespace millrace::window

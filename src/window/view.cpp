@@ -120,6 +120,8 @@ Duration View::revise_every() const {
 }
 
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {
+  // The version comes first, and the rest of a newer plan may not decode.
+  check_format(from_bytes<uint32_t>(def->plan));
   auto plan = from_bytes<ViewPlan>(def->plan);
   check(plan);
   return std::make_shared<View>(std::move(def), std::move(plan), table);

@@ -197,10 +197,7 @@ Task<bool> Follower::send_revision() {
   }
   // Windows that the bulletin has given up revising need only their revision numbers.
   for (auto& [end, sent] : provisional_) {
-    if (channel_->bulletin().provisional().size() == Bulletin::kProvisionalMax &&
-        end < channel_->bulletin().provisional().begin()->first) {
-      sent.edition = nullptr;
-    }
+    if (end < channel_->bulletin().revised_from()) sent.edition = nullptr;
   }
   co_return false;
 }

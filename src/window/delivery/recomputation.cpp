@@ -138,7 +138,8 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
                                 return store.snapshot();
                               });
     held_ = hull(held_, part);
-    charge_.set(panes_->memory_bytes);
+    // Assembling takes about as much again.
+    charge_.set(2 * panes_->memory_bytes);
     if (charge_.is_excessive()) throw too_large(*view_);
   }
 }

@@ -138,9 +138,10 @@ Task<> Relay::revise_here(std::shared_ptr<Channel> channel) {
                         {view->def, {.begin = bulletin.through() + 1us}, true, false, true});
     News news{view->id(), bulletin.through(), bulletin.through(), bulletin.restated()};
     try {
-      while (news.provisional.size() < Bulletin::kProvisionalMax) {
+      while (news.provisional.size() < kRevisedWindowsMax) {
         std::optional<WindowResult> result = co_await reader.next_with_records();
         if (!result || is_closed(result->status)) break;
+        if (news.provisional.size() + 1 == kRevisedWindowsMax) news.revised_from = result->window.end;
         news.provisional.push_back(std::make_shared<Edition>(std::move(*result)));
       }
     } catch (const Error&) {

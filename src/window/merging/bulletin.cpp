@@ -40,7 +40,11 @@ void Bulletin::advance(Timestamp through) {
 void Bulletin::revise(SharedEdition edition) {
   const Timestamp end = end_of(edition);
   if (end > through_) provisional_[end] = std::move(edition);
-  if (provisional_.size() > kProvisionalMax) provisional_.erase(provisional_.begin());
+}
+
+void Bulletin::stop_revising_before(Timestamp end) {
+  revised_from_ = end;
+  provisional_.erase(provisional_.begin(), provisional_.lower_bound(end));
 }
 
 void Bulletin::trim(Instant now) {
@@ -68,11 +72,10 @@ std::optional<News> Bulletin::news_for(const Seen& seen) const {
   }
   if (seen.provisional) {
     const std::map<Timestamp, Basis>& had = *seen.provisional;
-    // A copy that is full would drop an older window again at once.
-    const Timestamp after = had.size() < kProvisionalMax ? seen.through : had.begin()->first - 1us;
+    news.revised_from = revised_from_;
     for (const auto& [end, edition] : provisional_) {
       const auto found = had.find(end);
-      if (end > after && (found == had.end() || found->second != edition->basis))
+      if (end > seen.through && (found == had.end() || found->second != edition->basis))
         news.provisional.push_back(edition);
     }
   }
@@ -85,6 +88,7 @@ void Bulletin::apply(News news, Instant now) {
   if (news.restated > restated_ || news.from > through_) skip_to(news.from, news.restated);
   for (SharedEdition& edition : news.finals) add_final(std::move(edition), now);
   advance(news.through);
+  stop_revising_before(news.revised_from);
   for (SharedEdition& edition : news.provisional) revise(std::move(edition));
 }
 

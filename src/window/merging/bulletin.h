@@ -42,17 +42,19 @@ struct News {
   uint32_t restated = 0;
   std::vector<SharedEdition> finals;
   std::vector<SharedEdition> provisional;
+  Timestamp revised_from = kBeginningOfTime;  // Windows that end before this are no longer revised.
 };
+
+// Should the watermark be far behind, only this many of the newest provisional windows are revised.
+inline constexpr size_t kRevisedWindowsMax = 128;
 
 class Bulletin {
  public:
-  // Only the newest provisional windows are published, should the watermark be far behind.
-  static constexpr size_t kProvisionalMax = 128;
-
   // It has the finals that end after from() and by through(), as they are after restated() restatements.
   Timestamp from() const { return from_; }
   Timestamp through() const { return through_; }
   uint32_t restated() const { return restated_; }
+  Timestamp revised_from() const { return revised_from_; }
   // Null if there is none.
   SharedEdition final_after(Timestamp end) const;
   const std::map<Timestamp, SharedEdition>& provisional() const { return provisional_; }
@@ -64,6 +66,7 @@ class Bulletin {
   // No window between through() and `through` has records.
   void advance(Timestamp through);
   void revise(SharedEdition edition);
+  void stop_revising_before(Timestamp end);
   void drop_provisional() { provisional_.clear(); }
   // Drops the finals that every follower that keeps up has had, except the newest.
   void trim(Instant now);
@@ -80,6 +83,7 @@ class Bulletin {
 
   Timestamp from_ = kBeginningOfTime;
   Timestamp through_ = kBeginningOfTime;
+  Timestamp revised_from_ = kBeginningOfTime;
   uint32_t restated_ = 0;
   std::deque<Final> finals_;
   size_t final_rows_ = 0;

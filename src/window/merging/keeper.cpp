@@ -179,8 +179,8 @@ Task<bool> Keeper::seal(Timestamp target, Priority priority) {
 }
 
 Task<> Keeper::add_sealed(std::vector<PackedPane> panes, TimeRange sealed) {
-  const MemoryBudget& memory = *context_.memory;
-  const size_t spare_bytes = memory.used_bytes() < memory.limit_bytes() / 2 ? memory.limit_bytes() / 16 : 0;
+  const Ledger& memory = *context_.memory;
+  const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
   sealed.begin = keep_from(*holding_.panes, sealed, spare_bytes);
   const TimeRange added{holding_.sealed.end, sealed.end};
   const TimeRange before{set_->between_edges(added.begin - 1us).begin, added.begin};

@@ -8,6 +8,9 @@ namespace {
 
 // How soon to look again after finding that nothing has changed.
 constexpr Duration kIdleRound = 1s;
+// A pane set with very many groups revises fewer windows.
+constexpr size_t kRevisedGroupsMax = 2 << 20;
+constexpr size_t kRevisedWindowsMin = 5;
 
 // Rounds that follow the cluster's clock are a period apart only give or take a little.
 Duration nearly(Duration period) { return period - period / 32; }
@@ -169,9 +172,13 @@ Task<bool> Publisher::revise(const Holding& holding, Timestamp event_time, Statu
   TimeRange ends{std::max(holding.sealed.end, holding.unheld_through(windows)) + 1us,
                  windows.first_ending_after(event_time).end + 1us};
   std::vector<TimeRange> newest_first;
-  while (newest_first.size() < Bulletin::kProvisionalMax) {
-    const std::optional<TimeRange> window = last_with_records(*holding.panes, windows, ends);
-    if (!window) break;
+  const size_t count =
+      std::clamp(kRevisedGroupsMax / (holding.panes->keys.rows + 1), kRevisedWindowsMin, kRevisedWindowsMax);
+  while (const std::optional<TimeRange> window = last_with_records(*holding.panes, windows, ends)) {
+    if (newest_first.size() == count) {
+      for (const Served& view : views) view.outlet->bulletin.stop_revising_before(ends.end);
+      break;
+    }
     newest_first.push_back(*window);
     ends.end = window->end;
   }

@@ -20,17 +20,24 @@ struct Test {
 };
 
 bool is_searchable(const Expr& constant) {
+  if (constant.is_null()) return false;
   const Layout layout = constant.type.layout();
   if (layout == Layout::kDouble) return !std::isnan(constant.as<double>());
   return layout == Layout::kInt32 || layout == Layout::kInt64 || constant.type.id == TypeId::kText;
 }
 
 Test as_test(const Expr& term) {
-  std::optional<expr::Bound> bound = expr::as_bound(term);
-  if (!bound || bound->values.empty() || !std::ranges::all_of(bound->values, is_searchable)) {
+  // Whatever is compared with constants can stand for a column.
+  Expr plain = term;
+  if (!plain.args.empty()) plain.args[0] = expr::column(0, term.args[0].type);
+  std::optional<expr::Bound> bound = expr::as_bound(plain);
+  const auto fits = [&](const Expr& value) {
+    return value.type == term.args[0].type && is_searchable(value);
+  };
+  if (!bound || bound->values.empty() || !std::ranges::all_of(bound->values, fits)) {
     return {term, Relation::kEqual, {expr::boolean(true)}};
   }
-  return {expr::column(bound->column, bound->values[0].type), bound->relation, std::move(bound->values)};
+  return {term.args[0], bound->relation, std::move(bound->values)};
 }
 
 std::vector<Test> as_tests(const Terms& filter) {

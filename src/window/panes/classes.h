@@ -11,7 +11,7 @@ namespace millrace::window {
 
 using Terms = std::vector<expr::Expr>;
 
-// One value that filters test: a column that they compare with constants, or else a whole term.
+// One value that filters test: an expression that they compare with constants, or else a whole term.
 //
 // Its n constants cut its values into 2n + 2 places: 2i is below constant i and above the one before, 2i + 1
 // is equal to it, and the last is NULL. So any number of thresholds share one search.

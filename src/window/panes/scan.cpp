@@ -26,7 +26,9 @@ struct Source {
 std::optional<lsm::Bound> as_hint(const expr::Expr& term) {
   using enum expr::Bound::Relation;
   const std::optional<expr::Bound> bound = expr::as_bound(term);
-  if (!bound || bound->values.size() != 1) return {};
+  if (!bound || bound->values.size() != 1 || bound->values[0].is_null() ||
+      bound->values[0].type != term.args[0].type)
+    return {};
   lsm::Bound hint{bound->column};
   if (bound->relation != kLess && bound->relation != kLessOrEqual) hint.low = expr::repeat(bound->values[0]);
   if (bound->relation != kGreater && bound->relation != kGreaterOrEqual)

@@ -11,7 +11,6 @@ using Sharers = std::vector<SharedView>;
 // Each class repeats the set's groups, whereas each further set repeats the scan. Views that split the
 // records between them need a class each either way; unrelated filters multiply, and soon cost more than they
 // save.
-constexpr double kClassesPerView = 4;
 constexpr double kCombinationsMax = 1 << 13;
 
 Terms common_terms(std::span<const SharedView> views) {
@@ -35,11 +34,11 @@ std::vector<Terms> other_terms(std::span<const SharedView> views, const Terms& c
 
 bool is_worth_sharing(std::span<const SharedView> views) {
   const std::vector<Terms> filters = other_terms(views, common_terms(views));
+  const std::vector<Dimension> dimensions = dimensions_for(filters);
   double combinations = 1;
-  for (const Dimension& dimension : dimensions_for(filters)) combinations *= dimension.code_count;
-  const double classes_max = kClassesPerView * (views.size() + 1);
-  return combinations <= classes_max ||
-         (combinations <= kCombinationsMax && classes_for(filters).count <= classes_max);
+  for (const Dimension& dimension : dimensions) combinations *= dimension.code_count;
+  if (combinations > kCombinationsMax) return dimensions.size() == 1;
+  return dimensions.size() <= 1 || classes_for(filters).count <= views.size();
 }
 
 SharedPaneSet set_for(std::span<const SharedView> views) {

@@ -12,6 +12,10 @@ expr::Expr random_bound(sim::Random& random, std::string_view column) {
   constexpr std::string_view kTariffs[] = {"a", "day", "flat", "g", "night"};
   const std::string value =
       column == "tariff" ? std::string(kTariffs[random.below(5)]) : std::to_string(random.below(100));
+  if (column == "meter") {
+    const expr::Expr operand = expr::call("%", {col("meter"), expr::number("7")});
+    return expr::call(kRelations[random.below(6)], {operand, expr::number(std::to_string(random.below(7)))});
+  }
   return compare(column, kRelations[random.below(random.below(8) == 0 ? 6 : 5)], value);
 }
 

@@ -191,6 +191,23 @@ TEST_F(Results, ASlowSubscriberSkipsRevisionsAndMissesNoFinal) {
   EXPECT_GT(metric("window_history_reads_total"), 0);
 }
 
+TEST_F(Results, WhileTheWatermarkIsHeldTheNewestWindowsAreRevisedAndAllCanBeRead) {
+  form();
+  const TestView& view = create({.window = {2s, 1s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  for (int second = 0; second < 200; ++second, world->run_for(1s)) {
+    write(std::vector{random_record(world->random(), world->wall_time())}, {});
+  }
+  world->run_for(3s);
+  const Timestamp event_time = world->run(partition::read_clock(*router, table->id)).event_time.value();
+  const auto expected = view.model.results(records, {.end = event_time + 1s + 1us});
+  EXPECT_EQ(*told[view.def->id].open().rbegin(), *expected.rbegin());
+  EXPECT_EQ(by_end(read(1, {.view = view.def, .ends = {.end = event_time + 1s + 1us}})), expected);
+  write({}, world->wall_time());
+  expect_finals(view);
+  EXPECT_THAT(told[view.def->id].open(), IsEmpty());
+}
+
 TEST_F(Results, ALargeWindowComesInSeveralMessages) {
   form();
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
