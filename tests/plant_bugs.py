@@ -15,20 +15,18 @@ from simulate import ROOT, run_seeds
 COPY = ROOT / "build/planted"
 
 
-def copy_if_changed(source: str, target: str) -> None:
-    """Unchanged files keep their times, so that they are not built again."""
-    if not os.path.exists(target) or not filecmp.cmp(source, target, shallow=False):
-        shutil.copy(source, target)
-
-
 def copy_sources() -> None:
-    for directory in ("src", "cmake"):
-        shutil.copytree(ROOT / directory, COPY / directory, copy_function=copy_if_changed, dirs_exist_ok=True)
-        for copied in (COPY / directory).rglob("*"):
-            if copied.is_file() and not (ROOT / copied.relative_to(COPY)).exists():
-                copied.unlink()
-    for name in ("CMakeLists.txt", "CMakePresets.json"):
-        copy_if_changed(str(ROOT / name), str(COPY / name))
+    """Unchanged files keep their times, so that they are not built again."""
+    listing = subprocess.check_output(["git", "ls-files", "--cached", "--others", "--exclude-standard"],
+                                      cwd=ROOT, text=True)
+    names = {Path(name) for name in listing.splitlines() if (ROOT / name).is_file()}
+    for name in names:
+        if not (COPY / name).exists() or not filecmp.cmp(ROOT / name, COPY / name, shallow=False):
+            (COPY / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(ROOT / name, COPY / name)
+    for copied in (COPY / "src").rglob("*"):
+        if copied.is_file() and copied.relative_to(COPY) not in names:
+            copied.unlink()
 
 
 def run(*command: object) -> None:
