@@ -18,4 +18,5 @@ dangerous names would not have been enough.
 
 **What the tests found.** Backups held the whole catalog, Kafka passwords included; nodes now leave the options out. A
 first test helper counted uncommitted messages with `kcat -o stored`, after which the subscription skipped those messages.
-The helper now only asks for the committed offsets.
+The helper now only asks for the committed offsets. Setting a SASL mechanism on every connection drew a warning from
+librdkafka, which showed each healthy reader as failing for its first second.

@@ -121,6 +121,25 @@ def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster:
     assert topic.readers("state") == []
 
 
+def test_messages_that_kafka_deleted_unread_are_logged(shared_cluster: Cluster, broker: Broker) -> None:
+    def complaints() -> list[str]:
+        return [line for node in shared_cluster.nodes for line in node.log.read_text().splitlines()
+                if f"subscription {topic.table}:" in line]
+
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: set(topic.feeds().values()) == {"closed"})
+    assert complaints() == []
+    # The mock keeps 5 MB of a partition.
+    broker.produce(topic.table, 0, (json.dumps(reading(meter, 1, note="x" * 1000)) for meter in range(8000)))
+    topic.subscribe(", readers = 1")
+    eventually(lambda: topic.committed() == 8005)
+    assert "out of range" in eventually(complaints)[0] and 5 < topic.count() < 8005
+
+
 def test_another_node_takes_over_from_a_killed_one(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster[0], broker, partitions=3)
     topic.subscribe(", idle_after = 'never'")
@@ -163,7 +182,8 @@ def test_no_offset_is_committed_before_its_record_is_saved(cluster: Cluster, bro
     ("sasl.mechanism=GSSAPI", "", "sasl.mechanism must be"),
     ("sasl.password=half hidden=", "", "item 3 of CONNECTION"),
     ('sasl.password="hidden', "", "unclosed quote"),
-    ("security.protocol=hidden", "", "security.protocol cannot take"),
+    ("security.protocol=hidden", "", "security.protocol must be"),
+    ("isolation.level=hidden", "", "isolation.level cannot take"),
     ("", ", readers = 0", "readers must be"),
     ("", ", idle_after = '1 month'", "idle_after must be"),
     ("", ", format = 'avro'", 'option "format"'),

@@ -79,9 +79,13 @@ void choose(Properties& properties, const std::string& name,
 Properties connection_of(std::string_view text) {
   Properties properties = parse_properties(text);
   if (properties["bootstrap.servers"].empty()) refuse("CONNECTION needs bootstrap.servers=HOST:PORT");
+  std::string& protocol = properties.try_emplace("security.protocol", "plaintext").first->second;
+  protocol = format::lower(protocol);
+  choose(properties, "security.protocol", {"plaintext", "ssl", "sasl_plaintext", "sasl_ssl"});
   // librdkafka's own defaults are Kerberos, which runs a command; to skip what a topic already holds; and
   // to accept a certificate for any host.
-  choose(properties, "sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"});
+  if (properties.contains("sasl.mechanism") || protocol.starts_with("sasl"))
+    choose(properties, "sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"});
   choose(properties, "auto.offset.reset", {"earliest", "latest"});
   choose(properties, "ssl.endpoint.identification.algorithm", {"https", "none"});
   return properties;
