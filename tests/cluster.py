@@ -14,6 +14,7 @@ import urllib.request
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -100,8 +101,8 @@ def fetch(url: str, body: str | bytes | None = None, headers: dict[str, str] | N
 
 
 class Node:
-    def __init__(self, directory: Path, arguments: Sequence[object]) -> None:
-        self._ports = [Port(), Port(), Port()]
+    def __init__(self, directory: Path, arguments: Sequence[object], port: Port | None = None) -> None:
+        self._ports = [port or Port(), Port(), Port()]
         self.address, self.sql_address, self.http_address = map(str, self._ports)
         self.sql_port, self.http_port = (port.number for port in self._ports[1:])
         self.url = f"http://{self.http_address}"
@@ -178,15 +179,17 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, directory: Path, size: int = 3, arguments: Sequence[object] = ()) -> None:
-        """Starts nothing yet. `arguments` go to every node."""
+    def __init__(self, directory: Path, size: int = 3, arguments: Sequence[object] = (),
+                 ports: Sequence[Port] = ()) -> None:
+        """Starts nothing yet. `arguments` go to every node, and `ports`, if any, are their --listen ports."""
         directory.mkdir(exist_ok=True)
         self.directory = directory
         self._arguments = [*arguments]
         for option, default in {"--threads": 2, "--memory": "1GiB"}.items():
             if option not in arguments:
                 self._arguments += [option, default]
-        self.nodes = [Node(directory / f"node{number}", self._arguments) for number in range(size)]
+        self.nodes = [Node(directory / f"node{number}", self._arguments, port)
+                      for number, port in zip_longest(range(size), ports)]
         for node in self.nodes:
             node.arguments += ["--join", self.addresses]
 

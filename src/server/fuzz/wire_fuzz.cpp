@@ -73,6 +73,7 @@ class Cluster {
     try {
       world_.run(choice % 2 == 0 ? sql_->serve(socket) : http_->serve(socket));
     } catch (const Disconnected&) {
+      return;
     } catch (const Error& error) {
       invariant(error.is(sqlstate::kCancelled), "only a long wait ends a connection with an Error");
     }
