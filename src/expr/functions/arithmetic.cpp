@@ -76,7 +76,7 @@ void add_integer_operators(Registry& registry) {
         [from_quotient](Slot a, Slot b) {
           // A NULL divisor's slot is zero.
           const double quotient = static_cast<double>(b > 0 ? a : 0) / static_cast<double>(b > 0 ? b : 1);
-          return from_quotient(a, b, static_cast<Slot>(quotient));
+          return from_quotient(a, b, static_cast<Slot>(std::min(quotient, 0x1p52)));
         },
         [](double a, double b) { return (b <= 0) || (__builtin_fabs(a) + b >= 0x1p52); });
   };

@@ -27,6 +27,7 @@ Rows match_rows(const Batch& before, const Batch& now) {
     return matches;
   }
   std::vector<Type> types;
+  types.reserve(before.columns.size());
   for (const Column& column : before.columns) types.push_back(column.type);
   expr::GroupTable groups(std::move(types));
   groups.assign(before, matches);

@@ -23,6 +23,7 @@ class Assembler::Grouping {
     const bool has_every_key = std::set(keys_.begin(), keys_.end()).size() == set.def.keys.size();
     if (has_every_key && std::ranges::count(classes_, 1) <= 1) return;
     std::vector<Type> types;
+    types.reserve(keys_.size());
     for (const uint32_t key : keys_) types.push_back(set.def.keys[key].type);
     coarser_.emplace(std::move(types));
   }
@@ -173,6 +174,7 @@ class Assembler::Totals {
 
   static Rows order_of(const Batch& keys) {
     std::vector<SortKey> columns;
+    columns.reserve(keys.columns.size());
     for (uint32_t column = 0; column < keys.columns.size(); ++column) columns.push_back({column});
     return sorted_rows(keys, columns);
   }

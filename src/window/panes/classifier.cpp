@@ -96,6 +96,7 @@ Classifier::Search Classifier::search_for(const Dimension& dimension, uint32_t w
 
 void Classifier::add_string_digits(const Search& search, const Column& values, std::span<uint32_t> sums) {
   std::vector<std::string_view> constants;
+  constants.reserve(search.constants.size());
   for (size_t i = 0; i < search.constants.size(); ++i) constants.push_back(search.constants.string(i));
   const auto digit_of = [&](std::string_view text) {
     return search.digits[place_of<std::string_view>(constants, text)];

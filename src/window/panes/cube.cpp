@@ -31,6 +31,7 @@ class CellEstimator {
     if (!is_new) return known->second;
     Batch keys{.rows = sample_.rows};
     std::vector<Type> types;
+    types.reserve(columns.size());
     for (const uint32_t column : columns)
       types.push_back(keys.columns.emplace_back(sample_.columns[column]).type);
     expr::GroupTable table(std::move(types));

@@ -13,6 +13,7 @@ constexpr size_t kNamesListed = 8;
 template <class List, class Describe>
 std::string listed(const List& list, Describe describe) {
   std::vector<std::string> texts;
+  texts.reserve(list.size());
   for (const auto& element : list) texts.push_back(describe(element));
   return fmt::format("{}", fmt::join(texts, ", "));
 }

@@ -43,6 +43,7 @@ Timestamp PaneSet::needed_from(Timestamp time) const {
 
 std::vector<Type> PaneSetDef::key_types() const {
   std::vector<Type> types;
+  types.reserve(keys.size());
   for (const expr::Expr& key : keys) types.push_back(key.type);
   if (has_class_key()) types.push_back(expr::kInteger);
   return types;

@@ -26,6 +26,7 @@ class Collector {
   // Asks the leaders, for as long as `patience` lasts.
   Task<> ask_leaders(Duration patience) {
     std::vector<PartitionId> partitions;
+    partitions.reserve(wanted_.size());
     for (const auto& [id, position] : wanted_) partitions.push_back(id);
     const auto attempt = [&](Address node, std::vector<PartitionId> some) {
       return ask(std::move(node), std::move(some), {});

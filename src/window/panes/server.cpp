@@ -126,6 +126,7 @@ Task<> PaneServer::serve(std::vector<Waiter> waiters) {
 Task<> PaneServer::scan_for(std::vector<Waiter> waiters, std::vector<partition::View> views,
                             partition::Redirects redirects) {
   std::vector<PullPanes> requests;
+  requests.reserve(waiters.size());
   for (const Waiter& waiter : waiters) requests.push_back(waiter.request);
   try {
     std::vector<PullPanes::Reply> replies = co_await scan_views(context_, std::move(requests), views);

@@ -68,6 +68,7 @@ std::vector<Sharers> by_operands(std::span<const SharedView> views) {
     alike[operands].push_back(view);
   }
   std::vector<Sharers> kinds;
+  kinds.reserve(alike.size());
   for (auto& [operands, kind] : alike) kinds.push_back(std::move(kind));
   std::ranges::sort(kinds, {}, [](const Sharers& kind) { return std::pair(~kind.size(), kind[0]->id()); });
   return kinds;
@@ -93,6 +94,7 @@ std::vector<SharedPaneSet> share(std::span<const SharedView> views) {
   std::vector<Sharers> groups;
   for (const Sharers& kind : by_operands(views)) place(kind, groups);
   std::vector<SharedPaneSet> sets;
+  sets.reserve(groups.size());
   for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
   return sets;
 }

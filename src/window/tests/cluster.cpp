@@ -63,6 +63,7 @@ void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions opti
   world.emplace(seed);
   sim::Machine& laptop = world->add_client();
   std::vector<Address> addresses;
+  addresses.reserve(count);
   for (size_t node = 0; node < count; ++node) addresses.push_back(fmt::format("n{}:1", node));
   catalog = catalog::make_local_service(laptop.runtime(), addresses);
   partition::TableDef def = readings_table();
@@ -139,6 +140,7 @@ void ClusterTest::write(std::span<const Record> some, std::optional<Timestamp> p
 void ClusterTest::feed_for(Duration duration, size_t records_per_second) {
   for (const Duration until = world->elapsed() + duration; world->elapsed() < until; world->run_for(500ms)) {
     std::vector<Record> some;
+    some.reserve(records_per_second / 2);
     for (size_t i = 0; i < records_per_second / 2; ++i) {
       some.push_back(
           random_record(world->random(), world->wall_time() - Duration(world->random().below(8'000'000))));

@@ -105,6 +105,7 @@ Lines lines_of(const Batch& rows) {
 ViewPlan ModelView::plan() const {
   ViewPlan plan{.window = window, .table_columns = static_cast<uint32_t>(readings_table().schema.size())};
   std::vector<Expr> filter;
+  filter.reserve(terms.size());
   for (const Term& term : terms) filter.push_back(term.expr);
   if (!filter.empty()) plan.filter = expr::conjunction(filter);
   for (const std::string& key : keys) {

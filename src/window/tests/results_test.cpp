@@ -63,6 +63,7 @@ TEST_F(Results, PaneSetsThatPullInStepAreRight) {
   feed_for(2s);
   for (int round = 0; round < 3; ++round) {
     std::vector<Record> many;
+    many.reserve(180'000);
     for (int i = 0; i < 180'000; ++i)
       many.push_back(random_record(world->random(), world->wall_time() - i * 40us));
     write(many, {});
@@ -130,6 +131,7 @@ TEST_F(Results, AReadSeesEveryAcknowledgedRecordInEitherDirection) {
 TEST_F(Results, AViewCreatedLaterAnswersForSparseYearsOfHistory) {
   form();
   std::vector<Record> old;
+  old.reserve(300);
   for (int i = 0; i < 300; ++i)
     old.push_back(random_record(world->random(), kStart - (i / 10) * 2000h - i * 1700ms));
   write(old, kStart);
@@ -212,6 +214,7 @@ TEST_F(Results, ALargeWindowComesInSeveralMessages) {
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
   subscribe(0, all_views());
   std::vector<Record> many;
+  many.reserve(20'000);
   for (int64_t meter = 0; meter < 20'000; ++meter) many.push_back({meter, kStart - 5s});
   write(many, kStart);
   expect_finals(view, kStart - 10s);
