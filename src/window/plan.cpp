@@ -6,7 +6,7 @@ void check_format(uint32_t format) {
   if (format != ViewPlan().format) {
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
   }
-  }
+}
 
 void check(const ViewPlan& plan) {
   const Windows windows(plan.window);
