@@ -52,6 +52,17 @@ def test_users_have_only_their_rights_on_both_ports(cluster: Cluster) -> None:
         assert next_with(map(json.loads, response), type="error")["error"]["code"] == "42501"
 
 
+def test_a_password_that_clients_normalise_works_on_both_ports(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("CREATE USER boss SUPERUSER PASSWORD 'b0ss'")
+    # A decomposed letter, a ligature and a no-break space; then what SASLprep rejects, or leaves nothing of.
+    for number, password in enumerate(["a\u0308 \ufb01\u00a0x", "\ufb01\u0007", "\u00ad"]):
+        user = f"user{number}"
+        node.sql(f"CREATE USER {user} PASSWORD '{password}'", user="boss", password="b0ss")
+        assert node.sql("SELECT 1", user=user, password=password) == [(1,)]
+        assert node.http("/v1/sql", "SELECT 1", basic(user, password)).status == 200
+
+
 def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("CREATE USER boss SUPERUSER PASSWORD 'first'")

@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-millrace_layer(catalog USES millrace_partition OpenSSL::Crypto TEST_USES millrace_sim)
+millrace_layer(catalog USES millrace_partition OpenSSL::Crypto idn TEST_USES millrace_sim)

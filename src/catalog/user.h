@@ -11,9 +11,12 @@
 namespace millrace::catalog {
 
 std::string sha256(std::string_view text);
+std::string hmac(std::string_view key, std::string_view text);  // With SHA-256.
 
 // The strings are raw bytes.
 struct Verifier {
+  static constexpr uint32_t kIterations = 4096;  // For new ones. It is PostgreSQL's default.
+
   uint32_t iterations = 0;
   std::string salt;
   std::string stored_key;

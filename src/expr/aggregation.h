@@ -13,7 +13,6 @@ class Aggregation {
 
   size_t size() const { return groups_.size(); }
   const GroupTable& groups() const { return groups_; }
-  const std::vector<Accumulator>& accumulators() const { return accumulators_; }
 
   void add(const Batch& batch, Selection rows = {});
   // Makes the one group that an aggregate without GROUP BY has even if there are no rows.

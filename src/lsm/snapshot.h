@@ -38,8 +38,6 @@ struct ScanSpec {
 // Reads one part of a snapshot, which it keeps alive. Use it on one thread at a time.
 class Cursor {
  public:
-  static constexpr size_t kBatchRowsMax = 8192;
-
   virtual ~Cursor() = default;
 
   // Covers the event time of every row that it returns.

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/hmac.h>
+#include <openssl/crypto.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
@@ -12,25 +12,8 @@
 namespace millrace::server {
 namespace {
 
-constexpr uint32_t kUsualIterations = 4096;
-
-const unsigned char* bytes_of(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-unsigned char* room_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
-
-std::string hmac(std::string_view key, std::string_view message) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes_of(message), message.size(),
-       room_of(digest), nullptr);
-  return digest;
-}
-
-std::string sha256(std::string_view message) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(bytes_of(message), message.size(), room_of(digest));
-  return digest;
-}
+using catalog::hmac;
+using catalog::sha256;
 
 void require_scram(bool well_formed) {
   if (!well_formed) throw Error(sqlstate::kProtocolViolation, "malformed SCRAM message");
@@ -39,7 +22,7 @@ void require_scram(bool well_formed) {
 // A name always gets the same salt from one process, as a real user's would.
 catalog::Verifier decoy_for(std::string_view user) {
   static const std::string kKey = random_bytes(32);
-  return {kUsualIterations, hmac(kKey, user).substr(0, 16), random_bytes(32), random_bytes(32)};
+  return {catalog::Verifier::kIterations, hmac(kKey, user).substr(0, 16), random_bytes(32), random_bytes(32)};
 }
 
 }  // namespace
@@ -128,7 +111,8 @@ std::optional<std::string> ScramExchange::answer_final(std::string_view client_f
 
 std::string random_bytes(size_t count) {
   std::string bytes(count, '\0');
-  invariant(RAND_bytes(room_of(bytes), static_cast<int>(count)) == 1, "the system gives random bytes");
+  invariant(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(count)) == 1,
+            "the system gives random bytes");
   return bytes;
 }
 
