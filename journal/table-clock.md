@@ -27,3 +27,8 @@ traffic.
 judges records. With one node down and another's clock hours behind, the simulation had good records set aside as
 `future` in 1% of seeds. Nodes now report the last agreed time, carried forward on their steady clocks, as a third
 opinion; and while there is none, doubtful records are left unacknowledged rather than judged.
+
+**A second wrong guess: that a report's time is the time.** In the fault run two nodes' reports were held in a cut and
+arrived together, five seconds old. The median fell behind, and progress that lay in the past was refused for good as being
+ahead. A refusal is now final only if every node's clock agrees with it, and a node believes a step back only once it has
+lasted three seconds.

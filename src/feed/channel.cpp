@@ -46,13 +46,21 @@ std::shared_ptr<void> Channel::note_write(uint64_t request, std::span<const int6
 }
 
 Task<> Channel::finish(uint64_t request, Progress progress) {
+  const Future<bool> counts(runtime_);
   accounts_.at(request).progress = progress;
+  accounts_.at(request).counts = counts;
   next_.active = true;
   release_finished();
-  if (accounts_.contains(request)) co_return;  // It is reported when those before it end.
 
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
   const bool stated = progress.kind == Progress::Kind::kStated || progress.kind == Progress::Kind::kNow;
+  if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
+  const Timer timer =
+      stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;
+  if (!co_await counts && stated) {
+    throw Error(sqlstate::kUnavailable,
+                "an earlier request of this feed has rows without an outcome; state the progress again");
+  }
   const Duration patience = stated ? kWaitForStatedProgress : clock_reachable_ ? kWaitForClock : 0ms;
   const Result<> heard = co_await report_soon(stated, patience);
   if (!heard && (stated || !heard.error().is(sqlstate::kUnavailable))) throw Error(heard.error());
@@ -79,6 +87,7 @@ void Channel::release_finished() {
 }
 
 void Channel::release(Account& account) {
+  account.counts->set(!account.overtakes);
   if (account.overtakes) return;
   const Progress& progress = *account.progress;
   if (progress.kind == Progress::Kind::kFromRecords) {

@@ -33,7 +33,9 @@ class Channel {
     bool announced = false;
     // Rows of an earlier request were left unacknowledged while this one ran.
     bool overtakes = false;
-    std::optional<Progress> progress;  // Once finished.
+    // Once finished.
+    std::optional<Progress> progress;
+    std::optional<Future<bool>> counts;
   };
 
   bool named() const { return !feed().empty(); }

@@ -204,7 +204,7 @@ TEST_F(FeedTest, ANodeWritesAroundAOneWayCutToALeader) {
 
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
   Request earlier = client_->begin(table_, "north");
-  write({{1, 200}}, {Progress::Kind::kStated, at(200)});
+  EXPECT_THROW(write({{1, 200}}, {Progress::Kind::kStated, at(200)}), Error);
   EXPECT_EQ(clock().marks.watermark, std::nullopt);
   world_.run(earlier.finish({Progress::Kind::kUnchanged}));
   EXPECT_EQ(clock().marks.watermark, at(200));

@@ -37,11 +37,14 @@ std::optional<ClusterTime> Census::cluster_time(Instant now) const {
   std::ranges::sort(times);
 
   if (times.size() < 2) return std::nullopt;
-  if (times.size() > 2 || times[1] - times[0] <= kAgreement)
-    return ClusterTime{times[(times.size() - 1) / 2]};
-  if (remembered == kEndOfTime) return ClusterTime{times[0], false};
-  // What the nodes remember stands in for a third clock.
-  return ClusterTime{std::clamp(remembered, times[0], times[1])};
+  ClusterTime cluster{times[(times.size() - 1) / 2]};
+  if (times.size() == 2 && times[1] - times[0] > kAgreement) {
+    // What the nodes remember stands in for a third clock.
+    cluster.sure = remembered != kEndOfTime;
+    if (cluster.sure) cluster.time = std::clamp(remembered, times[0], times[1]);
+  }
+  cluster.doubt = times.back() - cluster.time;
+  return cluster;
 }
 
 std::vector<PartitionId> Census::unavailable(Instant now) const {

@@ -9,6 +9,8 @@ namespace millrace::partition {
 
 struct ClusterTime {
   Timestamp time;
+  // How far the latest clock is ahead of it. Reports that were held up on their way make `time` too early.
+  Duration doubt{};
   bool sure = true;
 };
 

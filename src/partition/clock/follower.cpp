@@ -30,6 +30,18 @@ void ClockFollower::stop() {
   changed_.notify();
 }
 
+// A reading that was held up on its way looks like a clock set back, and would make good records `future`. So
+// a step back is believed only when it lasts.
+void ClockFollower::set_time(Timestamp time) {
+  const Instant now = router_.runtime().now();
+  if (sure_time() > time + 1s) {
+    if (!behind_since_) behind_since_ = now;
+    if (now - *behind_since_ < 3s) return;
+  }
+  behind_since_.reset();
+  sure_time_at_start_ = time - (now - started_at_);
+}
+
 Task<> ClockFollower::follow() {
   Runtime& runtime = router_.runtime();
   const auto make_request = [&] {
@@ -46,7 +58,7 @@ Task<> ClockFollower::follow() {
         if (reading->version < reading_.version) break;  // From a deposed leader.
         reading_ = std::move(*reading);
         heard_at_ = runtime.now();
-        if (reading_.now_is_sure) sure_time_at_start_ = reading_.now - (*heard_at_ - started_at_);
+        if (reading_.now_is_sure) set_time(reading_.now);
         changed_.notify();
       }
     } catch (const Error&) {

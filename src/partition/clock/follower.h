@@ -31,6 +31,7 @@ class ClockFollower {
 
  private:
   Task<> follow();
+  void set_time(Timestamp time);
 
   Router& router_;
   TableId table_;
@@ -39,6 +40,7 @@ class ClockFollower {
   Instant started_at_;
   std::optional<Instant> heard_at_;
   std::optional<Timestamp> sure_time_at_start_;
+  std::optional<Instant> behind_since_;
   Signal changed_;
   TaskScope tasks_;
 };

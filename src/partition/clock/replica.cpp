@@ -98,7 +98,8 @@ std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
   const std::optional<ClusterTime> time = term_->census.cluster_time(now);
   if (!time) return std::nullopt;
-  return Moment{now, time->time, table_->options, term_->census.unavailable(now).empty(), time->sure};
+  return Moment{now,        time->time, table_->options, term_->census.unavailable(now).empty(),
+                time->sure, time->doubt};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

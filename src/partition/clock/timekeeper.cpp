@@ -22,12 +22,12 @@ constexpr Duration kPublishingTime = 20s;
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
 
 Timestamp not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
-  if (time > moment.cluster_time + kSkewTolerated) {
-    if (!moment.time_is_sure) throw Error(sqlstate::kUnavailable, "the nodes' clocks disagree");
-    throw Error(sqlstate::kInvalidParameter, "{} is {} s ahead of the cluster's clock", what,
-                (time - moment.cluster_time) / 1s);
-  }
-  return std::min(time, moment.cluster_time);
+  const Duration ahead = std::max(time, moment.cluster_time) - moment.cluster_time;
+  if (ahead <= kSkewTolerated) return time;
+  // If some node's clock allows it, the fault may be the cluster's, and pass.
+  const bool may_pass = ahead <= kSkewTolerated + moment.time_doubt;
+  throw Error(may_pass ? sqlstate::kUnavailable : sqlstate::kInvalidParameter,
+              "{} is {} s ahead of the cluster's clock", what, ahead / 1s);
 }
 
 }  // namespace

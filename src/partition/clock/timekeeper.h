@@ -42,6 +42,7 @@ struct Moment {
   TableOptions options;
   bool partitions_available = true;
   bool time_is_sure = true;
+  Duration time_doubt{};  // See ClusterTime.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only

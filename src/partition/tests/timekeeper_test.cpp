@@ -75,6 +75,15 @@ TEST_F(TimekeeperTest, ProgressIsCappedAtTheClustersClock) {
   EXPECT_THROW(perform(ClockCommand::Seal{at(10'060)}), Error);
 }
 
+TEST_F(TimekeeperTest, ProgressThatOneClockAllowsIsRefusedOnlyForNow) {
+  moment_.time_doubt = 5s;
+  const auto refusal = [](std::string_view code) {
+    return testing::Throws<Error>(testing::Property(&Error::code, std::string(code)));
+  };
+  EXPECT_THAT([&] { state("north", 10'004); }, refusal(sqlstate::kUnavailable));
+  EXPECT_THAT([&] { state("north", 10'060); }, refusal(sqlstate::kInvalidParameter));
+}
+
 TEST_F(TimekeeperTest, DefaultProgressStandsStillWhileAPartitionHasNoMajority) {
   moment_.partitions_available = false;
   send("north", {100, 100, 100, 100, 100});
