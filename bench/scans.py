@@ -17,7 +17,7 @@ HERE = Path(__file__).resolve().parent
 DISTRICTS = """CREATE TABLE districts (district_id int PRIMARY KEY, region text, price numeric(4,2));
     INSERT INTO districts SELECT n, 'region ' || n % 7, 0.20 + n * 0.01 FROM generate_series(0, 59) t(n);"""
 DUCKDB_SETUP = """SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
-    SET threads = 6;"""
+    SET threads = 6; SET default_null_order = 'nulls_last_on_asc_first_on_desc';"""
 DUCKDB_HOUR = "make_timestamp(epoch_us(ts) // 3600000000 * 3600000000)"  # Faster there than date_trunc.
 HEADER = """Millions of the table's rows per CPU-second, then elapsed ms.
 

@@ -31,8 +31,8 @@ every `LIMIT` follows a total order, and a query has at most one window function
 Its first run showed differences only for views, and they were the test's mistake: a provisional window is not
 published until event time is within a slide of its end. Next, about 1 query in 800 overflowed in only one of the
 systems. A template lacked brackets and multiplied extremes, and the systems evaluate different unneeded values, as SQL
-allows. With that mended, seeds 1000 to 1259 gave 115,697 comparisons and no difference; in 35% of them both results
-were empty, which shows less.
+allows. With that mended, seeds 1000 to 1259 and 2000 to 2259 gave 231,394 comparisons and no difference (26,000 of them
+read views). In 36% both results were empty, which shows less.
 
 Tables of 150 rows never reach the paths for runs and many batches, so every tenth seed adds 24,000 rows.
 

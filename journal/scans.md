@@ -24,6 +24,10 @@ A vector prefix sum for delta decoding, and reading fewer unwanted bytes between
 did not hide. What is left is flat: a fifth is the kernel copying from the page cache, one read for each block of 4,096
 rows, and a sixth is unpacking. Mapping the files would save the copy, but turns a read error into a signal.
 
+Records still in memory scan at 9 to 13 ns a row, mostly while unpacking small, scattered chunks. Prefetching the next
+chunk made no clear difference in a pair of runs side by side (scans 104 against 112 ns a record, provisional panes 120
+against 107), and was left out.
+
 The first exact variance for runs set up each run separately and cut values into three digits. It suited a small fleet,
 whose runs are thousands of rows long. With a million meters the runs are short, and it took 25 ns a row. One scale for
 the whole batch and a 128-bit product for each row takes 10 ns there, and is simpler.
