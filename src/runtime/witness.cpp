@@ -36,7 +36,9 @@ Witness::Witness(const Address& node) : file_(path_for(node), O_RDWR | O_CREAT |
     throw Error(sqlstate::kIo, "another node on this machine is also named {}", node);
   }
   if (fallocate(file_.number(), 0, 0, sizeof(Page)) != 0) throw_io_error("allocate", path);
-  void* memory = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, file_.number(), 0);
+  // A mapping keeps its descriptor's lock, and can outlive a killed process while `ps` is looking at it.
+  const Descriptor unlocked(path, O_RDWR | O_NOFOLLOW);
+  void* memory = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED, unlocked.number(), 0);
   if (memory == MAP_FAILED) throw_io_error("map", path);
   page_ = static_cast<Page*>(memory);
 }
