@@ -1,4 +1,5 @@
 install(TARGETS millrace)
+install(FILES ../README.md DESTINATION share/doc/millrace)
 install(DIRECTORY ../docs DESTINATION share/doc/millrace)
 install(FILES alerts.yml DESTINATION share/millrace)
 install(FILES millrace.service DESTINATION /lib/systemd/system)

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from cluster import Cluster, Node
+from cluster import Cluster, Node, eventually
 
 ANN = {"user": "ann", "password": "hers"}
 ROOT = {"user": "root", "password": "his"}
@@ -79,11 +80,32 @@ def test_a_backup_under_writes_has_all_that_was_acknowledged_and_the_same_finals
 
     target = make_cluster()
     target.form()
-    assert "Warning" not in target.run("restore", tmp_path).stdout
+    target.run("restore", tmp_path)
     finals = "SELECT * FROM v WHERE window_status = 'final' ORDER BY window_end"
     restored = target[0].sql(finals)
     assert len(restored) >= 4 and restored == node.sql(finals)[:len(restored)]
     assert target[0].sql("SELECT count(*) FROM t")[0][0] >= 500
+
+
+def test_a_window_that_an_earlier_retention_cut_into_does_not_come_back(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE t (id bigint, ts timestamptz, note text, PRIMARY KEY (id, ts)) "
+             "WITH (event_time = 'ts', partitions = 1)")
+    now = datetime.now(timezone.utc)
+    send(node, "".join(f"{age},{now - timedelta(seconds=age)},\n" for age in range(0, 7200, 10)))
+    node.sql("ALTER TABLE t SET (retention = '1 hour')")
+    eventually(lambda: node.sql("SELECT count(*) FROM t")[0][0] <= 360)
+    node.sql("ALTER TABLE t RESET (retention)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n "
+             "FROM HOP(t, ts, INTERVAL '1 minute', INTERVAL '10 minutes') GROUP BY window_start, window_end")
+    node.sql(f"CALL seal('t', '{now - timedelta(minutes=1)}')")
+    cluster.run("backup", tmp_path)
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path)
+    assert target[0].sql("SELECT DISTINCT n FROM v WHERE window_status = 'final'") == [(60,)]
 
 
 def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> None:

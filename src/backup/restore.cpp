@@ -15,7 +15,6 @@ using partition::TableDef;
 constexpr const char* kFeed = "restore";
 constexpr size_t kPartitionsAtOnce = 8;
 constexpr Duration kWritePatience = 10min;
-constexpr Duration kRetentionPatience = 60s;
 
 struct Target {
   Rpc& rpc;
@@ -61,6 +60,8 @@ class TableRestorer {
     co_await records.finish(
         {saved_.watermark ? Kind::kStated : Kind::kUnchanged, saved_.watermark.value_or(Timestamp())});
     if (saved_.sealing && saved_.watermark) co_await partition::seal(router_, table_->id, *saved_.watermark);
+    // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
+    co_await partition::expire(router_, table_->id, saved_.cutoff);
     co_await restore_options();
 
     feed::Request aside = feeds_.begin(table_, kFeed);
@@ -142,17 +143,6 @@ class TableRestorer {
       } catch (const Error& error) {
         if (!error.is(sqlstate::kChangedMeanwhile)) throw;
       }
-    }
-
-    // Views must not answer for windows that retention had cut into, and they learn of that from the clock.
-    const Instant deadline = runtime_.now() + (original_.options.retention ? kRetentionPatience : 0s);
-    while ((co_await partition::read_clock(router_, table_->id)).marks.cutoff < saved_.cutoff) {
-      if (runtime_.now() >= deadline) {
-        co_return target_.report(fmt::format(
-            "Warning: a shorter retention once cut into table {}, so its oldest windows lack records",
-            original_.name));
-      }
-      co_await sleep(runtime_, 200ms);
     }
   }
 

@@ -57,6 +57,10 @@ Task<> seal(Router& router, TableId table, Timestamp through) {
   co_await await_partitions(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
 }
 
+Task<> expire(Router& router, TableId table, Timestamp before) {
+  co_await command(router, table, ClockCommand::Expire{before});
+}
+
 Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
   const ClockCommand::Restate restate{period, router.runtime().random()};

@@ -24,6 +24,9 @@ Task<> register_view(Router& router, TableId table, Duration window_size);
 // Moves the watermark by hand. On return, every partition that has a majority treats older records as late.
 Task<> seal(Router& router, TableId table, Timestamp through);
 
+// Moves the retention cutoff by hand: older records go, and views stop answering for their windows.
+Task<> expire(Router& router, TableId table, Timestamp before);
+
 // Moves the period's late records into the table, and returns once every partition has done so.
 Task<> restate(Router& router, TableId table, TimeRange period);
 

@@ -83,7 +83,10 @@ struct ClockCommand {
     TimeRange period;
     uint64_t token;  // Tells a retry from a second call.
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, RegisterView, Seal, Restate>;
+  struct Expire {
+    Timestamp before;
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, RegisterView, Seal, Restate, Expire>;
 
   struct Answer {
     ClockReading reading;

@@ -161,6 +161,11 @@ void Timekeeper::apply(const ClockCommand::RegisterView& command, const Moment& 
   record_.window_size_max = std::max(record_.window_size_max, command.window_size);
 }
 
+void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
+  record_.marks.cutoff =
+      std::max(record_.marks.cutoff, not_ahead(command.before, moment, "the retention cutoff"));
+}
+
 void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) {
   raise(record_.marks.watermark, not_ahead(command.through, moment, "the time to seal"));
   record_.marks.sealing = true;

@@ -98,6 +98,7 @@ class Timekeeper {
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
   void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
   void apply(const ClockCommand::RegisterView& command, const Moment& moment);
+  void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
   void apply(const ClockCommand::Restate& command, const Moment& moment);
 
