@@ -80,6 +80,12 @@ class Tree::Impl {
     return contents;
   }
 
+  Snapshot snapshot_with(std::vector<SliceView> slices) {
+    return Snapshot(std::make_shared<Snapshot::State>(Snapshot::State{
+        contents.memory().shape(), contents.latest().position, store.generation(), contents.cutoff(),
+        contents.positions_known_after(), std::move(slices), store.components()}));
+  }
+
   // Gives each row the verdict that it is to have unless its key is in memory.
   void presume(const Offer& offer, Verdict* verdicts) {
     if (flushed_times_version_ != store.version()) {
@@ -242,12 +248,9 @@ void Tree::persist_through(Position position) { impl_->upkeep.persist_through(po
 
 void Tree::drop_before(Timestamp cutoff) { impl_->contents.drop_before(cutoff); }
 
-Snapshot Tree::snapshot() const {
-  Contents& contents = impl_->caught_up();
-  return Snapshot(std::make_shared<Snapshot::State>(Snapshot::State{
-      shape(), position(), impl_->store.generation(), contents.cutoff(), contents.positions_known_after(),
-      contents.memory().views(), impl_->store.components()}));
-}
+Snapshot Tree::snapshot() const { return impl_->snapshot_with(impl_->caught_up().memory().views()); }
+
+Snapshot Tree::disk_snapshot() const { return impl_->snapshot_with({}); }
 
 Stats Tree::stats() const {
   const Components& components = *impl_->store.components();

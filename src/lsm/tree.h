@@ -112,6 +112,8 @@ class Tree {
   void drop_before(Timestamp cutoff);
 
   Snapshot snapshot() const;
+  // Without the rows in memory. It is far cheaper, and is all that Snapshot::find needs.
+  Snapshot disk_snapshot() const;
   Stats stats() const;
   // From a failed check until the next install(). A damaged tree neither flushes nor merges.
   bool damaged() const;

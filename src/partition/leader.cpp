@@ -16,9 +16,9 @@ constexpr size_t kEntryBytesMax = 16 << 20;
 // Moves the rows that `test` selects into a part of their own.
 template <class Test>
 Part split_off(Part& part, Test test) {
+  if (std::ranges::none_of(part.rows, test)) return {};
   Rows selected;
   std::erase_if(part.rows, [&](uint32_t row) { return test(row) && (selected.push_back(row), true); });
-  if (selected.empty()) return {};
   return {part.write, std::move(selected), part.arrived_at};
 }
 
@@ -204,7 +204,7 @@ void Leader::search_later(Part part) {
 Task<> Leader::search_components() {
   while (!unsearched_.empty()) {
     std::vector<Part> parts = std::exchange(unsearched_, {});
-    const lsm::Snapshot snapshot = store_.records().snapshot();
+    const lsm::Snapshot snapshot = store_.records().disk_snapshot();
     // One search for all, so that the longer the queue, the more rows share each block that is read.
     BatchBuilder sought(store_.records().shape().types);
     for (const Part& part : parts) sought.append(part.write->rows, part.rows);

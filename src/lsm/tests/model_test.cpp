@@ -117,7 +117,7 @@ class Trial {
       std::erase_if(rows, [&](uint32_t row) {
         return verdicts[row] != Verdict::kUnknown && check(records[row], verdicts[row], rules);
       });
-      const Snapshot snapshot = tree().snapshot();
+      const Snapshot snapshot = tree().disk_snapshot();
       if (below(4) == 0) world_.run_for(5ms);
       if (!replica_->machine.running()) return;
       const std::vector<Verdict> found = snapshot.find(batch.take(rows));
