@@ -13,6 +13,7 @@ repeat only on the code of their day, since any change reorders events.
 | 1 in 1,000 | A leader whose storage was rebuilt within one term was told that it led while its earlier proposals were outstanding, and stopped on an invariant | It first applies them |
 | 1 in 1,000 | A recovering replica waited for ever for a voter that only its own old log still named | It asks the voters of the best log reported |
 | 1 in 2,000 | A write took 2.0 to 2.2 s after one failure: a sender waited out the same silent node twice, for the clock and then for the partition | The router skips a node known to be silent |
+| 1 in 10,000 | A sender resent through the node where its old request still ran. That one ended unacknowledged, so the new one's stated progress was dropped, though it was reported as recorded | The sender is told to state it again |
 | 1 in 12,000 of the replication simulation | A learner alone had an uncommitted entry. It became the floor for three rebooted voters, and a learner cannot stand | A learner's entries set no floor |
 
 ## Planted bugs
@@ -22,23 +23,23 @@ counting from 0.
 
 | bug | seed | symptom |
 |---|---|---|
-| Acknowledge before the sync | 118 | A query missed a saved record |
-| Commit on one replica | 0 | The same |
-| Never sync the log | 3 | The same |
-| Trust an old disk | 9 | The same |
-| Trust an empty disk | 2 | The same |
-| Vote for a shorter log | 2 | The same |
-| Read without confirming leadership | 64 | The same |
-| Recover from one peer's report | 13 | A record was saved twice |
-| Release the log before the state is stored | 1 | Finals stopped |
-| Never sync a component | 3 | Replicas never returned to work |
-| Count a pane twice | 0 | A window had more than the table |
-| Finalize with a partition missing | 2 | A wrong final |
-| Finalize before the seal is logged | 2 | A wrong final |
-| Keep panes after a restatement | 0 | A wrong restated window |
-| Save a record behind the seal | 0 | A window lacked a saved record |
+| Acknowledge before the sync | 2 | A query missed a saved record |
+| Commit on one replica | 8 | The same |
+| Never sync the log | 5 | The same |
+| Trust an old disk | 17 | The same |
+| Trust an empty disk | 15 | The same |
+| Recover from one peer's report | 15 | The same |
+| Vote for a shorter log | 3 | The same |
+| Read without confirming leadership | 32 | The same |
+| Release the log before the state is stored | 0 | Writes stopped |
+| Never sync a component | 5 | Replicas never returned to work |
+| Count a pane twice | 0 | A wrong final |
+| Finalize with a partition missing | 13 | A wrong final |
+| Finalize before the seal is logged | 38 | A wrong final |
+| Save a record behind the seal | 0 | A wrong final |
+| Keep panes after a restatement | 0 | A window lacked restated records |
 | Skip the search of flushed components | 0 | A saved record came back `late` |
-| Keep uncommitted rows after losing leadership | 4 | An invariant |
+| Keep uncommitted rows after losing leadership | 3 | A query returned a record twice |
 | Skip the finals between a cursor and the newest | 0 | A missing final |
 
 At first, 1,000 seeds did not catch the unconfirmed read. A cut-off leader steps down about 200 ms after its successor
@@ -48,4 +49,6 @@ pauses a leader through the election, wakes it cut off from its followers alone,
 ## What it cannot show
 
 A worker's job runs at one instant, so races between threads are out of its reach. Tables are small, so it says
-nothing of time or memory at scale, and nothing in it runs short of memory.
+nothing of time or memory at scale, and nothing in it runs short of memory. Its event time is minutes behind the
+wall clock, so it does not notice a cluster clock that is a few seconds off. Retention deletes a component in only
+about one seed in 400.

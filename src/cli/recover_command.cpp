@@ -73,6 +73,8 @@ void describe(const Stuck& stuck) {
                                : "all writes that are missing from the survivors' old or empty disks";
   fmt::print("{} waits for {}; {} can carry on.\n  May be lost: {}.\n", stuck.name,
              fmt::join(stuck.gone, " and "), fmt::join(stuck.survivors, " and "), risk);
+  if (stuck.survivors.size() == 1)
+    fmt::print("  Until other nodes join it, new writes will be on one disk only.\n");
 }
 
 Task<int> recover(Client& client, bool accept_loss) {
