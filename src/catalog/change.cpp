@@ -34,6 +34,11 @@ void add_relation(State& state, ByName<Def>& defs, Def def) {
   if (state.has_relation(def.name)) {
     throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", def.name);
   }
+  const std::string aside = def.name + std::string(kAsideSuffix);
+  if (std::is_same_v<Def, partition::TableDef> && state.has_relation(aside)) {
+    throw Error(sqlstate::kDuplicateObject,
+                "relation \"{}\" has the name that the table needs for its records set aside", aside);
+  }
   def.id = state.next_id++;
   put(defs, std::move(def));
 }

@@ -15,7 +15,13 @@ const NodeDef* State::find_node(const Address& address) const {
 }
 
 bool State::has_relation(std::string_view name) const {
-  return tables.contains(name) || reference_tables.contains(name) || views.contains(name);
+  return tables.contains(name) || reference_tables.contains(name) || views.contains(name) ||
+         table_of_aside(name);
+}
+
+partition::TablePtr State::table_of_aside(std::string_view name) const {
+  if (!name.ends_with(kAsideSuffix)) return nullptr;
+  return find(tables, name.substr(0, name.size() - kAsideSuffix.size()));
 }
 
 bool State::is_keeper(const Address& address) const {

@@ -59,6 +59,8 @@ struct SourceDef {
   std::map<std::string, std::string> options;
 };
 
+inline constexpr std::string_view kAsideSuffix = "_aside";
+
 // A definition that has not changed keeps its address from one State to the next, except after a node has
 // been far behind.
 template <class Def>
@@ -97,6 +99,8 @@ struct State {
 
   const NodeDef* find_node(const Address& address) const;
   bool has_relation(std::string_view name) const;
+  // The stream table whose records set aside have this name, if any.
+  partition::TablePtr table_of_aside(std::string_view name) const;
 
   // Whether the node holds, or still holds, a replica of the catalog.
   bool is_keeper(const Address& address) const;

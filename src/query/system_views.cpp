@@ -14,6 +14,7 @@ using partition::ReplicaStatus;
 
 // These views are read most when things are broken, so they don't wait long for anyone.
 constexpr Duration kPatience = 1500ms;
+constexpr Duration kClockPatience = 3s;  // Enough for a failover.
 
 struct ListReplicas {
   static constexpr std::string_view kName = "query.list_replicas";
@@ -103,14 +104,26 @@ Task<Table> replicas(Engine& engine, std::string user) {
   co_return rows;
 }
 
-// What a table's clock answers in time.
 template <class T>
-Task<std::optional<T>> ask_clock(Engine& engine, Task<T> question) {
+Task<> ask_clock(Runtime& runtime, Task<T> question, std::optional<T>& answer) {
   try {
-    co_return co_await within(engine.runtime(), engine.runtime().now() + kPatience, std::move(question));
+    answer = co_await within(runtime, runtime.now() + kClockPatience, std::move(question));
   } catch (const Error&) {
-    co_return std::nullopt;
+    answer.reset();
   }
+}
+
+// What each table's clock answers in time.
+template <class T>
+Task<std::vector<std::optional<T>>> ask_clocks(Engine& engine, std::span<const partition::TablePtr> tables,
+                                               Task<T> (*ask)(partition::Router&, partition::TableId)) {
+  std::vector<std::optional<T>> answers(tables.size());
+  std::vector<Task<>> calls;
+  calls.reserve(tables.size());
+  for (size_t i = 0; i < tables.size(); ++i)
+    calls.push_back(ask_clock(engine.runtime(), ask(engine.router(), tables[i]->id), answers[i]));
+  co_await when_all(engine.runtime(), std::move(calls));
+  co_return answers;
 }
 
 // One copy of each partition: its leader's, or else the fullest.
@@ -136,12 +149,16 @@ ReplicaStatus sum_partitions(const partition::TableDef& table,
 
 Task<Table> tables(Engine& engine, std::string user) {
   const auto found = co_await find_replicas(engine);
+  const std::vector<partition::TablePtr> all = readable_tables(engine, user);
+  std::vector<partition::ClockReading> last_heard(all.size());
+  for (size_t i = 0; i < all.size(); ++i) last_heard[i] = engine.partitions.clock(all[i]->id)->reading();
+  const auto readings = co_await ask_clocks(engine, all, partition::read_clock);
   Table rows;
-  for (const partition::TablePtr& table : readable_tables(engine, user)) {
-    const partition::ClockReading last_heard = engine.partitions.clock(table->id)->reading();
-    const auto reading = co_await ask_clock(engine, partition::read_clock(engine.router(), table->id));
+  rows.reserve(all.size());
+  for (size_t i = 0; i < all.size(); ++i) {
+    const partition::TablePtr& table = all[i];
     const ReplicaStatus total = sum_partitions(*table, found);
-    rows.push_back({expr::text(table->name), time(reading.value_or(last_heard).marks.watermark),
+    rows.push_back({expr::text(table->name), time(readings[i].value_or(last_heard[i]).marks.watermark),
                     number(total.records), number(total.bytes), number(total.components),
                     number(total.merge_backlog_bytes), integer(table->partitions.size()),
                     expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
@@ -151,13 +168,19 @@ Task<Table> tables(Engine& engine, std::string user) {
 }
 
 Task<Table> feeds(Engine& engine, std::string user) {
+  const std::vector<partition::TablePtr> all = readable_tables(engine, user);
+  const auto lists = co_await ask_clocks(engine, all, partition::list_feeds);
   Table rows;
-  for (const partition::TablePtr& table : readable_tables(engine, user)) {
-    const std::vector<partition::FeedStatus> feeds =
-        co_await partition::list_feeds(engine.router(), table->id);
-    for (const partition::FeedStatus& feed : feeds) {
-      rows.push_back({expr::text(table->name), expr::text(feed.feed), expr::text(feed.state),
-                      time(feed.progress), expr::boolean(feed.holds_watermark)});
+  for (size_t i = 0; i < all.size(); ++i) {
+    const Expr table = expr::text(all[i]->name);
+    if (!lists[i]) {
+      rows.push_back(
+          {table, expr::null(expr::kText), expr::text("unavailable"), time({}), expr::null(expr::kBoolean)});
+      continue;
+    }
+    for (const partition::FeedStatus& feed : *lists[i]) {
+      rows.push_back({table, expr::text(feed.feed), expr::text(feed.state), time(feed.progress),
+                      expr::boolean(feed.holds_watermark)});
     }
   }
   co_return rows;

@@ -9,8 +9,6 @@
 namespace millrace::query {
 namespace {
 
-constexpr std::string_view kAsideSuffix = "_aside";
-
 std::vector<std::string> names_of(const Schema& columns) {
   std::vector<std::string> names;
   for (const Field& field : columns) names.push_back(field.name);
@@ -31,7 +29,7 @@ Relation scan(Binder& binder, const partition::TablePtr& table, bool aside, cons
   binder.reads_records = true;
   const Schema columns = aside ? partition::aside_schema(*table) : table->schema;
   Relation relation = named(Plan(TableScan{table, row_range(0, columns.size()), aside}, columns),
-                            table->name + std::string(aside ? kAsideSuffix : ""), alias);
+                            table->name + std::string(aside ? catalog::kAsideSuffix : ""), alias);
   if (aside) return relation;
   mark_key(relation.scope, table->key);
   relation.scope.record_order.push_back(relation.plan.column(table->event_time));
@@ -70,9 +68,7 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     mark_key(rows.scope, table->key);
     return rows;
   }
-  if (!name.ends_with(kAsideSuffix)) return std::nullopt;
-  const auto table =
-      catalog::find(state.tables, std::string_view(name).substr(0, name.size() - kAsideSuffix.size()));
+  const partition::TablePtr table = state.table_of_aside(name);
   return table ? std::optional(scan(binder, table, true, alias)) : std::nullopt;
 }
 

@@ -61,6 +61,9 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
     const std::vector<std::string> parts = strings_of(items_of(*object));
     const std::string name = relation_name(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
     const std::optional<uint32_t> id = relation_id(state, name);
+    if (!id && state.has_relation(name)) {
+      throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", name);
+    }
     if (!id && !drop.missing_ok) throw undefined_relation(name);
     if (!id) {
       session.notice_skipping(undefined_relation(name));

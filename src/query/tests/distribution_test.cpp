@@ -62,6 +62,21 @@ TEST(Distribution, AReadWithoutAMajorityFailsInTenSecondsOrWarns) {
               ElementsAre("up", "down", "down"));
 }
 
+TEST(Distribution, SystemViewsAnswerInTenSecondsWithoutAMajority) {
+  SqlCluster cluster;
+  for (int i = 0; i < 8; ++i) {
+    cluster.sql(fmt::format(
+        "CREATE TABLE t{} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)", i));
+  }
+  cluster.machine(1).pause();
+  cluster.machine(2).pause();
+  for (const std::string rows : {"millrace.tables", "millrace.feeds WHERE state = 'unavailable'"}) {
+    const Duration started = cluster.world.elapsed();
+    EXPECT_THAT(cluster.sql("SELECT count(*) FROM " + rows), ElementsAre("8"));
+    EXPECT_LE(cluster.world.elapsed() - started, 10s);
+  }
+}
+
 TEST(Distribution, AReadOnAnotherNodeSeesWhatWasAcknowledged) {
   SqlCluster cluster(5);
   load(cluster, 1);

@@ -22,6 +22,16 @@ CREATE TABLE t (id int, ts timestamptz, n int, extra jsonb, PRIMARY KEY (id, ts)
 > CREATE TABLE
 CREATE TABLE t (id int);
 > ERROR 42P07: relation "t" already exists
+CREATE TABLE t_aside (id int);
+> ERROR 42P07: relation "t_aside" already exists
+DROP TABLE t_aside;
+> ERROR 42809: "t_aside" is part of its table, and is dropped with it
+INSERT INTO t_aside VALUES (1);
+> ERROR 42809: "t_aside" is not a stream table
+CREATE TABLE u_aside (id int);
+> CREATE TABLE
+CREATE TABLE u (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts');
+> ERROR 42710: relation "u_aside" has the name that the table needs for its records set aside
 CREATE TABLE IF NOT EXISTS t (id int);
 > CREATE TABLE
 > WARNING: relation "t" already exists, skipping
