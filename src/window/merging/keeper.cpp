@@ -123,6 +123,7 @@ void Keeper::forget_positions() {
 Task<Result<Pulled>> Keeper::pull_new(Pull request) {
   request.set = set_;
   request.after = positions_;
+  request.groups = holding_.panes->keys.rows;
   try {
     Pulled pulled = co_await pull(context_, std::move(request));
     missing_ = pulled.missing;

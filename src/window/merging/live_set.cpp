@@ -108,6 +108,7 @@ Task<Instant> LiveSet::step() {
 Task<Instant> LiveSet::stand_by() {
   publisher_.clear();
   keeper_.charge_also(0);
+  if (round_ && round_->refresh) round_.reset();
   const Instant began = now();
   const Timestamp before = keeper_.holding().sealed.end;
   if (!duty_.peers.empty()) co_await copy_from(duty_.peers.front(), true);
@@ -167,7 +168,7 @@ Task<Instant> LiveSet::act() {
   const Timestamp target = target_ = keeper_.sealable(marks.seal());
   bool is_stuck = is_restating;
   if (holding.sealed.end < target && !is_restating) {
-    const bool is_backlog = target - holding.sealed.end > kLiveLagMax;
+    const bool is_backlog = target - holding.sealed.end > (is_warm_ ? kLiveLagMax : kLookBack);
     is_stuck = !co_await keeper_.seal(target, is_backlog ? Priority::kScan : Priority::kPane);
   }
   if (!is_restating) co_await publisher_.publish_finals(holding, marks);

@@ -44,6 +44,7 @@ struct PullPanes {
   partition::ReadLevel level;
   std::map<partition::PartitionId, uint64_t> after;  // The partitions, each with a position.
   Priority priority;
+  uint64_t groups = 0;  // About how many the set has, if that is known.
 };
 
 // The same from any node, which asks the leaders in turn and combines their answers.

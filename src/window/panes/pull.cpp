@@ -124,7 +124,7 @@ Task<Pulled> pull(const Context& context, Pull request) {
   Pulled pulled{.positions = std::move(request.after), .missing = request.left_out};
   pulled.positions.resize(table->partitions.size());
   PullPanes message{table->id, request.set->encoded, request.range, request.live, request.level,
-                    {},        request.priority};
+                    {},        request.priority,     request.groups};
   for (const PartitionId id : partitions_except(*table, request.left_out))
     message.after[id] = pulled.positions[id];
 

@@ -21,6 +21,7 @@ struct Pull {
   std::vector<partition::PartitionId> left_out;
   Priority priority = Priority::kPane;
   Duration patience = 3s;
+  uint64_t groups = 0;  // See PullPanes.
 };
 
 struct Pulled {

@@ -12,8 +12,10 @@ constexpr uint64_t kStepWork = 12 << 20;
 constexpr size_t kStepBytes = size_t{8} << 20;
 constexpr size_t kStepBatches = 512;
 constexpr size_t kPanesMax = 8192;
-// More sets than this get another scan, so that their tables fit the caches and other workers can help.
-constexpr size_t kTakersMax = 16;
+// Sets get another scan once their tables would push each other out of a core's cache, which costs more than
+// decoding again, or are so many that other workers should help.
+constexpr size_t kLaneBytesMax = 512 << 10;
+constexpr size_t kLaneTakersMax = 16;
 constexpr size_t kSampleRows = 4 << 10;
 constexpr uint64_t kCubeRecordsMin = 12 * kSampleRows;
 
@@ -130,13 +132,21 @@ std::vector<Lane> lanes_for(std::span<const PullPanes> requests, std::span<const
     for (const size_t i : cube.served) place(i, lanes[0].cubes.size());
     lanes[0].cubes.push_back(filler_for(cube, std::span(lanes[0].targets).last(cube.served.size())));
   }
-  size_t takers = cubes.size();
+  std::vector<std::pair<size_t, size_t>> by_size;
   for (size_t i = 0; i < requests.size(); ++i) {
-    if (is_placed[i]) continue;
-    if (++takers > kTakersMax) {
+    if (!is_placed[i])
+      by_size.emplace_back(requests[i].groups * sizeof(int64_t) * (recipes[i]->def.states.size() + 3), i);
+  }
+  std::ranges::sort(by_size);
+  size_t takers = cubes.size();
+  size_t lane_bytes = 0;
+  for (const auto [bytes, i] : by_size) {
+    if (takers > 0 && (takers == kLaneTakersMax || lane_bytes + bytes > kLaneBytesMax)) {
       lanes.emplace_back();
-      takers = 1;
+      takers = lane_bytes = 0;
     }
+    ++takers;
+    lane_bytes += bytes;
     place(i, {});
   }
   return lanes;
