@@ -10,12 +10,18 @@ constexpr size_t kOutboxEventsMax = 256;
 constexpr size_t kOutboxRowsMax = 1 << 15;
 constexpr Duration kRetryDelay = 200ms;
 
-std::vector<std::string> waiting_for(const partition::ClockFollower& clock) {
-  if (!clock.in_touch()) return {"table clock"};
+std::vector<std::string> waiting_for(const partition::ClockFollower& clock, const Channel* channel) {
   std::vector<std::string> causes;
-  for (const std::string& feed : clock.reading().holding_feeds) causes.push_back("feed " + feed);
-  for (const partition::PartitionId id : clock.reading().unavailable)
-    causes.push_back(fmt::format("partition {}", id));
+  std::set<partition::PartitionId> partitions;
+  if (clock.in_touch()) {
+    for (const std::string& feed : clock.reading().holding_feeds) causes.push_back("feed " + feed);
+    partitions.insert(clock.reading().unavailable.begin(), clock.reading().unavailable.end());
+  } else {
+    causes.emplace_back("table clock");
+  }
+  if (channel != nullptr)
+    partitions.insert(channel->bulletin().missing().begin(), channel->bulletin().missing().end());
+  for (const partition::PartitionId id : partitions) causes.push_back(fmt::format("partition {}", id));
   return causes;
 }
 
@@ -210,7 +216,7 @@ void Follower::report_progress() {
   try {
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
     progress.watermark = clock->reading().marks.watermark;
-    progress.waiting_for = waiting_for(*clock);
+    progress.waiting_for = waiting_for(*clock, channel_.get());
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) throw;
   }

@@ -8,19 +8,35 @@ namespace millrace::window {
 namespace {
 
 constexpr uint32_t kWindowsWantedMax = 1024;
+// A reader that will take what there is must not spend all its time waiting for the clock.
+constexpr Duration kIncompleteClockPatience = 1500ms;
 constexpr Duration kWatchInterval = 1s;
 constexpr Duration kWatchPatience = 4s;
 constexpr Duration kRestatementPatience = 8s;
 
 }  // namespace
 
-Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table) {
-  try {
-    co_return co_await partition::read_clock(context.router, table);
-  } catch (const Error& error) {
-    if (!error.is(sqlstate::kUnavailable) || context.partitions.clock(table)->reading().version == 0) throw;
+Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table,
+                                                   Duration patience) {
+  const Future<Result<partition::ClockReading>> answer(context.runtime);
+  const auto ask = [&]() -> Task<> {
+    try {
+      answer.set(co_await partition::read_clock(context.router, table));
+    } catch (const Error& error) {
+      answer.set(std::unexpected(error));
+    }
+  };
+  const Timer timer = context.runtime.after(patience, [answer] {
+    answer.set(fail(sqlstate::kUnavailable, "the table's clock cannot be reached"));
+  });
+  TaskScope tasks;
+  tasks.spawn(ask());
+  Result<partition::ClockReading> reading = co_await answer;
+  if (!reading && reading.error().is(sqlstate::kUnavailable)) {
+    const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(table);
+    if (clock->reading().version > 0) co_return clock->reading();
   }
-  co_return context.partitions.clock(table)->reading();
+  co_return or_throw(std::move(reading));
 }
 
 WindowReader::WindowReader(const Context& context, Roster& roster, SharedView view, ReadRequest request)
@@ -40,7 +56,8 @@ void WindowReader::require(Timestamp watermark, uint32_t restated, Timestamp ret
 }
 
 Task<> WindowReader::read_marks() {
-  clock_ = co_await latest_clock_reading(context_, view_->table());
+  clock_ = co_await latest_clock_reading(
+      context_, view_->table(), request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience);
   const partition::Marks& marks = clock_.marks;
   if (marks.seal() < watermark_min_ || restatements_done(marks) < restated_min_) {
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");

@@ -53,7 +53,10 @@ class WindowReader final : public Reading {
 
 inline constexpr std::string_view kRetired = "72000";
 
+inline constexpr Duration kClockPatience = 8s;
+
 // A reading that includes all progress reported before the call, or else the last that this node heard.
-Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table);
+Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table,
+                                                   Duration patience = kClockPatience);
 
 }  // namespace millrace::window

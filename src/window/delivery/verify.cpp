@@ -21,12 +21,15 @@ bool agree(const WindowResult& a, const WindowResult& b) {
 
 Task<Verification> verify(const Context& context, Roster& roster, SharedView view, TimeRange ends,
                           int64_t windows_max) {
+  Recomputation recomputation(context, view, {.descending = true, .each_alone = true});
+  // This fails soonest if a partition has no majority.
+  if (!co_await recomputation.find_records({})) co_return {};
   const partition::Marks marks = (co_await latest_clock_reading(context, view->table())).marks;
   const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
   WindowReader reader(context, roster, view, {view->def, ends, true});
-  Recomputation recomputation(context, view, {.descending = true, .each_alone = true});
+
   std::optional<WindowResult> published = co_await reader.next_with_records();
   std::optional<WindowResult> recomputed;
   Verification verification;

@@ -47,6 +47,16 @@ void Bulletin::stop_revising_before(Timestamp end) {
   provisional_.erase(provisional_.begin(), provisional_.lower_bound(end));
 }
 
+void Bulletin::set_missing(std::vector<partition::PartitionId> missing) {
+  missing_ = std::move(missing);
+  for (auto& [end, edition] : provisional_) {
+    if (missing_.empty() || edition->result.status == Status::kIncomplete) continue;
+    Edition marked = *edition;
+    marked.result.status = marked.basis.status = Status::kIncomplete;
+    edition = std::make_shared<Edition>(std::move(marked));
+  }
+}
+
 void Bulletin::trim(Instant now) {
   while (finals_.size() > 1 &&
          (now - finals_.front().added > kFinalsKeptFor || final_rows_ > kFinalRowsMax)) {
@@ -59,6 +69,7 @@ void Bulletin::trim(Instant now) {
 Seen Bulletin::seen(ViewId view, bool wants_provisional) const {
   Seen seen{view, through_, restated_};
   if (!wants_provisional) return seen;
+  seen.missing = missing_;
   seen.provisional.emplace();
   for (const auto& [end, edition] : provisional_) seen.provisional->emplace(end, edition->basis);
   return seen;
@@ -73,13 +84,16 @@ std::optional<News> Bulletin::news_for(const Seen& seen) const {
   if (seen.provisional) {
     const std::map<Timestamp, Basis>& had = *seen.provisional;
     news.revised_from = revised_from_;
+    news.missing = missing_;
     for (const auto& [end, edition] : provisional_) {
       const auto found = had.find(end);
       if (end > seen.through && (found == had.end() || found->second != edition->basis))
         news.provisional.push_back(edition);
     }
   }
-  if (through_ <= seen.through && restated_ == seen.restated && news.provisional.empty()) return {};
+  if (through_ <= seen.through && restated_ == seen.restated && news.provisional.empty() &&
+      news.missing == seen.missing)
+    return {};
   return news;
 }
 
@@ -90,6 +104,7 @@ void Bulletin::apply(News news, Instant now) {
   advance(news.through);
   stop_revising_before(news.revised_from);
   for (SharedEdition& edition : news.provisional) revise(std::move(edition));
+  set_missing(std::move(news.missing));
 }
 
 }  // namespace millrace::window

@@ -31,6 +31,7 @@ struct Seen {
   Timestamp through;
   uint32_t restated = 0;
   std::optional<std::map<Timestamp, Basis>> provisional;  // By end. Nothing if none are wanted.
+  std::vector<partition::PartitionId> missing;
 };
 
 // What a copy lacks.
@@ -43,6 +44,7 @@ struct News {
   std::vector<SharedEdition> finals;
   std::vector<SharedEdition> provisional;
   Timestamp revised_from = kBeginningOfTime;  // Windows that end before this are no longer revised.
+  std::vector<partition::PartitionId> missing;
 };
 
 // Should the watermark be far behind, only this many of the newest provisional windows are revised.
@@ -54,6 +56,8 @@ class Bulletin {
   Timestamp from() const { return from_; }
   Timestamp through() const { return through_; }
   uint32_t restated() const { return restated_; }
+  // The partitions that the last revision could not reach.
+  const std::vector<partition::PartitionId>& missing() const { return missing_; }
   Timestamp revised_from() const { return revised_from_; }
   // Null if there is none.
   SharedEdition final_after(Timestamp end) const;
@@ -67,7 +71,12 @@ class Bulletin {
   void advance(Timestamp through);
   void revise(SharedEdition edition);
   void stop_revising_before(Timestamp end);
-  void drop_provisional() { provisional_.clear(); }
+  // Any makes every provisional window incomplete, even one of which the merger could get no records.
+  void set_missing(std::vector<partition::PartitionId> missing);
+  void drop_provisional() {
+    provisional_.clear();
+    missing_.clear();
+  }
   // Drops the finals that every follower that keeps up has had, except the newest.
   void trim(Instant now);
 
@@ -87,6 +96,7 @@ class Bulletin {
   uint32_t restated_ = 0;
   std::deque<Final> finals_;
   size_t final_rows_ = 0;
+  std::vector<partition::PartitionId> missing_;
   std::map<Timestamp, SharedEdition> provisional_;  // By end.
 };
 

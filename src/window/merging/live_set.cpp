@@ -231,7 +231,8 @@ Task<> LiveSet::start_round() {
 
 Task<> LiveSet::finish_round() {
   Round round = *std::exchange(round_, std::nullopt);
-  const bool is_whole = round.refresh->pulled && round.refresh->pulled->missing.empty();
+  std::vector<partition::PartitionId> missing;
+  if (round.refresh->pulled) missing = round.refresh->pulled->missing;
   if (round.refresh->pulled && round.asked == refreshes_done_)
     is_heavy_ = round.refresh->pulled->records_read >= kHeavyRecords;
   const Keeper::Outcome outcome = co_await keeper_.absorb(std::move(*round.refresh));
@@ -239,7 +240,7 @@ Task<> LiveSet::finish_round() {
   if (outcome == Keeper::Outcome::kOutdated) co_return;
   refreshed_event_time_ = round.event_time;
   refreshes_done_ = round.asked;
-  is_fresh_ = outcome == Keeper::Outcome::kRefreshed && is_whole;
+  is_fresh_ = outcome == Keeper::Outcome::kRefreshed && missing.empty();
   progressed_.notify();
   if (outcome == Keeper::Outcome::kTooLarge) {
     ++context_.runtime.metrics()["window_open_panes_dropped_total"];
@@ -247,8 +248,7 @@ Task<> LiveSet::finish_round() {
     co_return;
   }
   co_await publisher_.publish_revisions(keeper_.holding(), std::max(round.event_time, watermark()),
-                                        is_whole ? Status::kProvisional : Status::kIncomplete, round.started,
-                                        cadence());
+                                        std::move(missing), round.started, cadence());
 }
 
 Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows request) {

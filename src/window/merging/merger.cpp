@@ -10,7 +10,8 @@ constexpr Duration kLinger = 15s;
 // Results come in bursts, and one answer can carry many.
 constexpr Duration kNewsLinger = 20ms;
 constexpr size_t kPeersAsked = 3;
-constexpr size_t kReplyRowsMax = 1 << 20;
+// The event loop copies each answer, and should not be held for long.
+constexpr size_t kReplyRowsMax = 1 << 17;
 
 size_t rows_in(const News& news) {
   size_t rows = 0;

@@ -137,8 +137,10 @@ std::optional<Instant> Publisher::revisions_due() const {
   return due;
 }
 
-Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round,
+Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time,
+                                    std::vector<partition::PartitionId> missing, Instant round,
                                     Cadence cadence) {
+  const Status status = missing.empty() ? Status::kProvisional : Status::kIncomplete;
   const bool status_changed = std::exchange(last_status_, status) != status;
   std::map<Duration, bool> rounds;  // Those that are due, and whether anything changed.
   for (auto& [spec, views] : followed()) {
@@ -158,6 +160,11 @@ Task<> Publisher::publish_revisions(Holding holding, Timestamp event_time, Statu
       for (const Served& view : some) view.outlet->revised_at = changed ? round : round - period;
       if (changed && rounds.contains(period)) rounds[period] = true;
     }
+  }
+  for (const Served& view : views_) {
+    if (view.outlet->bulletin.missing() == missing) continue;
+    view.outlet->bulletin.set_missing(missing);
+    news_.notify();
   }
   for (const auto& [period, changed] : rounds) {
     next_rounds_[period] = cadence.clock_offset ? cadence.next(round + nearly(period), period)

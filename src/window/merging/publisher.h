@@ -51,8 +51,8 @@ class Publisher {
   std::optional<Instant> revisions_due() const;
   // Publishes those that were due at `round`, of windows that end within a slide of `event_time`. A change of
   // status is always due.
-  Task<> publish_revisions(Holding holding, Timestamp event_time, Status status, Instant round,
-                           Cadence cadence);
+  Task<> publish_revisions(Holding holding, Timestamp event_time, std::vector<partition::PartitionId> missing,
+                           Instant round, Cadence cadence);
   bool is_incomplete() const { return last_status_ == Status::kIncomplete; }
 
   // Forgets all but the outlets.

@@ -69,6 +69,38 @@ TEST_F(Faults, WithoutAMajorityResultsAreIncompleteAndReadsFail) {
   expect_finals(view);
 }
 
+TEST_F(Faults, ALoneSurvivorMarksWindowsIncompleteWhateverItsPart) {
+  form();
+  const TestView& view = create({.window = {1h, 1h}});
+  feed_for(15s);
+  for (size_t survivor = 0; survivor < nodes.size(); ++survivor) {
+    SCOPED_TRACE(survivor);
+    const std::unique_ptr<Subscription> subscription = nodes[survivor].windows->subscribe(all_views());
+    Told subscriber;
+    std::vector<std::string> waiting_for;
+    const auto listen_for = [&](Duration duration) {
+      for (const Duration until = world->elapsed() + duration; world->elapsed() < until;) {
+        for (const EventPtr& event : world->run(subscription->next())) {
+          subscriber.take(*event, 0);
+          if (event->type == Event::Type::kProgress) waiting_for = event->waiting_for;
+        }
+      }
+      return subscriber.windows[kStart + 1h].status;
+    };
+    EXPECT_EQ(listen_for(3s), Status::kProvisional);
+    for (const size_t step : {1, 2}) nodes[(survivor + step) % 3].machine->pause();
+    EXPECT_EQ(listen_for(15s), Status::kIncomplete);
+    EXPECT_THAT(waiting_for, Contains(HasSubstr("partition")));
+    const Duration began = world->elapsed();
+    read(survivor, {.view = view.def, .allow_incomplete = true});
+    EXPECT_LT(world->elapsed() - began, 8s);
+
+    for (const size_t step : {1, 2}) nodes[(survivor + step) % 3].machine->resume();
+    EXPECT_EQ(listen_for(30s), Status::kProvisional);
+    EXPECT_EQ(subscriber.open()[kStart + 1h], view.model.results(records, {})[kStart + 1h]);
+  }
+}
+
 TEST_F(Faults, AReadFailsInTimeOnANodeThatNobodyHears) {
   form();
   const TestView& view = create({.window = {10s, 10s}});
