@@ -19,6 +19,7 @@ constants bound it instead: n constants cut a column into 2n + 2 places, and pla
 covers equalities, lists and thresholds with one mechanism.
 
 It had one wrong answer, found by the `hard` benchmark: in a set with a single class, a view whose filter accepted no class took every group.
+Seed 6 of the random fault test failed for the same reason: it fails again with just that fix taken out, and seeds 1 to 299 pass with it.
 
 Sets first allowed four classes a view. Once scans were shared, one class a view measured the same on `hard` (3,240 against 3,410), and
 is simpler to explain.
@@ -58,6 +59,11 @@ Its filters are unrelated, so most of what remains is aggregation that no other 
 A set first did everything in one sequence, and kept refreshes a second away from seals by timing. After a failover, though, a refresh
 reads every open record, and finals queued behind it. A refresh's pull now runs beside sealing at a lower priority. If a pane is sealed
 meanwhile, the seal has pulled its own records from the same positions, and the refresh's part for it is dropped.
+
+## Incomplete is said of the view, not of each result
+
+With two of three nodes paused, subscribers kept their provisional windows. The standby that took over had no open panes and could pull
+none, so it had no window to revise. A merger now also tells followers which partitions it lacks, and they mark what they hold.
 
 ## The tree
 
