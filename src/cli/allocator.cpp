@@ -9,11 +9,14 @@ extern "C" {
 // costs more than filling them. So use huge pages, keep freed ones, and let all threads share them.
 const char* malloc_conf =
     "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true,"
+    "lg_extent_max_active_fit:64,"  // Lets small requests use the reserve below.
     "tcache_max:262144";  // A batch's columns are larger than the default, and would each take a lock.
 
 // Null under the sanitizers, which have their own allocator.
 [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
                           size_t new_size);
+[[gnu::weak]] void* mallocx(size_t size, int flags);
+[[gnu::weak]] void dallocx(void* memory, int flags);
 }
 
 namespace millrace::cli {
@@ -21,6 +24,28 @@ namespace {
 
 constexpr Duration kCheckInterval = 500ms;
 constexpr const char* kPurgeAllArenas = "arena.4096.purge";
+constexpr size_t kReserveBytesMax = 32 << 20;
+constexpr size_t kPageBytes = 4096;
+constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), which the process's first thread uses.
+
+uint64_t bytes_allocated_by_this_thread() {
+  uint64_t bytes = 0;
+  size_t size = sizeof bytes;
+  mallctl("thread.allocated", &bytes, &size, nullptr, 0);
+  return bytes;
+}
+
+// The allocator takes fresh pages only if no freed ones will do, so this is cheap while the last run is whole.
+void leave_touched_run(size_t bytes) {
+  void* const run = mallocx(bytes, kInLoopArena);
+  if (run == nullptr) return;
+  for (size_t at = 0; at < bytes; at += kPageBytes) static_cast<volatile char*>(run)[at] = 0;
+  dallocx(run, kInLoopArena);
+}
+
+bool is_near_limit(Runtime& runtime, size_t percent) {
+  return resident_bytes() >= runtime.memory().limit_bytes() / 100 * percent;
+}
 
 }  // namespace
 
@@ -34,10 +59,21 @@ void tune_allocator() {
 Task<> keep_within_memory(Runtime& runtime) {
   while (mallctl != nullptr) {
     co_await sleep(runtime, kCheckInterval);
-    if (resident_bytes() < runtime.memory().limit_bytes() / 100 * 85) continue;
+    if (!is_near_limit(runtime, 85)) continue;
     ++runtime.metrics()["memory_purges_total"];
     co_await offload(runtime, Priority::kFlush,
                      [] { mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0); });
+  }
+}
+
+Task<> keep_pages_ready(Runtime& runtime) {
+  const size_t bytes = std::min<size_t>(kReserveBytesMax, runtime.memory().limit_bytes() / 64);
+  while (mallctl != nullptr) {
+    const uint64_t before = bytes_allocated_by_this_thread();
+    co_await sleep(runtime, kCheckInterval);
+    const bool busy = bytes_allocated_by_this_thread() - before >= bytes;
+    if (busy && !is_near_limit(runtime, 75))
+      co_await offload(runtime, Priority::kMerge, [bytes] { leave_touched_run(bytes); });
   }
 }
 

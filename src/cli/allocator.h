@@ -12,4 +12,8 @@ void tune_allocator();
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
 Task<> keep_within_memory(Runtime& runtime);
 
+// The first touch of a huge page can take milliseconds. While the loop is busy, this has a worker touch a
+// reserve of free memory ahead of it.
+Task<> keep_pages_ready(Runtime& runtime);
+
 }  // namespace millrace::cli

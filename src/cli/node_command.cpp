@@ -107,6 +107,7 @@ TlsContext tls_for_users(const Options& options, const std::optional<Authority>&
     spdlog::info("it is empty, and waits for `millrace init` or for a cluster at its --join addresses");
   TaskScope tasks;
   tasks.spawn(keep_within_memory(runtime));
+  tasks.spawn(keep_pages_ready(runtime));
   tasks.spawn(node::keep_gauges(node));
   runtime.on_interrupt([&] { runtime.stop(); });
   runtime.run();
