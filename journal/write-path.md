@@ -33,6 +33,21 @@ reverted. On an 8-core machine naps of 1.5 and 4 ms had changed nothing either, 
 **What did pay** is in [storage](storage.md): followers that keep entries encoded and take the leader's components, slices
 packed as they fill, and an allocator that keeps its pages.
 
+**The allocator, again.** These were measured on a machine with two to four times as many runnable threads as cores, where
+records per CPU-second varied by a fifth between runs. So they are shares of the loop's samples, and no gain in the total is
+claimed.
+
+| cost | before | after | change |
+|---|---|---|---|
+| page faults, 30 to 45 s into a run | over 15% | 0.1% | a worker keeps 32 MiB of free memory touched |
+| the allocator's own code | 9.5 to 11.3% | 6.6 to 6.8% | a thread's cache is swept every 4 MiB, not every 64 KiB |
+| starting searches of the disk | 2.5% | 0.7 to 1.1% | their snapshots leave out the slices |
+
+Six nodes grow by 1.3 GB every 10 s until the first flushes, a minute in, and each fault clears a whole huge page. The reserve
+saves no CPU: it moves those stalls off the loop, to work that is counted as `merge`. Memory after 130 s was 10.0 GB with it
+and 9.8 without. Huge pages for jemalloc's metadata, no padding of large allocations and splitting of any free run, tried
+together, changed neither memory (8.66 GB against 8.68) nor the allocator's share (11.0% against 11.3).
+
 **What is left.** Nearly all of the loop's cost is per request or per entry, and there are 64 partitions on 6 nodes with only
 a handful of distinct replica sets. One Raft group and one slice for all of a table's partitions that share a replica set
 would make entries ten times fatter. It would need groups to split when a partition moves, so it was not tried.

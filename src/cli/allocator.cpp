@@ -9,7 +9,8 @@ extern "C" {
 // costs more than filling them. So use huge pages, keep freed ones, and let all threads share them.
 const char* malloc_conf =
     "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:120000,background_thread:true,"
-    "lg_extent_max_active_fit:64,"  // Lets small requests use the reserve below.
+    "lg_extent_max_active_fit:64,"   // Lets small requests use the reserve below.
+    "tcache_gc_incr_bytes:4194304,"  // Otherwise a thread's cache is emptied between two beats.
     "tcache_max:262144";  // A batch's columns are larger than the default, and would each take a lock.
 
 // Null under the sanitizers, which have their own allocator.
@@ -35,7 +36,8 @@ uint64_t bytes_allocated_by_this_thread() {
   return bytes;
 }
 
-// The allocator takes fresh pages only if no freed ones will do, so this is cheap while the last run is whole.
+// The allocator takes fresh pages only if no freed ones will do, so this is cheap while the last run is
+// whole.
 void leave_touched_run(size_t bytes) {
   void* const run = mallocx(bytes, kInLoopArena);
   if (run == nullptr) return;
