@@ -51,4 +51,4 @@ pauses a leader through the election, wakes it cut off from its followers alone,
 A worker's job runs at one instant, so races between threads are out of its reach. Tables are small, so it says
 nothing of time or memory at scale, and nothing in it runs short of memory. Its event time is minutes behind the
 wall clock, so it does not notice a cluster clock that is a few seconds off. Retention deletes a component in only
-about one seed in 400.
+about one seed in 100.

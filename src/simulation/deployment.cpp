@@ -25,6 +25,8 @@ void Deployment::start(size_t index) {
   options.catalog.replace_after = scenario_.replace_after;
   options.log = {.log_bytes_max = scenario_.log_bytes_max, .segment_bytes = scenario_.log_bytes_max / 4};
   options.trees = lsm::Tuning::tiny();
+  // Otherwise a run's few records are all merged into one component, which retention never passes.
+  if (scenario_.retention) options.trees.settled_rows_min = 32;
   try {
     slot.node = &machine.emplace<node::Node>(machine.runtime(), options);
     slot.clients = &machine.emplace<TaskScope>();
