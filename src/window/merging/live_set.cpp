@@ -224,7 +224,8 @@ Task<> LiveSet::start_round() {
   } catch (const Error& error) {
     spdlog::debug("pane set {} could not be refreshed: {}", set_->name(), error.message());
     round_.reset();
-    refreshed_at_ = now() + kRetryDelay;
+    // A pull can fail without suspending, so a reader that waits must not start the next one at once.
+    unrefreshed_until_ = std::max(unrefreshed_until_, now() + kRetryDelay);
   }
   wake();
 }
