@@ -45,8 +45,14 @@ claimed.
 
 Six nodes grow by 1.3 GB every 10 s until the first flushes, a minute in, and each fault clears a whole huge page. The reserve
 saves no CPU: it moves those stalls off the loop, to work that is counted as `merge`. Memory after 130 s was 10.0 GB with it
-and 9.8 without. Huge pages for jemalloc's metadata, no padding of large allocations and splitting of any free run, tried
-together, changed neither memory (8.66 GB against 8.68) nor the allocator's share (11.0% against 11.3).
+and 9.8 without.
+
+Once the machine was quieter, all three changes were run alternately with the build before them, twice each for 25 s, all of it
+while memory grows. Acknowledgement p99 was 63 and 84 ms against 319 and 262, which still misses the target of 50. Records per
+CPU-second were 539k and 544k against 477k and 524k.
+
+Huge pages for jemalloc's metadata, no padding of large allocations and splitting of any free run, tried together,
+changed neither memory (8.66 GB against 8.68) nor the allocator's share (11.0% against 11.3).
 
 **What is left.** Nearly all of the loop's cost is per request or per entry, and there are 64 partitions on 6 nodes with only
 a handful of distinct replica sets. One Raft group and one slice for all of a table's partitions that share a replica set
