@@ -263,7 +263,9 @@ Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows reques
   const auto is_up_to_date = [&] {
     return is_started_ && holding.restated >= request.restated &&
            std::min(holding.sealed.end, watermark()) >= closed &&
-           clock_->reading().marks.restatements.size() == holding.restated;
+           clock_->reading().marks.restatements.size() == holding.restated &&
+           restatements_done(clock_->reading().marks) ==
+               holding.restated;  // Or its windows would lack their label.
   };
   while (!is_up_to_date()) {
     if (now() < suspended_until_ || !co_await progressed_.wait_until(deadline)) co_return {};
