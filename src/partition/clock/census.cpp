@@ -26,7 +26,7 @@ void Census::hear(const NodeReport& report, Instant now) {
   coalesce(changed);
 }
 
-std::optional<ClusterTime> Census::cluster_time(Instant now) const {
+std::optional<ClusterTime> Census::cluster_time(Instant now, size_t clocks_min) const {
   std::vector<Timestamp> times;
   Timestamp remembered = kEndOfTime;
   for (const auto& [address, node] : nodes_) {
@@ -36,7 +36,7 @@ std::optional<ClusterTime> Census::cluster_time(Instant now) const {
   }
   std::ranges::sort(times);
 
-  if (times.size() < 2) return std::nullopt;
+  if (times.size() < clocks_min) return std::nullopt;
   ClusterTime cluster{times[(times.size() - 1) / 2]};
   if (times.size() == 2 && times[1] - times[0] > kAgreement) {
     // What the nodes remember stands in for a third clock.

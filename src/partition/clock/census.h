@@ -21,9 +21,9 @@ class Census {
 
   void hear(const NodeReport& report, Instant now);
 
-  // The lower median of the nodes' clocks, so that one wrong clock cannot put it ahead. Empty until two have
-  // reported.
-  std::optional<ClusterTime> cluster_time(Instant now) const;
+  // The lower median of the nodes' clocks, so that one wrong clock cannot put it ahead. Empty until
+  // `clocks_min` have reported.
+  std::optional<ClusterTime> cluster_time(Instant now, size_t clocks_min = 2) const;
   std::vector<PartitionId> unavailable(Instant now) const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
