@@ -14,7 +14,14 @@ repeat only on the code of their day, since any change reorders events.
 | 1 in 1,000 | A recovering replica waited for ever for a voter that only its own old log still named | It asks the voters of the best log reported |
 | 1 in 2,000 | A write took 2.0 to 2.2 s after one failure: a sender waited out the same silent node twice, for the clock and then for the partition | The router skips a node known to be silent |
 | 1 in 10,000 | A sender resent through the node where its old request still ran. That one ended unacknowledged, so the new one's stated progress was dropped, though it was reported as recorded | The sender is told to state it again |
+| Once | A subscriber that resumed after a restatement got restated windows labelled `final`, from a merger that had not yet heard that it was done | A merger answers only once it has |
 | 1 in 12,000 of the replication simulation | A learner alone had an uncommitted entry. It became the floor for three rebooted voters, and a learner cannot stand | A learner's entries set no floor |
+
+## Seeds run
+
+30,000 seeds from 2,000,000 passed on commit 1698e40, in 8 minutes on 10 cores. Before that, 44,000 from 1,000,000
+passed on 4dd5bc2; the mislabelled restatement above was found by another seed afterwards, so bugs that rare may
+remain. A run of 100,000 on one commit has not been made. An earlier 600 passed under ASan and UBSan.
 
 ## Planted bugs
 
