@@ -20,3 +20,20 @@ clock was killed with `kill -9` after 165 s and restarted 30 s later. One run:
 
 So it was right, and missed the speed and failover targets by a wide margin. The design's estimate of 170 ns a record
 came from bare loops over warm arrays. What it left out is the subject of [the write path](write-path.md).
+
+## Against the first release
+
+Commit `b1554f8` and the baseline, timed alternately on an idle 32-core machine with `millrace bench grid --seconds 80`:
+
+| | baseline | `b1554f8` |
+|---|---|---|
+| Records per CPU-second | 530k, 638k, 587k | 810k, 830k, 783k |
+| Acknowledgement p99, ms | 636, 100, 109 | 44, 42, 52 |
+| Loop, ns a record | 873 to 1,057 | 657 to 712 |
+| Windows | 358 to 501 | 203 to 214 |
+| Log | 110 to 123 | 40 to 45 |
+| Scans | 26 to 28 | 136 to 139 |
+| Largest node, GB | 2.4 | 1.8 |
+
+That is 1.38 times between the medians, and little more than half of the 1.5M aimed at. Scans got five times dearer, probably
+because the analyst reads recent rows and slices are now packed; that was not isolated.

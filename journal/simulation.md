@@ -59,3 +59,7 @@ A worker's job runs at one instant, so races between threads are out of its reac
 nothing of time or memory at scale, and nothing in it runs short of memory. Its event time is minutes behind the
 wall clock, so it does not notice a cluster clock that is a few seconds off. Retention deletes a component in only
 about one seed in 100.
+
+**A check that had been loosened.** When partial cuts joined the mild faults, the 2 s bound on writes was switched off for the
+rest of any seed that had one, which also excused later kills and pauses. It now holds throughout, and a write that overlaps a
+partial cut has a bound of its own, 4 s.

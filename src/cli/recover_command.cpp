@@ -99,10 +99,7 @@ Task<int> recover(Client& client, bool accept_loss) {
   }
   const std::vector<Stuck> left = co_await find_stuck(client, kResumeWait);
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
-  if (left.empty()) {
-    fmt::print("All {} groups have resumed.\n", stuck.size());
-    fmt::print("Until their missing replicas are replaced, what they acknowledge may be on one disk only.\n");
-  }
+  if (left.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
   co_return left.empty() ? 0 : 1;
 }
 

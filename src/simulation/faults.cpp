@@ -120,11 +120,12 @@ void Faults::strike(size_t node) {
   };
   if (stage_.healed || (mild && !std::ranges::all_of(stage_.sound_since, is_rested))) return;
   const Fault& fault = stage_.random.pick(mild ? kMild : kWild);
-  stage_.has_had_partial_cut |=
+  const bool cuts_partly =
       fault.begin == &Faults::deafen || fault.begin == &Faults::mute || fault.begin == &Faults::cut_one_link;
   spdlog::warn("fault {} aimed at n{}", fault.name, node);
   ++stage_.counters[fmt::format("fault_{}", fault.name)];
   (this->*fault.begin)(node);
+  if (cuts_partly && !endings_.empty()) stage_.partial_cut_ends_at = endings_.rbegin()->first;
   stage_.nodes.note_ended_processes();
 }
 

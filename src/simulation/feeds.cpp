@@ -131,8 +131,10 @@ Task<> Feeds::send_request(size_t index, uint64_t run, feed::Client& client, par
     const bool sender_is_sound =
         !via || stage_.sound_since[*via].value_or(Duration::max()) < sent_at - kWriteDelayMax;
     const Duration took = stage_.world.elapsed() - sent_at;
-    const bool is_timed = stage_.scenario.mild && !stage_.has_had_partial_cut && sender_is_sound;
-    require(!is_timed || took <= kWriteDelayMax, "a write took {} ms", took / 1ms);
+    const bool is_timed = stage_.scenario.mild && sender_is_sound;
+    // A partial cut takes longer to notice than a silent node, and then needs a detour.
+    const Duration delay_max = sent_at < stage_.partial_cut_ends_at ? 2 * kWriteDelayMax : kWriteDelayMax;
+    require(!is_timed || took <= delay_max, "a write took {} ms", took / 1ms);
   });
   if (unanswered.size() < readings.size()) stage_.on_cue(Stage::Cue::kAcknowledged);
   if (feed.run == run) feed.unanswered = unanswered;
