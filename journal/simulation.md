@@ -63,3 +63,5 @@ about one seed in 100.
 **A check that had been loosened.** When partial cuts joined the mild faults, the 2 s bound on writes was switched off for the
 rest of any seed that had one, which also excused later kills and pauses. It now holds throughout, and a write that overlaps a
 partial cut has a bound of its own, 4 s.
+
+On commit `985d9ba`, with that bound restored, seeds 8,000,000 to 8,099,999 all passed, in eight minutes on 32 cores.
