@@ -5,7 +5,7 @@
 
 namespace millrace::backup {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 // Written last, so a directory without it is no backup.
 inline constexpr const char* kManifestPath = "manifest";
 

@@ -220,7 +220,7 @@ Task<> restore_users(const Target& target, const catalog::State& original) {
 Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_subscriptions) {
   const std::optional<Bytes> document = read_document(rpc.runtime().disk(), kManifestPath, kFormatVersion);
   if (!document) throw Error(sqlstate::kInvalidParameter, "the directory holds no finished backup");
-  const auto manifest = from_bytes<Manifest>(*document);
+  const auto manifest = from_stored<Manifest>(*document);
   const catalog::State& original = manifest.catalog;
 
   const Target target{rpc, std::move(seeds), report};

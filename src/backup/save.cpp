@@ -93,7 +93,7 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
     report(fmt::format("Table {}: {} records, and {} set aside", name, saved.rows(&SavedPartition::records),
                        saved.rows(&SavedPartition::aside)));
   }
-  write_document(disk, kManifestPath, kFormatVersion, to_bytes(manifest).view());
+  write_document(disk, kManifestPath, kFormatVersion, to_stored(manifest).view());
   report(fmt::format("Saved {} tables, {} views and {} users",
                      state.tables.size() + state.reference_tables.size(), state.views.size(),
                      state.users.size()));

@@ -3,7 +3,7 @@
 // Numbers are little-endian at their own width; strings and containers have a 32-bit count first; a plain
 // struct is its fields in order. Any other class takes part by defining
 //   void encode(Buffer&) const;  and  static T decode(Reader&);
-// Nothing is tagged, so changing a stored struct means a new format version for its file.
+// Nothing is tagged. A struct that is stored goes through to_stored(), and gains fields only after a Since.
 #pragma once
 
 #include <boost/pfr/core.hpp>
@@ -17,11 +17,23 @@
 
 namespace millrace {
 
+// Numbers the sets of fields that stored structs have had. It rises with each release that adds one.
+inline constexpr uint32_t kLayout = 2;
+
+// A field that takes no bytes. Those after it came with layout `kFirst`, and keep their defaults when an
+// older layout is read.
+template <uint32_t kFirst>
+struct Since {
+  static constexpr uint32_t kFirstLayout = kFirst;
+  auto operator<=>(const Since&) const = default;
+};
+
 // A position in encoded bytes. Reading past their end throws.
 class Reader {
  public:
-  explicit Reader(Bytes bytes) : bytes_(std::move(bytes)) {}
+  explicit Reader(Bytes bytes, uint32_t layout = kLayout) : bytes_(std::move(bytes)), layout_(layout) {}
 
+  uint32_t layout() const { return layout_; }
   size_t remaining() const { return bytes_.size() - offset_; }
 
   std::string_view view(size_t size) {
@@ -45,6 +57,7 @@ class Reader {
 
  private:
   Bytes bytes_;
+  uint32_t layout_;
   size_t offset_ = 0;
 };
 
@@ -161,7 +174,11 @@ T decode(Reader& in) {
   } else {
     T value{};
     if constexpr (!std::is_empty_v<T>) {
-      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) { field = decode<Field>(in); });
+      bool present = true;
+      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
+        if constexpr (requires { Field::kFirstLayout; }) present = in.layout() >= Field::kFirstLayout;
+        if (present) field = decode<Field>(in);
+      });
     }
     return value;
   }
@@ -177,6 +194,38 @@ Bytes to_bytes(const T& value) {
 template <class T>
 T from_bytes(Bytes bytes) {
   Reader in(std::move(bytes));
+  return decode<T>(in);
+}
+
+// Precedes the number of the layout. Layout 1 has neither, and nothing in it begins like this.
+inline constexpr std::string_view kLayoutMark = "\xffMILLR\xff\x7f";
+
+// As to_bytes(), for what a later release may have to read.
+template <class T>
+Bytes to_stored(const T& value) {
+  Buffer out;
+  out.append(kLayoutMark);
+  out.put(kLayout);
+  encode(out, value);
+  return out.share();
+}
+
+// Throws kUnsupported if a later release stored it.
+inline Reader stored_reader(Bytes bytes) {
+  if (!bytes.view().starts_with(kLayoutMark)) return Reader(std::move(bytes), 1);
+  Reader in(std::move(bytes));
+  in.view(kLayoutMark.size());
+  const auto layout = in.get<uint32_t>();
+  if (layout > kLayout) {
+    throw Error(sqlstate::kUnsupported, "stored data has layout {}, but this release reads only up to {}",
+                layout, kLayout);
+  }
+  return Reader(in.bytes(in.remaining()), layout);
+}
+
+template <class T>
+T from_stored(Bytes bytes) {
+  Reader in = stored_reader(std::move(bytes));
   return decode<T>(in);
 }
 

@@ -5,7 +5,7 @@
 namespace millrace::catalog {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kRecentBytesMax = size_t{2} << 20;
 constexpr Duration kSaveDelay = 500ms;
 
@@ -20,7 +20,7 @@ Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)
     : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
   try {
     if (const auto document = recover_document(runtime.disk(), kPath, kFormatVersion)) {
-      newest_ = std::make_shared<State>(from_bytes<State>(*document));
+      newest_ = std::make_shared<State>(from_stored<State>(*document));
     }
   } catch (const Error& error) {
     if (!error.is(sqlstate::kDamaged)) throw;
@@ -53,7 +53,7 @@ bool Copy::absorb(const Update& update) {
   }
   if (update.after > newest_->version) return false;
   for (size_t next = newest_->version - update.after; next < update.changes.size(); ++next) {
-    Result<State> state = changed(*newest_, from_bytes<Change>(update.changes[next]));
+    Result<State> state = changed(*newest_, from_stored<Change>(update.changes[next]));
     if (!state) return false;
     advance(std::make_shared<State>(std::move(*state)), update.changes[next]);
   }
@@ -87,7 +87,7 @@ Task<> Copy::keep_saved() {
 Task<bool> Copy::save(StatePtr state) {
   try {
     co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state] {
-      write_document(disk, kPath, kFormatVersion, to_bytes(*state).view());
+      write_document(disk, kPath, kFormatVersion, to_stored(*state).view());
     });
     co_return true;
   } catch (const Error& error) {

@@ -39,7 +39,7 @@ void Keeper::erase(consensus::Host& groups) {
 
 Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
   const Result<Bytes> outcome =
-      co_await group_.propose(to_bytes(Command(std::pair(proposal.id, to_bytes(proposal.change)))));
+      co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
   if (outcome) co_return from_bytes<std::optional<Error>>(*outcome);
   if (outcome.error().is(sqlstate::kUnavailable)) co_return std::unexpected(outcome.error());
   co_return outcome.error();
@@ -48,7 +48,7 @@ Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
 Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
   applied_.notify();
   // What is decoded shares these bytes for as long as the state lives.
-  const auto decoded = from_bytes<Command>(Bytes::copy_of(command.view()));
+  const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
   if (const auto* proposal = std::get_if<1>(&decoded))
     return to_bytes(apply_once(proposal->first, proposal->second));
   const StatePtr& whole = std::get<StatePtr>(decoded);
@@ -60,7 +60,7 @@ std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
   for (const auto& [earlier, outcome] : stored_.outcomes) {
     if (earlier == id) return outcome;
   }
-  Result<State> next = changed(*stored_.state, from_bytes<Change>(change));
+  Result<State> next = changed(*stored_.state, from_stored<Change>(change));
   if (next) {
     stored_.state = std::make_shared<State>(std::move(*next));
     copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});
@@ -71,7 +71,7 @@ std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
 }
 
 void Keeper::load(Bytes saved) {
-  stored_ = from_bytes<Stored>(std::move(saved));
+  stored_ = from_stored<Stored>(std::move(saved));
   if (stored_.state) copy_.advance(stored_.state);
 }
 
@@ -84,7 +84,7 @@ Task<> Keeper::lead() {
   // A leader's log is behind its copy in a new cluster, and after `recover` has accepted a loss. If it is
   // because a newer leader exists, this proposal cannot commit.
   while (!is_current()) {
-    if (!co_await group_.propose(to_bytes(Command(copy_.newest())))) co_await sleep(rpc_.runtime(), 100ms);
+    if (!co_await group_.propose(to_stored(Command(copy_.newest())))) co_await sleep(rpc_.runtime(), 100ms);
   }
   for (uint64_t sent = copy_.newest()->version;;) {
     while (sent == copy_.newest()->version) co_await applied_.wait();

@@ -35,7 +35,7 @@ class Keeper : private consensus::SmallMachine {
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
-  Bytes save() const override { return to_bytes(stored_); }
+  Bytes save() const override { return to_stored(stored_); }
   void load(Bytes saved) override;
   void on_leading(bool leading) override;
 

@@ -5,7 +5,7 @@
 namespace millrace::consensus {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // Saving this soon after a change keeps replay short, and lets the shared log go without pressure.
 constexpr Duration kSaveDelay = 10s;

@@ -56,7 +56,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   struct FrameHeader {
     std::array<char, 3> protocol = {'M', 'R', 'C'};
-    char version = '2';
+    char version = '3';
     uint32_t size = 0;
     uint32_t checksum = 0;
   };

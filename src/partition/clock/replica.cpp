@@ -84,7 +84,7 @@ Task<> ClockReplica::keep_time() {
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
     if (record != committed_) {
       if (moves) ++record.version;
-      if (!co_await group_->propose(to_bytes(record))) continue;
+      if (!co_await group_->propose(to_stored(record))) continue;
     }
     term.rounds_ended = round;
     progress_.notify();

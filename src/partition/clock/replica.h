@@ -32,8 +32,8 @@ class ClockReplica : private consensus::SmallMachine {
   };
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
-  Bytes save() const override { return to_bytes(committed_); }
-  void load(Bytes saved) override { committed_ = from_bytes<ClockRecord>(std::move(saved)); }
+  Bytes save() const override { return to_stored(committed_); }
+  void load(Bytes saved) override { committed_ = from_stored<ClockRecord>(std::move(saved)); }
   void on_leading(bool leading) override;
 
   Task<> keep_time();
