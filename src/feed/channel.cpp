@@ -1,10 +1,13 @@
 #include "feed/channel.h"
 
+#include <algorithm>
+
 namespace millrace::feed {
 namespace {
 
 using partition::FeedReport;
 using partition::ReportFeed;
+using partition::ReportReceipt;
 
 constexpr Duration kReportPeriod = 250ms;
 // A named feed that the clock has heard open this recently need not be announced again before a write.
@@ -13,6 +16,12 @@ constexpr Duration kWaitForClock = 1500ms;
 constexpr Duration kWaitForStatedProgress = 4s;
 // Progress that is still undelivered after this is left for the feed's next request to supersede.
 constexpr Duration kDeliveryPatience = 30s;
+
+Result<> verdict_on(std::optional<Timestamp> stated, const Result<ReportReceipt>& receipt) {
+  if (!receipt) return std::unexpected(receipt.error());
+  if (stated && receipt->refusals.contains(*stated)) return std::unexpected(receipt->refusals.at(*stated));
+  return {};
+}
 
 }  // namespace
 
@@ -33,22 +42,39 @@ uint64_t Channel::begin() {
 
 Task<> Channel::announce(uint64_t request) {
   if (accounts_.at(request).announced) co_return;
-  const Result<> heard = co_await report_soon(false, clock_reachable_ ? kWaitForClock : 0ms);
-  if (!heard && !heard.error().is(sqlstate::kUnavailable)) throw Error(heard.error());
+  const Future<Result<>> heard(runtime_);
+  add_waiter({heard});
+  const Result<> verdict = co_await report_soon(heard, clock_reachable_ ? kWaitForClock : 0ms);
+  if (!verdict && !verdict.error().is(sqlstate::kUnavailable)) throw Error(verdict.error());
   accounts_.at(request).announced = true;
 }
 
-std::shared_ptr<void> Channel::note_write(uint64_t request, std::span<const int64_t> event_times) {
-  accounts_.at(request).times.add(event_times);
+std::shared_ptr<void> Channel::note_write() {
   next_.active = true;
   ++writes_;
   return {this, [](Channel* channel) { --channel->writes_; }};
 }
 
+// A record from the future says only that a clock is wrong. Late and expired ones count although they are set
+// aside: they can close no window that takes records, and without them a few wrong clocks would be the median
+// of a feed that replays its past.
+void Channel::note_outcomes(uint64_t request, std::span<const int64_t> event_times,
+                            std::span<const Outcome> outcomes) {
+  partition::TimeSample& sample = accounts_.at(request).times;
+  if (std::ranges::count(outcomes, Outcome::kFuture) == 0) return sample.add(event_times);
+  std::vector<int64_t> credible;
+  for (size_t row = 0; row < outcomes.size(); ++row) {
+    if (outcomes[row] != Outcome::kFuture) credible.push_back(event_times[row]);
+  }
+  sample.add(credible);
+}
+
 Task<> Channel::finish(uint64_t request, Progress progress) {
   const Future<bool> counts(runtime_);
+  const Future<Result<>> heard(runtime_);
   accounts_.at(request).progress = progress;
   accounts_.at(request).counts = counts;
+  accounts_.at(request).heard = heard;
   next_.active = true;
   release_finished();
 
@@ -62,8 +88,8 @@ Task<> Channel::finish(uint64_t request, Progress progress) {
                 "an earlier request of this feed has rows without an outcome; state the progress again");
   }
   const Duration patience = stated ? kWaitForStatedProgress : clock_reachable_ ? kWaitForClock : 0ms;
-  const Result<> heard = co_await report_soon(stated, patience);
-  if (!heard && (stated || !heard.error().is(sqlstate::kUnavailable))) throw Error(heard.error());
+  const Result<> verdict = co_await report_soon(heard, patience);
+  if (!verdict && (stated || !verdict.error().is(sqlstate::kUnavailable))) throw Error(verdict.error());
 }
 
 void Channel::abandon(uint64_t request) {
@@ -88,23 +114,29 @@ void Channel::release_finished() {
 
 void Channel::release(Account& account) {
   account.counts->set(!account.overtakes);
-  if (account.overtakes) return;
+  if (account.overtakes) {
+    account.heard->set({});
+    return;
+  }
   const Progress& progress = *account.progress;
+  const bool is_stated = progress.kind == Progress::Kind::kStated;
+  add_waiter({*account.heard, is_stated ? std::optional(progress.time) : std::nullopt});
   if (progress.kind == Progress::Kind::kFromRecords) {
     next_.times.add(account.times);
     return;
   }
   if (!account.times.empty()) next_.event_time = std::max(next_.event_time, {account.times.median()});
-  if (progress.kind == Progress::Kind::kStated) next_.stated = std::max(next_.stated, {progress.time});
+  if (is_stated) next_.stated.insert(progress.time);
   if (progress.kind == Progress::Kind::kNow) caught_up_at_ = std::max(caught_up_at_, {account.began_at});
 }
 
-Task<Result<>> Channel::report_soon(bool durable, Duration patience) {
-  const Future<Result<>> heard(runtime_);
-  std::erase_if(waiters_, [](const Future<Result<>>& waiter) { return waiter.ready(); });
-  waiters_.push_back(heard);
+void Channel::add_waiter(Waiter waiter) {
+  std::erase_if(waiters_, [](const Waiter& other) { return other.heard.ready(); });
+  waiters_.push_back(std::move(waiter));
+}
+
+Task<Result<>> Channel::report_soon(Future<Result<>> heard, Duration patience) {
   urgent_ = true;
-  durable_ |= durable;
   wanted_.notify();
   wake();
   const Timer timer = runtime_.after(patience, [heard] {
@@ -125,32 +157,30 @@ Task<> Channel::keep_reporting() {
   while (urgent_ || uncommitted || !accounts_.empty() || next_.active) {
     if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
     urgent_ = false;
-    bool durable = std::exchange(durable_, false);
-    const std::vector<Future<Result<>>> waiters = std::exchange(waiters_, {});
+    const std::vector<Waiter> waiters = std::exchange(waiters_, {});
     FeedReport report = std::exchange(next_, {.feed = feed(), .sender = next_.sender});
     report.active |= writes_ > 0;
     report.times.shrink();
     if (report.times.empty() && uncommitted && waiters.empty()) {
       report.times = std::exchange(uncommitted, std::nullopt)->times;
-      report.repeats = durable = true;
+      report.repeats = true;
     }
-    durable |= report.stated || caught_up_at_;
+    const bool durable = report.repeats || !report.stated.empty() || caught_up_at_;
 
-    const Result<bool> committed =
+    const Result<ReportReceipt> receipt =
         co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
-    if (committed && report.opens) opened_at_ = runtime_.now();
-    if (!committed || *committed) {
+    if (receipt && report.opens) opened_at_ = runtime_.now();
+    if (!receipt || receipt->committed) {
       uncommitted.reset();
     } else if (!report.times.empty()) {
       uncommitted = std::move(report);
     }
-    for (const Future<Result<>>& waiter : waiters) {
-      waiter.set(committed ? Result<>() : std::unexpected(committed.error()));
-    }
+    for (const Waiter& waiter : waiters) waiter.heard.set(verdict_on(waiter.stated, receipt));
   }
 }
 
-Task<Result<bool>> Channel::deliver(FeedReport report, std::optional<Instant> caught_up_at, bool durable) {
+Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<Instant> caught_up_at,
+                                             bool durable) {
   const auto make_request = [&] {
     if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
     report.running.clear();
@@ -159,9 +189,9 @@ Task<Result<bool>> Channel::deliver(FeedReport report, std::optional<Instant> ca
   };
   try {
     for (const Instant deadline = runtime_.now() + kDeliveryPatience; runtime_.now() < deadline;) {
-      const std::optional<bool> committed = co_await ask_clock(router_, table_, kWaitForClock, make_request);
-      clock_reachable_ = committed.has_value();
-      if (committed) co_return *committed;
+      std::optional<ReportReceipt> receipt = co_await ask_clock(router_, table_, kWaitForClock, make_request);
+      clock_reachable_ = receipt.has_value();
+      if (receipt) co_return std::move(*receipt);
     }
     co_return std::unexpected(unreachable(*router_.table(table_), std::array{partition::kClock}));
   } catch (const Error& error) {

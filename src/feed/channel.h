@@ -21,7 +21,10 @@ class Channel {
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
   // Keeps the feed from being taken for silent while the result lives.
-  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request, std::span<const int64_t> event_times);
+  [[nodiscard]] std::shared_ptr<void> note_write();
+  // Takes a write's records as evidence of how far the feed has come.
+  void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
+                     std::span<const Outcome> outcomes);
   Task<> finish(uint64_t request, Progress progress);
   // Ends a request that has rows without an outcome.
   void abandon(uint64_t request);
@@ -36,15 +39,24 @@ class Channel {
     // Once finished.
     std::optional<Progress> progress;
     std::optional<Future<bool>> counts;
+    std::optional<Future<Result<>>> heard;
+  };
+
+  // Who waits for a report. A refusal of stated progress goes only to those who stated it.
+  struct Waiter {
+    Future<Result<>> heard;
+    std::optional<Timestamp> stated;
   };
 
   bool named() const { return !feed().empty(); }
   void release_finished();
   void release(Account& account);
-  // Sends the next report now, and returns what became of it.
-  Task<Result<>> report_soon(bool durable, Duration patience);
+  void add_waiter(Waiter waiter);
+  // Sends the next report now, and returns what a waiter hears.
+  Task<Result<>> report_soon(Future<Result<>> heard, Duration patience);
   Task<> keep_reporting();
-  Task<Result<bool>> deliver(partition::FeedReport report, std::optional<Instant> caught_up_at, bool durable);
+  Task<Result<partition::ReportReceipt>> deliver(partition::FeedReport report,
+                                                 std::optional<Instant> caught_up_at, bool durable);
   void wake();
 
   partition::Router& router_;
@@ -58,8 +70,7 @@ class Channel {
   partition::FeedReport next_;
   std::optional<Instant> caught_up_at_;
   bool urgent_ = false;
-  bool durable_ = false;
-  std::vector<Future<Result<>>> waiters_;
+  std::vector<Waiter> waiters_;
 
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;

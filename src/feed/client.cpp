@@ -72,8 +72,8 @@ Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, D
 Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
-  const std::shared_ptr<void> writing = channel->note_write(
-      number_, aside_as ? std::span<const int64_t>() : rows.columns[table_->event_time].as<int64_t>());
+  const std::shared_ptr<void> writing = channel->note_write();
+  const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   ++writes_unfinished_;
   co_await channel->announce(number_);
   std::vector<Outcome> outcomes = co_await deliver(
@@ -81,6 +81,7 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
       aside_as ? Route::kDirect : Route::kCheapest);
   --writes_unfinished_;
   tally_.add(outcomes);
+  if (!aside_as) channel->note_outcomes(number_, event_times.as<int64_t>(), outcomes);
   co_return outcomes;
 }
 

@@ -214,6 +214,55 @@ TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
   EXPECT_EQ(clock().marks.watermark, at(200));
 }
 
+TEST_F(FeedTest, RecordsFromTheFutureMoveNoProgress) {
+  const Timestamp before = at(100) - table_->options.lateness;
+  for (const std::string feed : {"", "north"}) {
+    const auto send = [&](const std::vector<Reading>& readings, Progress progress = {}) {
+      Request request = client_->begin(table_, feed);
+      world_.run(request.write(batch_of(*table_, readings), 4s));
+      world_.run(request.finish(progress));
+      world_.run_for(2s);
+    };
+    send(all_meters(100));
+    send(all_meters(90'000));
+    send(all_meters(90'000), {Progress::Kind::kUnchanged});
+    for (int64_t meter = 0; meter < 5; ++meter) send({{meter, 90'000}});
+    std::vector<Reading> mixed = all_meters(90'000);
+    mixed[50].second = 100;
+    send(mixed);
+    EXPECT_EQ(clock().marks.watermark, before);
+    EXPECT_EQ(clock().event_time, at(100));
+  }
+}
+
+TEST_F(FeedTest, AFewWrongClocksDoNotMoveAFeedThatReplaysItsPast) {
+  world_.run(partition::seal(*router_, 1, at(100)));
+  std::vector<Reading> readings = all_meters(10);
+  for (int64_t meter = 0; meter < 10; ++meter) readings[meter].second = 3'000;
+  write(readings, {});
+  EXPECT_EQ(clock().marks.watermark, at(100));
+}
+
+TEST_F(FeedTest, BadProgressFailsOnlyTheRequestThatStatedIt) {
+  std::map<std::string, std::string> errors;
+  const auto send = [&](std::string client, Progress progress) -> Task<> {
+    Request request = client_->begin(table_, "");
+    try {
+      co_await request.finish(progress);
+    } catch (const Error& error) {
+      errors[client] = error.code();
+    }
+  };
+  std::vector<Task<>> sends;
+  sends.push_back(send("plain", {}));
+  sends.push_back(send("ahead", {Progress::Kind::kStated, at(9'000)}));
+  sends.push_back(send("right", {Progress::Kind::kStated, at(50)}));
+  sends.push_back(send("another", {}));
+  world_.run(when_all(router_->runtime(), std::move(sends)));
+  EXPECT_THAT(errors, ElementsAre(testing::Pair("ahead", sqlstate::kInvalidParameter)));
+  EXPECT_EQ(clock().marks.watermark, at(50));
+}
+
 TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
   world_.run(partition::seal(*router_, 1, at(100)));
   EXPECT_THAT(write({{1, 10, 1}, {1, 10, 2}, {2, 20}, {3, 60}}), Each(kLate));

@@ -1,6 +1,9 @@
 // Requests to a table clock's leader.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
 #include "partition/router.h"
@@ -23,8 +26,17 @@ struct FeedReport {
   // `times` was in an earlier report, so only a leader that has heard no times of the feed should use it.
   bool repeats = false;
   std::optional<Timestamp> event_time;  // The median, of requests whose progress does not follow from it.
-  std::optional<Timestamp> stated;
+  // Each request's is judged alone, since the requests may be those of different clients.
+  std::set<Timestamp> stated;
   std::optional<Duration> caught_up_ago;
+};
+
+// Stated progress that the clock did not take. The rest of the report counts.
+using Refusals = std::map<Timestamp, Error>;
+
+struct ReportReceipt {
+  bool committed = false;
+  Refusals refusals;
 };
 
 // What a node has to say of itself.
@@ -46,7 +58,7 @@ struct FromLeader {
 
 struct ReportFeed {
   static constexpr std::string_view kName = "clock.report";
-  using Reply = FromLeader<bool>;  // Whether the report is committed.
+  using Reply = FromLeader<ReportReceipt>;
 
   TableId table;
   FeedReport report;

@@ -134,13 +134,13 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
   const FeedReport& report = request.report;
-  term->timekeeper.hear(report, *now);
+  Refusals refusals = term->timekeeper.hear(report, *now);
   if (!std::exchange(term->has_news, true)) news_.notify();
 
   // A sender starts writing on this answer, so the next leader must know to wait for it.
   const bool durable = request.durable || (report.opens && !committed_.is_open(report.feed));
   if (durable && !co_await commit_soon(term)) co_return redirect<ReportFeed::Reply>();
-  co_return ReportFeed::Reply{durable};
+  co_return ReportFeed::Reply{ReportReceipt{durable, std::move(refusals)}};
 }
 
 Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {

@@ -21,12 +21,12 @@ constexpr Duration kPublishingTime = 20s;
 // An empty time is before every other, so std::max never moves back and std::min waits for a first word.
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
 
-Timestamp not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
+Result<Timestamp> not_ahead(Timestamp time, const Moment& moment, std::string_view what) {
   const Duration ahead = std::max(time, moment.cluster_time) - moment.cluster_time;
   if (ahead <= kSkewTolerated) return time;
   // If some node's clock allows it, the fault may be the cluster's, and pass.
   const bool may_pass = ahead <= kSkewTolerated + moment.time_doubt;
-  throw Error(may_pass ? sqlstate::kUnavailable : sqlstate::kInvalidParameter,
+  return fail(may_pass ? sqlstate::kUnavailable : sqlstate::kInvalidParameter,
               "{} is {} s ahead of the cluster's clock", what, ahead / 1s);
 }
 
@@ -55,14 +55,14 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
       delivered_at_(now),
       cutoff_moved_at_(now) {}
 
-void Timekeeper::hear(const FeedReport& report, const Moment& moment) {
+Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   if (report.feed.empty()) {
     if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
     note_holds(report, moment);
   } else if (const auto known = record_.feeds.find(report.feed);
              !report.opens && known != record_.feeds.end()) {
     const FeedState state = known->second.state;
-    if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return;
+    if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
   }
   ClockRecord::Feed& feed = report.feed.empty() ? *record_.unnamed : open(report.feed);
   Activity& activity = activity_[report.feed];
@@ -83,7 +83,15 @@ void Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     raise(feed.progress, arrival - moment.options.lateness);
     raise(record_.event_time, arrival);
   }
-  if (report.stated) raise(feed.progress, not_ahead(*report.stated, moment, "the stated progress"));
+  Refusals refusals;
+  for (const Timestamp stated : report.stated) {
+    if (const Result<Timestamp> allowed = not_ahead(stated, moment, "the stated progress")) {
+      raise(feed.progress, stated);
+    } else {
+      refusals.emplace(stated, allowed.error());
+    }
+  }
+  return refusals;
 }
 
 ClockRecord::Feed& Timekeeper::open(const std::string& name) {
@@ -163,11 +171,11 @@ void Timekeeper::apply(const ClockCommand::RegisterView& command, const Moment& 
 
 void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
   record_.marks.cutoff =
-      std::max(record_.marks.cutoff, not_ahead(command.before, moment, "the retention cutoff"));
+      std::max(record_.marks.cutoff, or_throw(not_ahead(command.before, moment, "the retention cutoff")));
 }
 
 void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) {
-  raise(record_.marks.watermark, not_ahead(command.through, moment, "the time to seal"));
+  raise(record_.marks.watermark, or_throw(not_ahead(command.through, moment, "the time to seal")));
   record_.marks.sealing = true;
 }
 

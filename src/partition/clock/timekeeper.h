@@ -56,8 +56,8 @@ class Timekeeper {
 
   const ClockRecord& record() const { return record_; }
 
-  // Both throw Error on a request that is refused.
-  void hear(const FeedReport& report, const Moment& moment);
+  // Both throw Error on a request that is refused whole.
+  Refusals hear(const FeedReport& report, const Moment& moment);
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
   // Derives the watermark and the cutoff from all that has been heard.

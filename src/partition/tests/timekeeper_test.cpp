@@ -18,8 +18,9 @@ class TimekeeperTest : public testing::Test {
   }
   void hear(FeedReport report) {
     report.opens = report.active = true;
-    keeper_.hear(report, moment_);
+    const Refusals refusals = keeper_.hear(report, moment_);
     keeper_.advance(moment_);
+    if (!refusals.empty()) throw Error(refusals.begin()->second);
   }
   void send(const std::string& feed, std::vector<int64_t> seconds) {
     for (int64_t& time : seconds) time = micros(at(time));
@@ -28,7 +29,7 @@ class TimekeeperTest : public testing::Test {
     report.times.shrink();
     hear(report);
   }
-  void state(const std::string& feed, int64_t seconds) { hear({.feed = feed, .stated = at(seconds)}); }
+  void state(const std::string& feed, int64_t seconds) { hear({.feed = feed, .stated = {at(seconds)}}); }
   void perform(const ClockCommand::Action& action) { keeper_.perform(action, moment_); }
   const Marks& marks() const { return keeper_.record().marks; }
 
