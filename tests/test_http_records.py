@@ -57,6 +57,7 @@ def test_an_invalid_row_stops_the_request_and_the_mended_file_can_be_sent_whole(
     reply = meters.post("\n".join([*lines, f"7,{at(0)},much"]), "text/csv", feed="north")
     assert (reply.status, reply.json()["error"]["code"]) == (400, "22P02")
     assert 'line 102, column "kw"' in reply.json()["error"]["message"]
+    assert "unacknowledged" not in reply.json(), "rows that were not read cannot be listed"
     assert meters.watermark() is None
     assert meters.post("\n".join([*lines, f"7,{at(0)},2"]), "text/csv", feed="north").status == 200
     assert meters.count() == 101

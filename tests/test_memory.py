@@ -11,7 +11,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from cluster import Cluster, Node
+from cluster import Cluster, Node, eventually
 
 LIMIT_BYTES = 256 << 20
 SECONDS = 4
@@ -42,7 +42,7 @@ def bodies(sender: int, rows: int, note: bytes = b"ok") -> Iterator[bytes]:
 
 
 def post_for_a_while(node: Node, requests: Iterable[bytes], query: str = "") -> int:
-    """Returns how many succeeded. A node may refuse some, but only with 503."""
+    """Returns how many succeeded. A node may refuse some, but only with a status that says to try again."""
     connection = http.client.HTTPConnection(node.http_address, timeout=120)
     end = time.monotonic() + SECONDS
     done = 0
@@ -50,8 +50,8 @@ def post_for_a_while(node: Node, requests: Iterable[bytes], query: str = "") -> 
         connection.request("POST", f"/v1/tables/t/records?{query}", body)
         response = connection.getresponse()
         reply = response.read()
-        assert response.status in (200, 207, 503), reply[-300:]
-        done += response.status != 503
+        assert response.status in (200, 207, 429, 503), reply[-300:]
+        done += response.status < 300
     connection.close()
     return done
 
@@ -89,6 +89,21 @@ def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 400, b"x" * 100_000)))
     assert sum(side_by_side(20, lambda _: post_for_a_while(small[0], itertools.repeat(body)))) > 0
     assert_within_limit(small)
+
+
+def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> None:
+    body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 20_000)))
+    head = b"POST /v1/tables/t/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999999\r\n\r\n"
+    with socket.create_connection(("127.0.0.1", small[0].http_port)) as slow, ThreadPoolExecutor(1) as pool:
+        slow.sendall(head + body[:100])
+        eventually(lambda: small[0].metric('millrace_client_input_bytes{of="compression_windows"}') > 0)
+        waiting = pool.submit(small[0].http, "/v1/tables/t/records", body)
+        for at in itertools.takewhile(lambda _: not waiting.done(), itertools.count(100)):
+            slow.sendall(body[at:at + 1])
+            time.sleep(0.2)
+    reply = waiting.result()
+    assert (reply.status, "Retry-After" in reply.headers) == (429, True)
+    assert "unacknowledged" not in reply.json()
 
 
 def test_bodies_of_invalid_rows(small: Cluster) -> None:

@@ -117,9 +117,12 @@ class RecordsCall {
                 [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
-    std::optional<Error> error = co_await failure_of(load());
-    co_await upload_.drain();
-    if (!error) error = co_await failure_of(finish(progress));
+    if (const std::optional<Error> error = co_await failure_of(load())) {
+      co_await failure_of(upload_.drain());
+      co_return co_await refuse_rest(*error);
+    }
+    body_accounted_for_ = true;
+    std::optional<Error> error = co_await failure_of(finish(progress));
 
     Response response = error ? response_for(*error) : Response{};
     const feed::Tally& tally = upload_.tally();
@@ -139,7 +142,7 @@ class RecordsCall {
   Task<> load() {
     while (true) {
       std::optional<format::Records> records = co_await stream_.next();
-      if (!records) co_return;
+      if (!records) co_return co_await upload_.drain();
       reply_due_ = call_.services.runtime.now() + kReplyTime;
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
@@ -163,6 +166,14 @@ class RecordsCall {
                 "every row has its outcome, but the progress is not recorded yet; state it again");
   }
 
+  // A 503 tells the sender to repeat only the rows that it lists, and unread rows cannot be listed.
+  Task<> refuse_rest(Error error) {
+    Response response = response_for(error);
+    if (response.status != 503) return reply(std::move(response), std::move(error));
+    response.status = 429;
+    return respond_with(call_.connection, std::move(error), std::move(response));
+  }
+
   Task<> reply(Response response, std::optional<Error> error) {
     BodyWriter body(call_.connection, std::move(response));
     Buffer& out = body.out();
@@ -171,9 +182,12 @@ class RecordsCall {
     co_await unsaved_.write(body, false, [&](uint64_t row, Outcome outcome) {
       out.append(fmt::format(R"({{"row":{},"reason":"{}"}})", row, partition::name_of(outcome)));
     });
-    out.append(R"(],"unacknowledged":[)");
-    co_await unsaved_.write(body, true, [&](uint64_t row, Outcome) { format::print_integer(out, row); });
     out.append("]");
+    if (body_accounted_for_) {
+      out.append(R"(,"unacknowledged":[)");
+      co_await unsaved_.write(body, true, [&](uint64_t row, Outcome) { format::print_integer(out, row); });
+      out.append("]");
+    }
     if (!causes_.empty()) write_causes(out);
     if (error) out.append(",\"error\":" + to_json(*error));
     out.append("}\n");
@@ -191,6 +205,7 @@ class RecordsCall {
 
   const Call& call_;
   bool expects_aside_;
+  bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
   Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
