@@ -35,7 +35,8 @@ struct Peers::Envelope {
   uint64_t from_run = 0;
   // An answer meant for an earlier process must not reach its successor, which may have a different disk.
   uint64_t to_run = 0;
-  bool unheard = false;  // The sender has long heard nothing from the receiver.
+  bool watching = false;  // The sender expects heartbeats.
+  bool unheard = false;   // And has long had none.
   std::vector<std::pair<GroupId, Message>> messages;
 };
 
@@ -74,6 +75,7 @@ void Peers::send_envelope(const Address& to, Peer& peer) {
   Envelope envelope{{std::exchange(peer.queued_bytes, 0) + kOverheadBytes},
                     run_,
                     peer.run,
+                    peer.watched,
                     peer.silent,
                     std::move(peer.queue)};
   rpc_.send(to, envelope);
@@ -97,8 +99,11 @@ void Peers::receive(const Address& from, Envelope envelope) {
     peer.queue.clear();
     listener_.on_event(from, Event::kRestarted);
   }
+  // Two nodes may disagree on whether they share a group, and then only one of them sends heartbeats unasked.
+  const bool owes_heartbeat =
+      envelope.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
   // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
-  if (envelope.to_run != run_ || !was_heard) send_envelope(from, peer);
+  if (envelope.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
   if (new_run || !was_heard) listener_.on_event(from, Event::kFound);
   if (envelope.to_run != run_ && envelope.to_run != 0) return;
   for (auto& [group, message] : envelope.messages) listener_.on_message(from, group, std::move(message));
@@ -118,8 +123,9 @@ void Peers::tick() {
   const Duration stall = std::max(now - std::exchange(ticked_at_, now) - 2 * kTickInterval, Duration::zero());
   for (auto& [address, peer] : peers_) {
     peer.heard_at = std::min(peer.heard_at + stall, now);
-    peer.silent = now - peer.heard_at > kSilenceMax;
-    if (peer.silent) lose(address);
+    const bool quiet = now - peer.heard_at > kSilenceMax;
+    peer.silent = quiet && peer.watched;
+    if (quiet) lose(address);
     if (now - peer.sent_at >= kHeartbeatInterval && peer.watched) send_envelope(address, peer);
   }
   if (now - swept_at_ < kSweepInterval) return;

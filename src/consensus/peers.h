@@ -34,7 +34,7 @@ class Peers {
   struct Peer {
     uint64_t run = 0;  // Names the peer's process. Zero until it has spoken.
     bool heard = true;
-    bool silent = false;   // For so long that it is lost, rather than for a broken link.
+    bool silent = false;   // Though watched, and for so long that it is lost.
     bool watched = false;  // Since the last sweep.
     Instant heard_at;
     Instant sent_at;

@@ -1,0 +1,69 @@
+#include "consensus/peers.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace millrace::consensus {
+namespace {
+
+struct SlowCall {
+  static constexpr std::string_view kName = "test.slow_call";
+  using Reply = bool;
+};
+
+class Node {
+ public:
+  Node(Runtime& runtime, Address other) : other_(std::move(other)), rpc_(runtime) { tasks_.spawn(tick()); }
+
+  Task<Result<bool>> call_slowly() { return rpc_.call(other_, SlowCall{}, 1min); }
+  bool hears_other() { return peers_.hears(other_); }
+
+  bool watches = false;
+
+ private:
+  Task<> tick() {
+    for (;;) {
+      co_await sleep(rpc_.runtime(), Peers::kTickInterval);
+      if (watches) peers_.hears(other_);
+      peers_.tick();
+    }
+  }
+
+  Address other_;
+  Rpc rpc_;
+  Peers peers_{rpc_, {[](const Address&, GroupId, const Message&) {}, [](const Address&, Peers::Event) {}}};
+  std::shared_ptr<void> serving_ = rpc_.serve<SlowCall>([this](Caller, SlowCall) -> Task<bool> {
+    co_await sleep(rpc_.runtime(), 25s);
+    co_return true;
+  });
+  TaskScope tasks_;
+};
+
+class PeersTest : public testing::Test {
+ protected:
+  Node& start(const Address& self, const Address& other) {
+    sim::Machine& machine = world.add_node(self);
+    return machine.emplace<Node>(machine.runtime(), other);
+  }
+
+  sim::World world;
+  Node& a = start("a:1", "b:1");
+  Node& b = start("b:1", "a:1");
+};
+
+TEST_F(PeersTest, ANodeThatSharesNoGroupWithItsWatcherIsHeardAndItsCallsSucceed) {
+  a.watches = true;
+  EXPECT_TRUE(world.run(b.call_slowly()));
+  EXPECT_TRUE(a.hears_other());
+}
+
+TEST_F(PeersTest, ANodeThatStopsWatchingIsNotToldThatItIsUnheard) {
+  a.watches = true;
+  world.run_for(2s);
+  a.watches = false;
+  EXPECT_TRUE(world.run(a.call_slowly()));
+}
+
+}  // namespace
+}  // namespace millrace::consensus
