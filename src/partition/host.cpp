@@ -12,7 +12,8 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       scheduler_(scheduler),
       courier_(router.rpc()),
       pacer_(router.runtime()),
-      totals_(router.runtime().metrics()) {
+      totals_(router.runtime().metrics()),
+      sweeper_(groups) {
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>([this](const Caller& caller, WriteRows request) {
     pacer_.hear(caller.address, request.rows.rows);
@@ -54,21 +55,19 @@ void Host::update(TablePtr table) {
   if (hosted && hosted->table() == table) return;
   if (!hosted)
     hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, pacer_, totals_, table);
-  hosted->update(std::move(table));
+  hosted->update(table);
+  sweeper_.sweep(table->id);
 }
 
 void Host::drop(TableId table) {
   if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
+  sweeper_.sweep(table);
 }
 
 void Host::drop_strays() {
-  Disk& disk = router_.runtime().disk();
+  sweeper_.start();
   for (const consensus::GroupId id : groups_.groups()) {
-    if (id.table == 0 || groups_.find(id) != nullptr) continue;
-    // The files go first, so that a crash in between leaves the group to be found again.
-    for (const std::string& path : paths_of(id.table, id.index)) disk.remove(path);
-    if (disk.exists(directory_of(id.table))) disk.sync_directory(directory_of(id.table));
-    groups_.drop(id);
+    if (id.table != 0 && groups_.find(id) == nullptr) groups_.drop(id);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "partition/outcome_totals.h"
 #include "partition/pacer.h"
 #include "partition/protocol.h"
+#include "partition/sweeper.h"
 
 namespace millrace::partition {
 
@@ -64,6 +65,7 @@ class Host {
   lsm::Courier courier_;
   Pacer pacer_;
   OutcomeTotals totals_;
+  Sweeper sweeper_;
   std::map<TableId, std::shared_ptr<HostedTable>> tables_;
   std::vector<std::shared_ptr<void>> handlers_;
 };

@@ -17,7 +17,7 @@ consensus::GroupOptions group_options(const Relocation& moved, uint64_t created_
   return {others, placed->second};
 }
 
-std::string directory_of(TableId table) { return fmt::format("tables/{}", table); }
+std::string directory_of(TableId table) { return fmt::format("{}/{}", kTablesDirectory, table); }
 
 std::vector<std::string> paths_of(TableId table, PartitionId partition) {
   if (partition == kClock) return {directory_of(table) + "/clock"};

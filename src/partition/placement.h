@@ -11,6 +11,8 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
 // For a group that was founded at catalog version `created_at`.
 consensus::GroupOptions group_options(const Relocation& moved, uint64_t created_at, const Address& self);
 
+inline constexpr const char* kTablesDirectory = "tables";
+
 std::string directory_of(TableId table);
 // For a partition, the directories of its records and of those set aside. For the clock, its one file.
 std::vector<std::string> paths_of(TableId table, PartitionId partition);

@@ -94,6 +94,25 @@ TEST(CatalogTest, ATableDroppedWhileANodeIsDownLeavesNothingOnIt) {
     EXPECT_FALSE(path.starts_with("tables")) << path;
 }
 
+TEST(CatalogTest, ATableDroppedWhileTheDiskFailsLeavesNothingOnceItWorks) {
+  for (const bool restarts : {false, true}) {
+    SimulatedCluster cluster(3);
+    ASSERT_TRUE(cluster.found());
+    ASSERT_TRUE(cluster.change(0, cluster.table("t", 4)));
+    cluster.write(0, "t", 0, 200'000);
+    cluster.world.run_for(2min);
+    cluster.machine(2).disk_faults.unwritable_prefix = "tables/";
+    ASSERT_TRUE(cluster.change(0, catalog::DropTable{"t"}));
+    cluster.world.run_for(5s);
+    ASSERT_TRUE(cluster.machine(2).running());
+    ASSERT_FALSE(cluster.machine(2).volume().list("tables/1").empty());
+    if (restarts) cluster.restart(2);
+    cluster.machine(2).disk_faults.unwritable_prefix.reset();
+    cluster.world.run_for(5s);
+    EXPECT_TRUE(cluster.machine(2).volume().list("tables/1").empty());
+  }
+}
+
 TEST(CatalogTest, ANodeOfAnEarlierClusterAtTheSameAddressesIsIgnored) {
   SimulatedCluster cluster(4);
   ASSERT_TRUE(cluster.found());

@@ -1,5 +1,7 @@
 #include "partition/clock/replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "partition/placement.h"
@@ -42,8 +44,12 @@ void ClockReplica::destroy() {
   on_leading(false);
   group_.reset();
   groups_.drop(group_id(table_->id, kClock));
-  runtime_.disk().remove(paths_of(table_->id, kClock).front());
-  runtime_.disk().sync_directory(directory_of(table_->id));
+  try {
+    runtime_.disk().remove(paths_of(table_->id, kClock).front());
+    runtime_.disk().sync_directory(directory_of(table_->id));
+  } catch (const Error& error) {
+    spdlog::warn("cannot delete a dropped clock: {}", error.message());
+  }
 }
 
 Bytes ClockReplica::apply(consensus::LogIndex /*index*/, Bytes command) {
