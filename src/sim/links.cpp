@@ -12,10 +12,14 @@ constexpr Duration kRetransmitInterval = 100ms;
 
 void Links::send(const Address& from, const Address& to, Bytes message) {
   ++messages_sent_;
+  const Duration now = world_.elapsed();
+  const bool is_new = !lanes_.contains({from, to});
   const auto& lane = open_lane(from, to);
-  const Duration delay = latency();
+  if (is_new) lane->free_at = now + shake_hands(from, to);
+  lane->free_at = std::max(lane->free_at, now) + world_.machine(from).process().time_on_link(message.size());
+  const Duration delay = lane->free_at - now + latency();
   lane->queued_bytes += message.size();
-  lane->messages.push_back({world_.elapsed(), world_.elapsed() + delay, std::move(message)});
+  lane->messages.push_back({now, now + delay, std::move(message)});
   if (lane->messages.size() == 1) deliver_after(lane, delay);
 }
 
@@ -51,6 +55,14 @@ std::shared_ptr<Links::Lane>& Links::open_lane(const Address& from, const Addres
   auto& lane = lanes_[{from, to}];
   if (!lane) lane = std::make_shared<Lane>(Ends(from, to));
   return lane;
+}
+
+Duration Links::shake_hands(const Address& from, const Address& to) {
+  const Duration here = world_.machine(from).process().shake_hands();
+  const auto target = world_.machines_.find(to);
+  if (target == world_.machines_.end() || !target->second->running() || cuts_.contains({from, to}))
+    return here;
+  return std::max(here, target->second->process().shake_hands());
 }
 
 void Links::deliver_after(const std::shared_ptr<Lane>& lane, Duration delay) {

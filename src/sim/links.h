@@ -43,10 +43,12 @@ class Links {
     Ends ends;
     std::deque<Message> messages;
     size_t queued_bytes = 0;
+    Duration free_at{};  // When it will be open, and have taken all that was sent.
     bool stale = false;  // The other end has forgotten the link.
   };
 
   std::shared_ptr<Lane>& open_lane(const Address& from, const Address& to);
+  Duration shake_hands(const Address& from, const Address& to);
   void deliver_after(const std::shared_ptr<Lane>& lane, Duration delay);
   void deliver(const std::shared_ptr<Lane>& lane);
   void report_break(const Address& to, const Address& peer);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "sim/costs.h"
 #include "sim/memory_disk.h"
 
 namespace millrace::sim {
@@ -12,6 +13,10 @@ class World;
 struct MachineOptions {
   size_t memory_bytes = size_t{256} << 20;
   size_t workers = 2;
+  // Costs show the overload that a fault can set off (journal/simulated-costs.md). They are off by default,
+  // because a seed finds more orders of events when time is drawn at random. Give them to tests that bound
+  // work or delay.
+  std::optional<Costs> costs;
 };
 
 // Ends the process just before some change to the disk, in the middle of whatever is making it.

@@ -18,6 +18,7 @@ Process::Process(Machine& machine)
   disk_->decide = [this](const std::string& path, bool changes) {
     return ended_ ? Fate::kSucceeds : machine_.decide_disk_operation(path, changes);
   };
+  if (machine.options_.costs) processor_.emplace(*machine.options_.costs, metrics_);
 }
 
 void Process::resume() {
@@ -27,17 +28,59 @@ void Process::resume() {
 
 void Process::handle(Callback callback) {
   if (ended_) return;
-  if (!paused_ && held_.empty()) return callback();
+  if (can_run() && held_.empty()) return run(std::move(callback));
   held_.push_back(std::move(callback));
-  while (!paused_ && !ended_ && !held_.empty()) {
+  run_held();
+}
+
+bool Process::can_run() const {
+  return !paused_ && !ended_ && (!processor_ || processor_->loop_free_at() <= world_.elapsed());
+}
+
+void Process::run(Callback callback) {
+  callback();
+  if (!processor_) return;
+  processor_->charge_loop(world_.elapsed(), processor_->costs().event);
+  processor_->charge_counted(world_.elapsed());
+}
+
+void Process::run_held() {
+  while (can_run() && !held_.empty()) {
     Callback first = std::move(held_.front());
     held_.pop_front();
-    first();
+    run(std::move(first));
   }
+  if (held_.empty() || paused_ || ended_ || std::exchange(awaits_loop_, true)) return;
+  world_.schedule(processor_->loop_free_at() - world_.elapsed(), [this] {
+    awaits_loop_ = false;
+    run_held();
+  });
+}
+
+void Process::charge_message(size_t bytes) {
+  if (!processor_) return;
+  const Costs& costs = processor_->costs();
+  processor_->charge_loop(world_.elapsed(), costs.message + costs.byte * bytes);
+}
+
+Duration Process::shake_hands() {
+  ++links_opened_;
+  if (!processor_) return {};
+  const Duration now = world_.elapsed();
+  processor_->charge_loop(now, processor_->costs().handshake);
+  links_open_at_ = std::max(links_open_at_, now) + std::chrono::ceil<Duration>(processor_->costs().opening);
+  return links_open_at_ - now;
+}
+
+Duration Process::time_on_link(size_t bytes) const {
+  return processor_ ? std::chrono::round<Duration>(processor_->costs().byte_on_link * bytes) : Duration();
 }
 
 void Process::receive(const Address& from, Bytes message) {
-  post([this, from, message = std::move(message)] { receiver_.on_message(from, message); });
+  post([this, from, message = std::move(message)] {
+    charge_message(message.size());
+    receiver_.on_message(from, message);
+  });
 }
 
 void Process::receive_break(const Address& peer) {
@@ -61,9 +104,25 @@ Timer Process::after(Duration delay, Callback callback) {
 }
 
 void Process::submit(Priority priority, Callback work, Callback done) {
-  if (priority != Priority::kLog) return start_job({std::move(work), std::move(done)});
-  log_jobs_.push_back({std::move(work), std::move(done)});
-  if (log_jobs_.size() == 1) start_log_job();
+  Job job{std::move(work), std::move(done)};
+  if (priority == Priority::kLog) {
+    log_jobs_.push_back(std::move(job));
+    if (log_jobs_.size() == 1) start_log_job();
+  } else if (processor_) {
+    waiting_jobs_.emplace(priority, std::move(job));
+    if (waiting_jobs_.size() == 1) start_waiting_job();
+  } else {
+    start_job(std::move(job));
+  }
+}
+
+void Process::start_waiting_job() {
+  const Duration wait = std::max(processor_->workers_free_at() - world_.elapsed(), Duration());
+  world_.schedule(this, wait, [this] {
+    processor_->charge_workers(world_.elapsed(), processor_->costs().job);
+    start_job(std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped()));
+    if (!waiting_jobs_.empty()) start_waiting_job();
+  });
 }
 
 void Process::start_job(Job job) {
@@ -105,6 +164,8 @@ void Process::send(const Address& to, Bytes message) {
   invariant(message.size() <= kMessageBytesMax, "a message fits the network's limit");
   if (ended_) return;
   ++messages_sent_;
+  bytes_sent_ += std::ssize(message);
+  charge_message(message.size());
   world_.links_.send(name(), to, std::move(message));
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "sim/machine.h"
+#include "sim/processor.h"
 
 namespace millrace::sim {
 
@@ -16,11 +17,14 @@ class Process final : public Runtime, private Network {
   void end() { ended_ = true; }
   void pause() { paused_ = true; }
   void resume();
-  // Runs an event of this process, keeps it for after the pause, or drops it.
+  // Runs an event of this process, keeps it until the process is neither paused nor busy, or drops it.
   void handle(Callback callback);
 
   void receive(const Address& from, Bytes message);
   void receive_break(const Address& peer);
+  // Takes its part in opening a link, and returns how long from now that will take.
+  Duration shake_hands();
+  Duration time_on_link(size_t bytes) const;
 
   Instant now() const override;
   Timestamp wall_time() const override;
@@ -47,6 +51,12 @@ class Process final : public Runtime, private Network {
   size_t queued_bytes(const Address& to) const override;
   const Credentials* credentials(const Address& peer) const override;
 
+  bool can_run() const;
+  void run(Callback callback);
+  void run_held();
+  void charge_message(size_t bytes);
+
+  void start_waiting_job();
   void start_job(Job job);
   void finish_job(Duration delay, uint64_t operations, Callback done);
   void start_log_job();
@@ -59,11 +69,19 @@ class Process final : public Runtime, private Network {
   MemoryBudget memory_;
   Metrics metrics_;
   Metrics::Value& messages_sent_ = metrics_["network_sent_messages_total"];
+  Metrics::Value& bytes_sent_ = metrics_["network_sent_bytes_total"];
+  Metrics::Value& links_opened_ = metrics_["network_links_opened_total"];
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   bool ended_ = false;
   bool paused_ = false;
   std::deque<Callback> held_;
   std::deque<Job> log_jobs_;  // The first is running.
+
+  // Only on a machine that has costs.
+  std::optional<Processor> processor_;
+  bool awaits_loop_ = false;
+  std::multimap<Priority, Job> waiting_jobs_;
+  Duration links_open_at_{};
 };
 
 }  // namespace millrace::sim
