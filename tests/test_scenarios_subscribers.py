@@ -125,3 +125,45 @@ def test_a_subscriber_keeps_right_rows_or_is_told_when_the_schema_changes(shared
     assert node.http(f"/v1/subscribe?view={meters.view}&after={final['cursor']}").status == 400
     with subscribe(node, view=meters.view, emit="final") as messages:
         assert next_with(messages, status="final")["rows"][0]["volts"] == 230
+
+
+def test_a_sql_subscriber_is_told_that_a_window_has_become_empty(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"""CREATE MATERIALIZED VIEW {meters.view} WITH (revise_every = '1 hour') AS
+                        {meters.select("TUMBLE({table}, ts, INTERVAL '10 seconds')")} HAVING count(*) < 2""")
+    meters.send(reading(1, 1), feed="north", progress=at(0))
+    with meters.node.connect() as connection, connection.transaction():
+        connection.execute(f"""DECLARE alarms CURSOR FOR
+                               SELECT window_end, meter, window_status, removed, cursor IS NOT NULL
+                               FROM subscribe('{meters.view}', since => '{at(0)}')""".encode())
+
+        def next_row() -> tuple[Any, ...]:
+            [(end, *rest)] = connection.execute("FETCH alarms").fetchall()
+            return ((end - START).total_seconds(), *rest)
+
+        assert next_row() == (10, 1, "provisional", False, True)
+        meters.send(reading(1, 2), feed="north", progress=at(10))
+        assert next_row() == (10, None, "final", True, True)
+
+        meters.send(reading(1, 11), feed="north", progress=at(20))
+        while (row := next_row())[2] != "final":
+            assert row == (20, 1, "provisional", False, True)
+        assert row == (20, 1, "final", False, True)
+        meters.send(reading(1, 12), feed="north", on_error="aside")
+        meters.node.sql(f"CALL restate('{meters.table}', '{at(10)}', '{at(20)}')")
+        assert next_row() == (20, None, "restated", True, True)
+
+
+def test_reading_a_view_shows_that_a_feed_was_missing(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'")
+    meters.send(reading(1, 1), feed="south", progress=at(10))
+    eventually(lambda: meters.send(reading(2, 11), feed="north", progress=at(20)).status == 200
+               and meters.watermark() == at(20))
+    assert meters.node.sql(f"SELECT meter, window_status, missing_feeds FROM {meters.view} ORDER BY 1") == [
+        (1, "final", None), (2, "final", "south")]
+
+    answer = meters.node.http("/v1/sql", f"SELECT * FROM {meters.view} NATURAL JOIN {meters.view} b").json()
+    assert answer["columns"][-1]["name"] == "window_status" and len(answer["rows"]) == 2
+    assert 'without feed "south"' in str(answer["warnings"][0])
+    whole = meters.node.http("/v1/sql", f"SELECT * FROM {meters.view} WHERE window_end = '{at(10)}'").json()
+    assert whole["warnings"] == []

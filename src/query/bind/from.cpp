@@ -44,7 +44,8 @@ std::vector<std::string> using_columns(const PgQuery__JoinExpr& join, const Scop
   if (!join.is_natural) return strings_of(MILLRACE_LIST(join, using_clause));
   std::vector<std::string> shared;
   for (const Scope::Name& name : left.names) {
-    if (!name.needs_table && right.find("", name.column)) shared.push_back(name.column);
+    const Scope::Name* other = name.needs_table || name.is_hidden ? nullptr : right.find("", name.column);
+    if (other && !other->is_hidden) shared.push_back(name.column);
   }
   return shared;
 }
@@ -159,13 +160,17 @@ class FromBinder {
 }  // namespace
 
 const Scope::Name* Scope::find(std::string_view table, std::string_view column) const {
-  const Name* found = nullptr;
-  for (const Name& name : names) {
-    if (name.column != column || (table.empty() ? name.needs_table : name.table != table)) continue;
-    if (found) throw Error(code::kAmbiguousColumn, "column reference \"{}\" is ambiguous", column);
-    found = &name;
+  for (const bool is_hidden : {false, true}) {
+    const Name* found = nullptr;
+    for (const Name& name : names) {
+      if (name.is_hidden != is_hidden || name.column != column) continue;
+      if (table.empty() ? name.needs_table : name.table != table) continue;
+      if (found) throw Error(code::kAmbiguousColumn, "column reference \"{}\" is ambiguous", column);
+      found = &name;
+    }
+    if (found) return found;
   }
-  return found;
+  return nullptr;
 }
 
 bool Scope::has_table(std::string_view table) const {

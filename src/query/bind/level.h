@@ -17,6 +17,7 @@ struct Scope {
     Expr value;
     bool needs_table = false;  // As for a column that USING has merged with another.
     bool in_key = false;       // Part of its table's primary key.
+    bool is_hidden = false;    // Left out of `*`, and found only if no other column has the name.
   };
 
   // Throws if there are several.

@@ -165,7 +165,7 @@ class SelectBinder {
       throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
     }
     for (const Scope::Name& name : level_.scope.names) {
-      if (table.empty() ? name.needs_table : name.table != table) continue;
+      if (name.is_hidden || (table.empty() ? name.needs_table : name.table != table)) continue;
       values_.push_back(name.value);
       names_.push_back(name.column);
     }

@@ -58,8 +58,10 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     binder.environment.require(Right::kRead, view->id, name);
     binder.reads_records = true;
     Schema columns = view->columns;
-    columns.push_back({"window_status", expr::kText});
-    return named(Plan(ViewScan{view}, std::move(columns)), name, alias);
+    columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});
+    Relation windows = named(Plan(ViewScan{view}, std::move(columns)), name, alias);
+    windows.scope.names.back().is_hidden = true;
+    return windows;
   }
   if (const auto table = catalog::find(state.reference_tables, name)) {
     binder.environment.require(Right::kRead, table->id, name);
@@ -159,6 +161,8 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   for (const Scope::Name& name : rows.scope.names) columns.push_back(name.column);
   columns.insert(columns.end(), {"window_start", "window_end"});
   Relation windowed = name_relation(std::move(rows.plan), table.back(), std::move(columns), alias);
+  for (size_t i = 0; i < rows.scope.names.size(); ++i)
+    windowed.scope.names[i].is_hidden = rows.scope.names[i].is_hidden;
   windowed.scope.record_order = std::move(rows.scope.record_order);
   return windowed;
 }

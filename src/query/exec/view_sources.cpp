@@ -2,8 +2,10 @@
 #include <fmt/ranges.h>
 
 #include <deque>
+#include <set>
 
 #include "column/builder.h"
+#include "format/print.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/sources.h"
@@ -18,6 +20,10 @@ void add_constant(Batch& batch, const Expr& value) {
 
 Expr text_or_null(std::string_view text) { return text.empty() ? expr::null(expr::kText) : expr::text(text); }
 
+Expr listed(std::span<const std::string> feeds) {
+  return text_or_null(fmt::format("{}", fmt::join(feeds, ",")));
+}
+
 class ViewStream : public Stream {
  public:
   ViewStream(Run& run, window::ReadRequest request)
@@ -30,13 +36,26 @@ class ViewStream : public Stream {
     }
     if (!result) co_return std::nullopt;
     add_constant(result->rows, expr::text(name_of(result->status)));
+    add_constant(result->rows, listed(result->missing_feeds));
+    warn_of_missing_feeds(*result);
     co_return std::move(result->rows);
   }
 
  private:
+  void warn_of_missing_feeds(const window::WindowResult& result) {
+    for (const std::string& feed : result.missing_feeds) {
+      if (!feeds_warned_of_.insert(feed).second) continue;
+      run_.warn(Error(
+          code::kWarning,
+          "the window ending at {} was closed without feed \"{}\"; the column missing_feeds shows all such",
+          format::to_rfc3339(micros(result.window.end)), feed));
+    }
+  }
+
   Run& run_;
   std::unique_ptr<window::Reading> reading_;
   bool warned_ = false;
+  std::set<std::string> feeds_warned_of_;
 };
 
 class SubscriptionStream : public Stream {
@@ -65,6 +84,9 @@ class SubscriptionStream : public Stream {
  private:
   void add(const window::Event& event) {
     if (event.error) return add_rows(event, window_alone(event.window), false, true);
+    // Only a row can say that the rows which were sent for this window no longer hold.
+    if (is_closed(event.status) && event.rows.rows == 0)
+      return add_rows(event, window_alone(event.window), true, true);
     add_rows(event, event.removed, true, event.rows.rows == 0);
     add_rows(event, event.rows, false, true);
   }
@@ -85,7 +107,7 @@ class SubscriptionStream : public Stream {
     add_constant(rows, expr::text(name_of(event.status)));
     add_constant(rows, expr::constant(expr::kBigint, int64_t{event.revision}));
     add_constant(rows, expr::boolean(removed));
-    add_constant(rows, text_or_null(fmt::format("{}", fmt::join(event.missing_feeds, ","))));
+    add_constant(rows, listed(event.missing_feeds));
     add_constant(rows, text_or_null(event.error ? event.error->message() : ""));
     // Resuming from a cursor skips its whole window, so only the window's last row has it.
     ColumnBuilder cursors(expr::kText);
