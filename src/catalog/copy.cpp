@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/fence.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -53,7 +55,7 @@ bool Copy::absorb(const Update& update) {
   }
   if (update.after > newest_->version) return false;
   for (size_t next = newest_->version - update.after; next < update.changes.size(); ++next) {
-    Result<State> state = changed(*newest_, from_stored<Change>(update.changes[next]));
+    Result<State> state = replayed(*newest_, update.changes[next]);
     if (!state) return false;
     advance(std::make_shared<State>(std::move(*state)), update.changes[next]);
   }

@@ -1,5 +1,6 @@
 #include "catalog/keeper.h"
 
+#include "catalog/fence.h"
 #include "partition/placement.h"
 
 namespace millrace::catalog {
@@ -60,7 +61,7 @@ std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
   for (const auto& [earlier, outcome] : stored_.outcomes) {
     if (earlier == id) return outcome;
   }
-  Result<State> next = changed(*stored_.state, from_stored<Change>(change));
+  Result<State> next = replayed(*stored_.state, change);
   if (next) {
     stored_.state = std::make_shared<State>(std::move(*next));
     copy_.absorb({.after = stored_.state->version - 1, .changes = {change}});

@@ -53,6 +53,14 @@ struct Consult {
   std::optional<Proposal> proposal;
 };
 
+// Answered once the node has acted on this version. Fails if it cannot get it.
+struct AwaitVersion {
+  static constexpr std::string_view kName = "catalog.await_version";
+  using Reply = std::monostate;
+
+  uint64_t version = 0;
+};
+
 // The bytes of the partitions that a node leads, for the catalog's leader.
 struct Sizes {
   static constexpr std::string_view kName = "catalog.sizes";

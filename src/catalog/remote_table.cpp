@@ -13,16 +13,21 @@ Task<> RemoteTable::open(std::string name) {
 Task<> RemoteTable::follow() {
   while (true) {
     co_await sleep(rpc_.runtime(), 5s);
-    std::vector<Address> nodes = seeds_;
-    nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
-    const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
-    if (!state) continue;
-    if (partition::TablePtr newer = find(state->tables, table_->id)) {
-      table_ = std::move(newer);
-    } else {
-      dropped_ = true;
-    }
+    co_await refresh();
   }
+}
+
+Task<bool> RemoteTable::refresh() {
+  std::vector<Address> nodes = seeds_;
+  nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+  const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
+  if (!state) co_return false;
+  if (partition::TablePtr newer = find(state->tables, table_->id)) {
+    table_ = std::move(newer);
+  } else if (table_->id < state->next_id) {
+    dropped_ = true;
+  }
+  co_return false;
 }
 
 }  // namespace millrace::catalog

@@ -19,12 +19,15 @@ class RemoteTable {
 
  private:
   Task<> follow();
+  // Nodes do not say whether the catalog confirmed what they told, so this gives false.
+  Task<bool> refresh();
 
   Rpc& rpc_;
   std::vector<Address> seeds_;
   partition::TablePtr table_;
   bool dropped_ = false;
-  partition::Router router_{rpc_, [this](partition::TableId) { return dropped_ ? nullptr : table_; }};
+  partition::Router router_{rpc_, [this](partition::TableId) { return dropped_ ? nullptr : table_; },
+                            [this] { return refresh(); }};
   TaskScope tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/fence.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -53,6 +55,7 @@ void ReplicatedService::start(Observer observer) {
   observer_ = std::move(observer);
   publish(copy_.newest());
   serve<Consult>();
+  serve<AwaitVersion>();
   serve<Describe>();
   serve<Administer>();
   serve<CheckMembers>();
@@ -141,7 +144,10 @@ Task<Result<>> ReplicatedService::change(Change change) {
       co_return fail(sqlstate::kHasDependents, "that would leave nobody who can log in");
     }
   }
-  co_return co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
+  const StatePtr before = state_;
+  const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
+  if (!made) co_return made;
+  co_return co_await await_fences(router_, before, state_);
 }
 
 Task<Result<>> ReplicatedService::sync() {
@@ -153,12 +159,18 @@ Task<Result<>> ReplicatedService::sync() {
   co_return co_await synced;
 }
 
+Task<> ReplicatedService::sync_if_out_of_touch() {
+  if (!is_down_ && runtime_.now() > in_touch_until_) std::ignore = co_await sync();
+}
+
 // A caller cannot share a round that began before it did.
 Task<> ReplicatedService::run_syncs() {
   syncing_ = true;
   do {
     const auto waiters = std::exchange(sync_waiters_, {});
+    const Instant asked_at = runtime_.now();
     const Result<> result = co_await consult(std::nullopt, kSyncPatience);
+    if (result) in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
     if (result && !std::exchange(has_synced_, true)) {
       groups_.set_horizon(state_->version);
       publish(state_);
@@ -233,6 +245,11 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
     if (!placed) co_return placed.error();
   }
   co_return co_await keeper_->propose(std::move(*request.proposal));
+}
+
+Task<std::monostate> ReplicatedService::answer(AwaitVersion request) {
+  if (state_->version < request.version) or_throw(co_await sync());
+  co_return {};
 }
 
 Task<State> ReplicatedService::answer(Describe request) {

@@ -3,6 +3,7 @@
 
 #include "catalog/keeper.h"
 #include "catalog/steward.h"
+#include "partition/router.h"
 
 namespace millrace::catalog {
 
@@ -30,6 +31,7 @@ class ReplicatedService final : public Service {
   Signal& changes() override { return changes_; }
   Task<Result<>> change(Change change) override;
   Task<Result<>> sync() override;
+  Task<> sync_if_out_of_touch() override;
 
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
@@ -50,6 +52,7 @@ class ReplicatedService final : public Service {
 
   Task<Consult::Reply> answer(Consult request);
   Task<Result<std::optional<Error>>> decide(Consult request);
+  Task<std::monostate> answer(AwaitVersion request);
   Task<State> answer(Describe request);
   Task<std::monostate> answer(Administer request);
   Task<bool> answer(CheckMembers request);
@@ -68,12 +71,14 @@ class ReplicatedService final : public Service {
   Signal changes_;
   Copy copy_;
   Announcer announcer_;
+  partition::Router router_{rpc_, [this](partition::TableId id) { return find(state_->tables, id); }};
   std::unique_ptr<Keeper> keeper_;
   std::optional<Steward> steward_;
   consensus::Term steward_term_ = 0;
 
   const uint64_t run_;
   Instant founding_until_;
+  Instant in_touch_until_;
   Address leader_;  // A guess.
   size_t guesses_ = 0;
   bool has_synced_ = false;

@@ -16,13 +16,15 @@ class Service {
   // Notified after state() has changed.
   virtual Signal& changes() = 0;
 
-  // Returns once state() shows the change, which is made at most once. After kUnavailable it may or may not
-  // have been made.
+  // Returns once state() shows the change, which is made at most once, and no write can get past it. After
+  // kUnavailable it may or may not have been made.
   virtual Task<Result<>> change(Change change) = 0;
   // Returns once state() shows every change that any node finished before this call. Costs one round trip,
   // shared between concurrent callers. Fails with kUnavailable within two seconds if the catalog's group is
   // down; readers should then carry on with state().
   virtual Task<Result<>> sync() = 0;
+  // Tries that only if the node has missed its regular one, as after a pause or a restart.
+  virtual Task<> sync_if_out_of_touch() { co_return; }
 };
 
 // A catalog that lives in memory and belongs to one process, for testing the layers that use one. Several

@@ -134,6 +134,7 @@ class Feeder {
   }
 
   Task<> send_all() {
+    read_under_ = table_.definition();
     co_await tell_clock(partition::open_feed);
     for (const std::string& file : options_.files) {
       const auto input = std::make_shared<const Input>(file);
@@ -145,11 +146,17 @@ class Feeder {
     co_await end_request();
   }
 
+  format::Options value_options() const {
+    format::Options values;
+    if (!options_.epoch.empty()) values.epoch = format::parse_epoch_unit(options_.epoch);
+    return values;
+  }
+
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
-    format::ReadOptions reading = server::read_options_for(*table_.definition());
+    format::ReadOptions reading = server::read_options_for(*read_under_);
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
-    if (!options_.epoch.empty()) reading.values.epoch = format::parse_epoch_unit(options_.epoch);
+    reading.values = value_options();
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless); });
     while (std::optional<format::Records> records = co_await stream.next()) {
@@ -176,7 +183,8 @@ class Feeder {
 
   void begin_request() {
     request_began_ = client_.runtime.now();
-    upload_.emplace(client_.runtime, feeds_.begin(table_.definition(), options_.name),
+    upload_.emplace(client_.runtime,
+                    feeds_.begin(read_under_, options_.name, {.named_fields = value_options()}),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
 
@@ -218,6 +226,7 @@ class Feeder {
   const Options& options_;
   Client& client_;
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
+  partition::TablePtr read_under_;
   feed::Client feeds_{table_.router()};
   std::optional<server::Upload> upload_;
   Instant began_ = client_.runtime.now();

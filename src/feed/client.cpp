@@ -5,7 +5,6 @@
 
 #include "column/builder.h"
 #include "feed/channel.h"
-#include "feed/delivery.h"
 #include "partition/clock/client.h"
 #include "partition/protocol.h"
 
@@ -44,8 +43,11 @@ std::string Tally::describe_aside() const {
                      fmt::join(reasons, ", "));
 }
 
-Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table)
-    : channel_(std::move(channel)), table_(std::move(table)), number_(channel_->begin()) {}
+Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms)
+    : channel_(std::move(channel)),
+      table_(std::move(table)),
+      sender_(channel_->router(), table_, std::move(terms)),
+      number_(channel_->begin()) {}
 
 Request::Request(Request&&) noexcept = default;
 
@@ -58,10 +60,11 @@ Task<std::vector<Outcome>> Request::write(Batch records, Duration patience) {
   co_return co_await send(std::move(records), std::nullopt, patience);
 }
 
-Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience) {
+Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience,
+                                                  bool has_unknown_fields) {
   ColumnBuilder texts({TypeId::kText});
   for (std::string& raw : raw_rows) texts.add_string(as_text(std::move(raw)));
-  co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience);
+  co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience, has_unknown_fields);
 }
 
 Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, Duration patience) {
@@ -69,16 +72,16 @@ Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, D
   co_return co_await send(std::move(records), reason, patience);
 }
 
-Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience) {
+Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
+                                         bool has_unknown_fields) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
   const std::shared_ptr<void> writing = channel->note_write();
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   ++writes_unfinished_;
   co_await channel->announce(number_);
-  std::vector<Outcome> outcomes = co_await deliver(
-      channel->router(), table_, {table_->id, {{channel->feed()}}, std::move(rows), aside_as}, deadline,
-      aside_as ? Route::kDirect : Route::kCheapest);
+  std::vector<Outcome> outcomes = co_await sender_.send(
+      {table_->id, {{channel->feed()}}, std::move(rows), aside_as}, deadline, has_unknown_fields);
   --writes_unfinished_;
   tally_.add(outcomes);
   if (!aside_as) channel->note_outcomes(number_, event_times.as<int64_t>(), outcomes);
@@ -98,7 +101,7 @@ Client::Client(partition::Router& router) : router_(router) {}
 
 Client::~Client() = default;
 
-Request Client::begin(partition::TablePtr table, const std::string& feed) {
+Request Client::begin(partition::TablePtr table, const std::string& feed, Terms terms) {
   const auto key = std::pair(table->id, feed);
   if (!channels_.contains(key)) {
     partition::check_feed_name(feed);
@@ -108,7 +111,7 @@ Request Client::begin(partition::TablePtr table, const std::string& feed) {
     }
     channels_[key] = std::make_shared<Channel>(router_, table->id, feed);
   }
-  return {channels_[key], std::move(table)};
+  return {channels_[key], std::move(table), std::move(terms)};
 }
 
 }  // namespace millrace::feed

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "partition/router.h"
+#include "feed/sender.h"
 
 namespace millrace::feed {
 
@@ -57,8 +57,10 @@ class Request {
   // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped.
   Task<std::vector<Outcome>> write(Batch records, Duration patience);
 
-  // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged.
-  Task<std::vector<Outcome>> write_invalid(std::vector<std::string> raw_rows, Duration patience);
+  // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged. If
+  // some have a field that is no column, this throws if the table has gained one.
+  Task<std::vector<Outcome>> write_invalid(std::vector<std::string> raw_rows, Duration patience,
+                                           bool has_unknown_fields = false);
 
   // Sets records aside without judging them, as a restore does. It needs an administrator.
   Task<std::vector<Outcome>> write_aside(Batch records, Outcome reason, Duration patience);
@@ -74,12 +76,14 @@ class Request {
  private:
   friend class Client;
 
-  Request(std::shared_ptr<Channel> channel, partition::TablePtr table);
+  Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms);
 
-  Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience);
+  Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
+                                  bool has_unknown_fields = false);
 
   std::shared_ptr<Channel> channel_;  // Null once finished.
   partition::TablePtr table_;
+  Sender sender_;
   uint64_t number_;
   Tally tally_;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
@@ -95,7 +99,7 @@ class Client {
 
   // An empty `feed` makes an unnamed write. To close a feed, see partition/clock/client.h. Throws if the
   // name is longer than 200 bytes or is not printable UTF-8.
-  Request begin(partition::TablePtr table, const std::string& feed);
+  Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {});
 
  private:
   partition::Router& router_;

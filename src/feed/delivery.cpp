@@ -13,6 +13,7 @@ using partition::Outcome;
 using partition::PartitionId;
 using partition::Redirects;
 using partition::WriteRows;
+using EpochNeeded = std::optional<partition::Epoch>;
 
 // Small enough that a leader's loop is never busy with one message for long.
 constexpr size_t kPieceRowsMax = 128 << 10;
@@ -48,7 +49,7 @@ Batch copy_of(const Batch& batch, size_t begin, size_t end) {
 }
 
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const WriteRows& write,
-                     Instant deadline, Route route, std::span<Outcome> outcomes) {
+                     Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
   if (route == Route::kCheapest)
     co_await send_through_relays(router, table, write, partition_of_row, outcomes);
@@ -65,44 +66,48 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     }
     std::erase_if(rows, is_answered);
     const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
-    auto call = router.rpc().call(std::move(node),
-                                  WriteRows{write.table, write.feeds.take(rows), write.rows.take(rows),
-                                            write.aside_as, static_cast<uint32_t>(write.rows.rows)},
-                                  timeout);
+    auto call =
+        router.rpc().call(std::move(node),
+                          WriteRows{write.table, write.feeds.take(rows), write.rows.take(rows),
+                                    write.aside_as, static_cast<uint32_t>(write.rows.rows), write.epoch},
+                          timeout);
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())
       co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
     for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
-    co_return std::move(reply->redirected);
+    if (!write.epoch || reply->epoch <= *write.epoch) co_return std::move(reply->redirected);
+    needed = std::max(needed.value_or(0), reply->epoch);
+    co_return Redirects();
   };
   co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
 }
 
 Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, WriteRows write,
-                         Instant deadline, Route route, std::span<Outcome> outcomes) {
+                         Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const Batch rows = write.rows;
   if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && entry_bytes_max(table, write) <= kPieceBytesMax)) {
-    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes);
+    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes, needed);
   }
   const size_t half = rows.rows / 2;
   const partition::FeedNames feeds = write.feeds;
   write.rows = copy_of(rows, 0, half);
   write.feeds = feeds.slice(0, half);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half));
-  if (router.runtime().now() >= deadline) co_return;
+  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half), needed);
+  if (needed || router.runtime().now() >= deadline) co_return;
   write.rows = copy_of(rows, half, rows.rows);
   write.feeds = feeds.slice(half, rows.rows);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half));
+  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half), needed);
 }
 
 }  // namespace
 
-Task<std::vector<Outcome>> deliver(partition::Router& router, partition::TablePtr table, WriteRows write,
-                                   Instant deadline, Route route) {
-  std::vector<Outcome> outcomes(write.rows.rows, Outcome::kUnacknowledged);
-  co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, outcomes);
-  co_return outcomes;
+Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, WriteRows write,
+                       Instant deadline, Route route) {
+  Delivery delivery{std::vector(write.rows.rows, Outcome::kUnacknowledged)};
+  co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, delivery.outcomes,
+                             delivery.epoch_needed);
+  co_return delivery;
 }
 
 }  // namespace millrace::feed

@@ -10,9 +10,15 @@ enum class Route : uint8_t {
   kCheapest,  // Perhaps through relays. For parsed rows of one feed.
 };
 
-// Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Gives
-// each row's outcome. Of two rows with one key, the earlier reaches its leader first.
-Task<std::vector<partition::Outcome>> deliver(partition::Router& router, partition::TablePtr table,
-                                              partition::WriteRows write, Instant deadline, Route route);
+struct Delivery {
+  std::vector<partition::Outcome> outcomes;  // One for each row.
+  // If set, rows are unacknowledged because a partition takes only writes of this epoch.
+  std::optional<partition::Epoch> epoch_needed;
+};
+
+// Sends each node its share of `write`, and sends again whatever is unacknowledged, until `deadline`. Of two
+// rows with one key, the earlier reaches its leader first.
+Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, partition::WriteRows write,
+                       Instant deadline, Route route);
 
 }  // namespace millrace::feed

@@ -42,7 +42,8 @@ Task<> send_through_relays(partition::Router& router, const partition::TableDef&
 
   const auto send = [&](Address relay, Rows rows) -> Task<> {
     auto call = router.rpc().call(std::move(relay),
-                                  RelayRows{table.id, write.feeds[0], write.rows.take(rows)}, kPatience + 1s);
+                                  RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch},
+                                  kPatience + 1s);
     // Whatever went wrong, the leaders themselves have the last word on it.
     const Result<RelayRows::Reply> reply = co_await call;
     if (!reply || reply->size() != rows.size()) co_return;
@@ -70,6 +71,10 @@ Task<RelayRows::Reply> Relay::answer(RelayRows request) {
   partition::TablePtr table = router_.table(request.table);
   check_records(*table, request.rows);
   partition::check_feed_name(request.feed);
+  // It would have the other passengers refused with it.
+  if (request.epoch.value_or(table->epoch) < table->epoch)
+    co_return RelayRows::Reply(request.rows.rows, Outcome::kUnacknowledged);
+  request.epoch = table->epoch;
   const std::shared_ptr<void> admitted = requests_.admit(request.rows.memory_bytes());
   if (!admitted || (waiting_.contains(table->id) && waiting_[table->id].size() == kRequestsMax))
     throw Error(sqlstate::kUnavailable, "this node has no room to relay more rows");
@@ -99,9 +104,13 @@ Task<> Relay::depart(partition::TablePtr table) {
       if (name == feeds.names.end()) feeds.names.push_back(passenger.request.feed);
     }
     runtime.metrics()["feed_rows_relayed_total"] += static_cast<int64_t>(rows.size());
+    partition::WriteRows write{.table = table->id,
+                               .feeds = std::move(feeds),
+                               .rows = rows.view(),
+                               .epoch = passengers.front().request.epoch};
     const std::vector<Outcome> outcomes =
-        co_await deliver(router_, table, {table->id, std::move(feeds), rows.view()},
-                         runtime.now() + kPatience, Route::kDirect);
+        (co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect))
+            .outcomes;
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {
       const auto begin = std::exchange(end, end + static_cast<ptrdiff_t>(passenger.request.rows.rows));
       passenger.answer.set(std::vector(begin, end));

@@ -19,6 +19,7 @@ struct RelayRows {
   partition::TableId table;
   std::string feed;
   Batch rows;
+  std::optional<partition::Epoch> epoch;  // As in WriteRows.
 
   Permission permission() const { return {Right::kWrite, table}; }
 };

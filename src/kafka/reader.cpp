@@ -155,10 +155,11 @@ Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
   auto& [records, invalid, last_cause] = parcel.decoded;
   if (records.rows > 0 || !invalid.empty()) {
     position.last_message_at = runtime_.now();
-    feed::Request request = feeds_.begin(std::move(table), feed_of(parcel.partition));
+    feed::Request request =
+        feeds_.begin(std::move(table), feed_of(parcel.partition), {.named_fields = settings_.values});
     if (!invalid.empty()) {
       status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), last_cause);
-      co_await request.write_invalid(std::move(invalid), feed::Request::kForever);
+      co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true);
     }
     if (records.rows > 0) co_await request.write(std::move(records), feed::Request::kForever);
     const feed::Tally tally = request.tally();

@@ -7,11 +7,13 @@ Storage::Storage(Runtime& runtime, const Options& options)
       groups(rpc, options.log),
       catalog(rpc, groups, options.catalog),
       scheduler(runtime, options.trees),
-      router(rpc,
-             [this](partition::TableId id) {
-               const auto found = tables_.find(id);
-               return found == tables_.end() ? nullptr : found->second;
-             }),
+      router(
+          rpc,
+          [this](partition::TableId id) {
+            const auto found = tables_.find(id);
+            return found == tables_.end() ? nullptr : found->second;
+          },
+          [this]() -> Task<bool> { co_return (co_await catalog.sync()).has_value(); }),
       partitions(router, groups, scheduler),
       feeds(router),
       gate_(rpc, catalog) {

@@ -38,7 +38,7 @@ HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler
                          lsm::Courier& courier, Pacer& pacer, OutcomeTotals& totals, TablePtr table)
     : router_(router),
       groups_(groups),
-      context_{router.runtime(), scheduler, courier, pacer, std::move(table)},
+      context_{router.runtime(), router, scheduler, courier, pacer, std::move(table)},
       totals_(totals) {}
 
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
@@ -157,12 +157,14 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
     co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(refused)};
   }
 
-  const Future<std::vector<Outcome>> answer(context_.runtime);
+  const Future<Outcomes> answer(context_.runtime);
   const Timestamp earliest =
       request.aside_as ? kEndOfTime : earliest_of(request.rows.columns[table->event_time]);
   auto write = std::make_shared<Write>(std::move(request.rows), earliest, entry_bytes,
                                        std::move(request.feeds), answer);
   write->aside_as = request.aside_as;
+  // A client's right was checked by this node's catalog.
+  write->epoch = std::min(request.epoch.value_or(table->epoch), table->epoch);
   // The feed client sends each partition's rows together, but nothing depends on that.
   for (uint32_t begin = 0, end = 0; begin < partitions.size(); begin = end) {
     while (end < partitions.size() && partitions[end] == partitions[begin]) ++end;
@@ -172,7 +174,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
   }
   write.reset();
 
-  WriteRows::Reply reply{co_await answer};
+  Outcomes outcomes = co_await answer;
+  WriteRows::Reply reply{.outcomes = std::move(outcomes.of_rows), .epoch = outcomes.epoch};
   const OutcomeCounts counts = count_outcomes(reply.outcomes);
   for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
   if (counts[std::to_underlying(Outcome::kUnacknowledged)] == 0) co_return reply;

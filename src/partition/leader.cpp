@@ -47,6 +47,7 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
       header_(store.header()),
       on_beat_(std::make_shared<Callback>([this] { propose(); })) {
   follow_clock();
+  follow_table();
 }
 
 Leader::~Leader() { store_.records().discard_staged(); }
@@ -74,6 +75,11 @@ void Leader::follow_clock() {
     header.cutoff = std::max(header.cutoff, marks.cutoff);
     std::erase_if(header.moved, [&](const Moved& moved) { return moved.set_aside_through < header.cutoff; });
   });
+}
+
+void Leader::follow_table() {
+  if (context_.table->epoch > header_.epoch)
+    amend([&](Header& header) { header.epoch = context_.table->epoch; });
 }
 
 void Leader::amend(const std::function<void(Header&)>& change) {
@@ -126,7 +132,7 @@ void Leader::propose() {
 
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
   header_changed_ = false;
-  proposal.entry = {.header = to_bytes(header_), .aside = aside ? to_bytes(aside->finish()) : Bytes()};
+  proposal.entry = {.header = to_stored(header_), .aside = aside ? to_bytes(aside->finish()) : Bytes()};
   group_.propose(to_bytes(Entry{proposal.entry.header, records, proposal.entry.aside}));
   proposals_.push_back(std::move(proposal));
 }
@@ -138,6 +144,11 @@ std::vector<Part> Leader::take_waiting() {
     bytes += end->write->entry_bytes;
   std::vector<Part> taken(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
   waiting_.erase(waiting_.begin(), end);
+  std::erase_if(taken, [&](const Part& part) {
+    if (part.write->epoch >= header_.epoch) return false;
+    part.write->answer->epoch = std::max(part.write->answer->epoch, header_.epoch);
+    return true;
+  });
   return taken;
 }
 

@@ -15,6 +15,7 @@ namespace millrace::partition {
 // What the replicas of one table on one node share.
 struct TableContext {
   Runtime& runtime;
+  Router& router;
   lsm::Scheduler& scheduler;
   lsm::Courier& courier;
   Pacer& pacer;
@@ -33,6 +34,8 @@ class Leader {
   void submit(std::shared_ptr<Write> write, Rows rows);
   // Logs the clock's seal and cutoff, if they have moved.
   void follow_clock();
+  // Logs the table's epoch, if it has risen.
+  void follow_table();
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(Header&)>& change);
   // Applies the oldest entry that this leader proposed, and answers the rows that rest on it.

@@ -49,4 +49,12 @@ std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows,
   return partitions;
 }
 
+Task<std::vector<PartitionId>> await_level(Router& router, TableId table, ReadLevel level,
+                                           Duration patience) {
+  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) {
+    return router.rpc().call(std::move(node), AwaitLevel{table, std::move(partitions), level}, 3s);
+  };
+  co_return co_await scatter(router, table, router.table(table)->partition_ids(), patience, attempt);
+}
+
 }  // namespace millrace::partition

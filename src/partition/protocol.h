@@ -12,6 +12,7 @@ struct WriteRows {
   struct Reply {
     std::vector<Outcome> outcomes;  // One for each row.
     Redirects redirected;           // The partitions of the rows that are unacknowledged.
+    Epoch epoch = 0;                // The newest that refused a row for being older.
   };
 
   static constexpr std::string_view kName = "partition.write";
@@ -24,6 +25,8 @@ struct WriteRows {
   std::optional<Outcome> aside_as;  // If given, the rows are not judged, but set aside for this reason.
   // The size of the batch that these rows are one node's share of. It only guides pacing.
   uint32_t batch_rows = 0;
+  // Under which the rows were matched to columns by name, or a node let their sender write. None if neither.
+  std::optional<Epoch> epoch;
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const { return {aside_as && !unparsed() ? Right::kAdmin : Right::kWrite, table}; }
@@ -49,5 +52,8 @@ struct AwaitLevel {
 
   Permission permission() const { return {Right::kAdmin, table}; }
 };
+
+// Returns the table's partitions that did not get to `level` within `patience`.
+Task<std::vector<PartitionId>> await_level(Router& router, TableId table, ReadLevel level, Duration patience);
 
 }  // namespace millrace::partition

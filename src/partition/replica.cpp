@@ -38,6 +38,7 @@ void Replica::destroy() {
 
 void Replica::follow_table() {
   if (!installing_) store_.widen(*context_.table);
+  if (leader_) leader_->follow_table();
   group_->set_voters(context_.table->replicas(partition_));
 }
 
@@ -68,7 +69,8 @@ Task<std::optional<View>> Replica::read(ReadLevel level, Instant deadline) {
   if (level.confirmed && (!leader_ || !co_await group_->read_index())) co_return std::nullopt;
   while (leader_ && !store_.damaged()) {
     const Header& header = store_.header();
-    if (header.seal >= level.sealed_through && header.restated >= level.restated)
+    if (header.seal >= level.sealed_through && header.restated >= level.restated &&
+        header.epoch >= level.epoch)
       co_return store_.view(partition_);
     if (!co_await changed_.wait_until(deadline)) break;
   }
@@ -97,6 +99,17 @@ Task<> Replica::take_over() {
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   changed_.notify();
+  co_await catch_up_with_epoch();
+}
+
+// A leader whose catalog is behind its log takes no write.
+Task<> Replica::catch_up_with_epoch() {
+  const Epoch logged = store_.header().epoch;
+  while (context_.table->epoch < logged && !co_await context_.router.refresh())
+    co_await sleep(context_.runtime, 100ms);
+  // Only a loss that was accepted leaves the catalog itself behind.
+  if (context_.table->epoch < logged)
+    leader_->amend([&](Header& header) { header.epoch = context_.table->epoch; });
 }
 
 Task<> Replica::install(consensus::ReceivedSnapshot snapshot) {

@@ -40,6 +40,7 @@ class Replica : private consensus::StateMachine {
   Task<> install(consensus::ReceivedSnapshot snapshot) override;
 
   Task<> take_over();
+  Task<> catch_up_with_epoch();
   Task<> restate(uint32_t number, TimeRange period);
 
   TableContext& context_;

@@ -44,12 +44,12 @@ Task<> save(Runtime& runtime, Leader& leader, Batch records, std::string feed) {
   Rows rows(records.rows);
   std::iota(rows.begin(), rows.end(), 0);
   while (!rows.empty()) {
-    const Future<std::vector<Outcome>> answer(runtime);
+    const Future<Outcomes> answer(runtime);
     auto write =
         std::make_shared<Write>(records, kBeginningOfTime, records.memory_bytes(), FeedNames{{feed}}, answer);
     write->restated = true;
     leader.submit(std::move(write), rows);
-    const std::vector<Outcome> outcomes = co_await answer;
+    const std::vector<Outcome> outcomes = (co_await answer).of_rows;
     std::erase_if(rows, [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; });
   }
 }

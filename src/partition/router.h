@@ -23,13 +23,18 @@ class Router {
   // Gives the newest known definition, or null for a table that does not exist.
   using Lookup = std::function<TablePtr(TableId)>;
 
-  Router(Rpc& rpc, Lookup lookup) : rpc_(rpc), lookup_(std::move(lookup)) {}
+  // Brings those definitions up to date if it can, and says whether the catalog confirmed them.
+  using Refresh = std::function<Task<bool>()>;
+
+  Router(Rpc& rpc, Lookup lookup, Refresh refresh = {})
+      : rpc_(rpc), lookup_(std::move(lookup)), refresh_(std::move(refresh)) {}
 
   Rpc& rpc() const { return rpc_; }
   Runtime& runtime() const { return rpc_.runtime(); }
 
   // Throws if the table has been dropped.
   TablePtr table(TableId id) const;
+  Task<bool> refresh() const { co_return refresh_&& co_await refresh_(); }
 
   // Valid until the next call for the same table.
   const Branches& branches(const TableDef& table);
@@ -44,6 +49,7 @@ class Router {
 
   Rpc& rpc_;
   Lookup lookup_;
+  Refresh refresh_;
   std::map<TableId, std::vector<Address>> guesses_;  // By partition, with the clock last.
   std::map<TableId, Branches> branches_;
 };

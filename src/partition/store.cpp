@@ -54,7 +54,7 @@ void Store::follow(lsm::Position position, const Entry& entry) {
 
 void Store::adopt(const Bytes& header) {
   const Timestamp cutoff = header_.cutoff;
-  header_ = header.empty() ? Header{} : from_bytes<Header>(header);
+  header_ = header.empty() ? Header{} : from_stored<Header>(header);
   if (header_.cutoff == cutoff) return;
   records_.drop_before(header_.cutoff);
   aside_.drop_before(header_.cutoff);

@@ -13,6 +13,13 @@ std::vector<PartitionId> TableDef::partition_ids() const {
   return ids;
 }
 
+Replicas TableDef::holders(PartitionId partition) const {
+  Replicas nodes = replicas(partition);
+  if (const auto relocation = relocations.find(partition); relocation != relocations.end())
+    std::ranges::copy(relocation->second.leaving, std::back_inserter(nodes));
+  return nodes;
+}
+
 bool TableDef::is_held_by(const Address& node, PartitionId partition) const {
   if (std::ranges::count(replicas(partition), node) > 0) return true;
   const auto relocation = relocations.find(partition);

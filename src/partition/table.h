@@ -12,6 +12,8 @@ namespace millrace::partition {
 
 using TableId = uint32_t;  // From 1, and never reused.
 using PartitionId = uint32_t;
+// Rises when a table's columns change, or somebody may no longer write to it. See catalog/fence.h.
+using Epoch = uint32_t;
 
 // The nodes of one Raft group. The first is the preferred leader.
 using Replicas = std::vector<Address>;
@@ -60,10 +62,15 @@ struct TableDef {
   uint64_t created_at = 1;  // The catalog version that placed the first replicas.
   std::map<PartitionId, Relocation> relocations;
 
+  Since<2> since_2;
+  Epoch epoch = 0;
+
   const Replicas& replicas(PartitionId partition) const {
     return partition == kClock ? clock : partitions[partition];
   }
   std::vector<PartitionId> partition_ids() const;
+  // The nodes that are, or are still, replicas of a partition.
+  Replicas holders(PartitionId partition) const;
   // Whether `node` is, or is still, a replica of a partition.
   bool is_held_by(const Address& node, PartitionId partition) const;
 

@@ -29,6 +29,10 @@ struct Header {
   Timestamp last_aside_at = kBeginningOfTime;
   std::vector<Moved> moved;
 
+  Since<2> since_2;
+  // Writes that were parsed or authorised under an older one are refused.
+  Epoch epoch = 0;
+
   bool operator==(const Header&) const = default;
 };
 
@@ -39,6 +43,8 @@ struct ReadLevel {
   Timestamp sealed_through = kBeginningOfTime;
   // Waits until the partition has finished the restatement with this number.
   uint32_t restated = 0;
+  // Waits until the partition has logged this epoch.
+  Epoch epoch = 0;
 };
 
 // Immutable, and usable on any thread.

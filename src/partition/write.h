@@ -8,22 +8,27 @@
 
 namespace millrace::partition {
 
+struct Outcomes {
+  std::vector<Outcome> of_rows;
+  Epoch epoch = 0;  // As in WriteRows::Reply.
+};
+
 // A request's outcomes, which are given when the last holder lets go. So a row that is dropped anywhere on
 // the way is answered as unacknowledged.
 struct Answer {
-  Answer(size_t rows, Future<std::vector<Outcome>> given)
+  Answer(size_t rows, Future<Outcomes> given)
       : outcomes(rows, Outcome::kUnacknowledged), given(std::move(given)) {}
-  ~Answer() { given.set(std::move(outcomes)); }
+  ~Answer() { given.set({std::move(outcomes), epoch}); }
 
   std::vector<Outcome> outcomes;
-  Future<std::vector<Outcome>> given;
+  Epoch epoch = 0;
+  Future<Outcomes> given;
 };
 
 // One request's rows, which the partitions that take part share until they have decided them.
 struct Write {
   // `earliest` is no later than any row's time, and `entry_bytes` no less than the rows add to the log.
-  Write(Batch rows, Timestamp earliest, size_t entry_bytes, FeedNames feeds,
-        Future<std::vector<Outcome>> answer)
+  Write(Batch rows, Timestamp earliest, size_t entry_bytes, FeedNames feeds, Future<Outcomes> answer)
       : rows(std::move(rows)),
         earliest(earliest),
         entry_bytes(entry_bytes),
@@ -37,8 +42,9 @@ struct Write {
   FeedNames feeds;
   std::vector<lsm::Verdict> verdicts;
   std::shared_ptr<Answer> answer;
-  std::optional<Outcome> aside_as;  // As in WriteRows.
-  bool restated = false;            // They are late records, which the seal does not keep out.
+  std::optional<Outcome> aside_as;                  // As in WriteRows.
+  Epoch epoch = std::numeric_limits<Epoch>::max();  // The oldest under which it was parsed or authorised.
+  bool restated = false;  // They are late records, which the seal does not keep out.
 };
 
 // Some of a Write's rows, all of one partition.

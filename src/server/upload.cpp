@@ -1,5 +1,6 @@
 #include "server/upload.h"
 
+#include "feed/fields.h"
 #include "server/record_stream.h"
 
 namespace millrace::server {
@@ -30,7 +31,10 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
   if (records.invalid.empty()) co_return co_await request_.write(std::move(records.batch), patience);
 
   Signal wake(runtime_);
-  Running invalid(request_.write_invalid(raw_rows_of(records), patience), wake);
+  const bool has_unknown_fields = std::ranges::any_of(
+      records.invalid,
+      [](const format::InvalidRecord& record) { return record.cause.is(feed::kUnknownField); });
+  Running invalid(request_.write_invalid(raw_rows_of(records), patience, has_unknown_fields), wake);
   if (records.batch.rows > 0) {
     const std::vector<Outcome> valid = co_await request_.write(records.batch, patience);
     for (size_t row = 0; row < valid.size(); ++row) {

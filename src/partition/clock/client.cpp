@@ -19,15 +19,6 @@ Task<ClockCommand::Answer> command(Router& router, TableId table, ClockCommand::
   co_return std::move(*answer);
 }
 
-// Returns the partitions that did not get there within `patience`.
-Task<std::vector<PartitionId>> await_partitions(Router& router, TableId table, ReadLevel level,
-                                                Duration patience) {
-  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) {
-    return router.rpc().call(std::move(node), AwaitLevel{table, std::move(partitions), level}, 3s);
-  };
-  co_return co_await scatter(router, table, router.table(table)->partition_ids(), patience, attempt);
-}
-
 }  // namespace
 
 Task<ClockReading> read_clock(Router& router, TableId table) {
@@ -54,7 +45,7 @@ Task<> register_view(Router& router, TableId table, Duration window_size) {
 
 Task<> seal(Router& router, TableId table, Timestamp through) {
   const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Seal{through});
-  co_await await_partitions(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
+  co_await await_level(router, table, {.sealed_through = answer.reading.marks.seal()}, 2s);
 }
 
 Task<> expire(Router& router, TableId table, Timestamp before) {

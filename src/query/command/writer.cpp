@@ -20,7 +20,8 @@ class StreamWriter : public Writer {
  public:
   StreamWriter(SessionState& session, partition::TablePtr table)
       : session_(session),
-        request_(session.engine.feeds.begin(std::move(table), session.settings.show("millrace.feed"))),
+        request_(session.engine.feeds.begin(std::move(table), session.settings.show("millrace.feed"),
+                                            {.authorise = [this] { authorise(); }})),
         ended_one_(session.engine.runtime()) {}
 
   Task<> write(Batch rows) override { return start(request_.write(std::move(rows), kPatience)); }
@@ -43,6 +44,12 @@ class StreamWriter : public Writer {
   }
 
  private:
+  void authorise() const {
+    const partition::TableDef& table = *request_.table();
+    if (session_.engine.catalog.state()->allows(session_.user, Right::kWrite, table.id)) return;
+    throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
+  }
+
   Task<> start(Task<std::vector<Outcome>> write) {
     co_await wait_for_fewer_than(kWritesInFlightMax);
     writes_.spawn(follow(std::move(write)));

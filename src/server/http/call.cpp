@@ -14,8 +14,12 @@ void Call::require(Right right, uint32_t relation, std::string_view name) const 
   throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
 }
 
-Task<std::shared_ptr<const catalog::State>> Call::catalog_with(std::string relation) const {
-  if (!services.catalog.state()->has_relation(relation)) or_throw(co_await services.catalog.sync());
+Task<std::shared_ptr<const catalog::State>> Call::catalog_for(Right right, std::string relation) const {
+  co_await services.catalog.sync_if_out_of_touch();
+  const auto state = services.catalog.state();
+  const auto allows = [&](const auto& def) { return def && state->allows(user, right, def->id); };
+  if (!allows(catalog::find(state->tables, relation)) && !allows(catalog::find(state->views, relation)))
+    or_throw(co_await services.catalog.sync());
   co_return services.catalog.state();
 }
 

@@ -16,8 +16,9 @@ struct Call {
   // Throws unless the user has the right now.
   void require(Right right, uint32_t relation, std::string_view name) const;
 
-  // The catalog, caught up first unless it already has the relation.
-  Task<std::shared_ptr<const catalog::State>> catalog_with(std::string relation) const;
+  // The catalog, which is confirmed first unless it gives the user the right on a relation of that name. So a
+  // refusal never rests on an old copy.
+  Task<std::shared_ptr<const catalog::State>> catalog_for(Right right, std::string relation) const;
 };
 
 Task<> post_sql(const Call& call);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "feed/fields.h"
 #include "format/parse.h"
 #include "format/print.h"
 #include "server/http/body_writer.h"
@@ -48,7 +49,7 @@ feed::Progress progress_of(const Request& request, const format::Options& option
 }
 
 Task<partition::TablePtr> find_table(const Call& call, std::string name) {
-  const auto state = co_await call.catalog_with(name);
+  const auto state = co_await call.catalog_for(Right::kWrite, name);
   partition::TablePtr table = catalog::find(state->tables, name);
   if (!table && state->has_relation(name)) throw Error("42809", "\"{}\" is not a stream table", name);
   if (!table) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name);
@@ -107,19 +108,21 @@ class UnsavedRows {
 
 class RecordsCall {
  public:
-  RecordsCall(const Call& call, partition::TablePtr table, format::ReadOptions options)
+  RecordsCall(const Call& call, partition::TablePtr table, const format::ReadOptions& options)
       : call_(call),
         expects_aside_(options.keep_invalid),
-        stream_(call.services.runtime, std::move(options),
-                std::bind_front(&Connection::read_body, &call.connection)),
+        table_(std::move(table)),
+        stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
         upload_(call.services.runtime,
-                call.services.feeds.begin(std::move(table), call.request.parameter("feed").value_or("")),
+                call.services.feeds.begin(
+                    table_, call.request.parameter("feed").value_or(""),
+                    {[this] { call_.require(Right::kWrite, table_->id, table_->name); }, options.values}),
                 [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {
       co_await failure_of(upload_.drain());
-      co_return co_await refuse_rest(*error);
+      co_return co_await refuse_rest(co_await confirmed(*error));
     }
     body_accounted_for_ = true;
     std::optional<Error> error = co_await failure_of(finish(progress));
@@ -151,6 +154,15 @@ class RecordsCall {
       const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
       co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience);
     }
+  }
+
+  // A refusal that rests on the catalog stands only if the catalog confirms it.
+  Task<Error> confirmed(Error error) const {
+    if (!error.is(feed::kUnknownField) && !error.is(sqlstate::kUndefinedTable)) co_return error;
+    if (const Result<> synced = co_await call_.services.catalog.sync(); !synced) co_return synced.error();
+    const partition::TablePtr now = catalog::find(call_.services.catalog.state()->tables, table_->name);
+    if (!now || (now->id == table_->id && now->epoch == table_->epoch)) co_return error;
+    co_return feed::columns_changed(*now);
   }
 
   // The rows and the progress share one deadline, though progress always gets a moment.
@@ -209,6 +221,7 @@ class RecordsCall {
   Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
+  partition::TablePtr table_;
   RecordStream stream_;
   Upload upload_;
 };
@@ -233,7 +246,7 @@ Task<> post_records(const Call& call, std::string table_name) {
   options.keep_invalid = request.chooses("on_error", "error", "aside");
   if (const auto unit = request.parameter("epoch")) options.values.epoch = format::parse_epoch_unit(*unit);
   const feed::Progress progress = progress_of(request, options.values);
-  RecordsCall records(call, table, std::move(options));
+  RecordsCall records(call, table, options);
   co_await records.run(progress);
 }
 

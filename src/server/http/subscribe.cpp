@@ -37,8 +37,9 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
     wanted.after.clear();
     for (const auto& [view, cursor] : newest) wanted.after.push_back(cursor);
   }
+  std::ignore = co_await call.services.catalog.sync();  // A view may have been made anew.
   for (const std::string& name : request.parameter_list("view")) {
-    window::ViewPtr view = catalog::find((co_await call.catalog_with(name))->views, name);
+    window::ViewPtr view = catalog::find((co_await call.catalog_for(Right::kRead, name))->views, name);
     if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
     if (std::ranges::count(wanted.views, view) == 0) wanted.views.push_back(std::move(view));
   }

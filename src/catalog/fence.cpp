@@ -1,0 +1,112 @@
+#include "catalog/fence.h"
+
+#include <algorithm>
+#include <set>
+
+#include "catalog/protocol.h"
+#include "partition/protocol.h"
+
+namespace millrace::catalog {
+namespace {
+
+using partition::PartitionId;
+using partition::TableDef;
+
+constexpr Duration kPatience = 8s;
+
+bool takes_a_right(const State& before, const State& after, partition::TableId table) {
+  if (before.users == after.users) return false;
+  if (before.users.empty()) return true;
+  return std::ranges::any_of(std::views::keys(before.users), [&](const std::string& user) {
+    return std::ranges::any_of(std::array{Right::kWrite, Right::kAdmin}, [&](Right right) {
+      return before.allows(user, right, table) && !after.allows(user, right, table);
+    });
+  });
+}
+
+// A statement that is repeated because its fence was not complete changes nothing, yet has to wait again.
+bool may_be_a_repeat(const Change& change, const TableDef& before, const TableDef& after) {
+  if (const auto* grant = std::get_if<Grant>(&change))
+    return grant->revoke && (grant->relation == after.id || grant->relation == kEveryRelation);
+  return std::holds_alternative<AlterTable>(change) && before.version != after.version &&
+         before.options == after.options;
+}
+
+Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {
+  return {sqlstate::kUnavailable, "the change is made, and takes full effect once they are back: {}",
+          unreachable(table, partitions).message()};
+}
+
+Task<> await_epoch(partition::Router& router, partition::TablePtr table) {
+  const auto left = co_await partition::await_level(router, table->id, {.epoch = table->epoch}, kPatience);
+  if (!left.empty()) throw unfinished(*table, left);
+}
+
+// A replica that knows of the removal is gone, and one replica alone commits nothing.
+Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
+  std::vector<PartitionId> left = table->partition_ids();
+  std::set<Address> unaware;
+  for (const PartitionId partition : left) {
+    for (const Address& node : table->holders(partition)) unaware.insert(node);
+  }
+  const Future<bool> ended(rpc.runtime());
+  const Timer timer = rpc.runtime().after(kPatience, [ended] { ended.set(false); });
+  const auto ask = [&](Address node) -> Task<> {
+    while (!co_await rpc.call(node, AwaitVersion{version}, kPatience)) co_await sleep(rpc.runtime(), 200ms);
+    unaware.erase(node);
+    std::erase_if(left, [&](PartitionId partition) {
+      return std::ranges::count_if(table->holders(partition),
+                                   [&](const Address& holder) { return unaware.contains(holder); }) <= 1;
+    });
+    if (left.empty()) ended.set(true);
+  };
+  TaskScope asking;
+  for (const Address& node : std::set(unaware)) asking.spawn(ask(node));
+  if (!co_await ended) throw unfinished(*table, left);
+}
+
+void raise_epochs(const State& before, const Change& change, State& after) {
+  for (auto& [name, table] : after.tables) {
+    const partition::TablePtr old = find(before.tables, name);
+    if (!old || old->id != table->id) continue;
+    const bool reads_alike =
+        old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
+    if (reads_alike && !takes_a_right(before, after, table->id) && !may_be_a_repeat(change, *old, *table))
+      continue;
+    const auto raised = std::make_shared<TableDef>(*table);
+    ++raised->epoch;
+    table = raised;
+  }
+}
+
+}  // namespace
+
+Result<State> replayed(const State& before, Bytes logged_change) {
+  Reader in = stored_reader(std::move(logged_change));
+  const auto change = decode<Change>(in);
+  Result<State> after = changed(before, change);
+  // Some nodes applied a change of layout 1 when there were no epochs, and all must come to the same state.
+  if (after && in.layout() > 1) raise_epochs(before, change, *after);
+  return after;
+}
+
+Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
+                            std::shared_ptr<const State> after) {
+  std::vector<Task<>> fences;
+  for (const auto& [name, old] : before->tables) {
+    if (const partition::TablePtr table = find(after->tables, old->id); !table) {
+      fences.push_back(await_removal(router.rpc(), old, after->version));
+    } else if (table->epoch > old->epoch) {
+      fences.push_back(await_epoch(router, table));
+    }
+  }
+  try {
+    co_await when_all(router.runtime(), std::move(fences));
+  } catch (const Error& error) {
+    // A table that is dropped meanwhile has a fence of its own.
+    if (!error.is(sqlstate::kUndefinedTable)) co_return std::unexpected(error);
+  }
+  co_return {};
+}
+
+}  // namespace millrace::catalog

@@ -1,0 +1,22 @@
+// Keeping a node with an old catalog from saving records by it.
+//
+// Ingest goes on while the catalog has no majority, so a write cannot ask the catalog. Instead it names the
+// table's epoch under which it was parsed and authorised, and each partition logs the oldest epoch that it
+// still accepts.
+#pragma once
+
+#include "catalog/change.h"
+#include "partition/router.h"
+
+namespace millrace::catalog {
+
+// The state after a change from the catalog's log. A table's epoch rises if writes to it could mean something
+// else than before, or be allowed no longer.
+Result<State> replayed(const State& before, Bytes logged_change);
+
+// Returns once no partition can save a write that was parsed or authorised under `before` and would not be
+// under `after`. Fails with kUnavailable if one has no majority; it gets there by itself when it has.
+Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
+                            std::shared_ptr<const State> after);
+
+}  // namespace millrace::catalog

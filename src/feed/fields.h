@@ -1,0 +1,21 @@
+// Rows that were matched to columns by the names of their fields, when the table's columns have changed
+// since.
+#pragma once
+
+#include "format/options.h"
+#include "partition/table.h"
+
+namespace millrace::feed {
+
+// What readers say of a field that is no column.
+inline constexpr std::string_view kUnknownField = "42703";
+
+// The rows that reading the same input under `now` would have given: a column that has been added takes its
+// field out of the open column. Throws columns_changed() if only the input itself could tell.
+Batch match_fields_again(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
+                         const format::Options& values);
+
+// Asks a sender to send its input again.
+Error columns_changed(const partition::TableDef& table);
+
+}  // namespace millrace::feed

@@ -1,0 +1,50 @@
+#include "feed/sender.h"
+
+#include "column/flags.h"
+#include "feed/fields.h"
+
+namespace millrace::feed {
+
+using partition::Outcome;
+using partition::WriteRows;
+
+Task<std::vector<Outcome>> Sender::send(WriteRows write, Instant deadline, bool has_unknown_fields) {
+  const Route route = write.aside_as ? Route::kDirect : Route::kCheapest;
+  Delivery delivery =
+      co_await deliver(router_, current_, as_of_now(write, has_unknown_fields), deadline, route);
+  std::vector<Outcome>& outcomes = delivery.outcomes;
+  if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
+    co_return std::move(outcomes);
+
+  const Rows refused =
+      rows_where(outcomes.size(), [&](size_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
+  write.rows = write.rows.take(refused);
+  const std::vector<Outcome> later = co_await send(std::move(write), deadline, has_unknown_fields);
+  for (size_t i = 0; i < refused.size(); ++i) outcomes[refused[i]] = later[i];
+  co_return std::move(outcomes);
+}
+
+WriteRows Sender::as_of_now(WriteRows write, bool has_unknown_fields) const {
+  if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
+  if (!terms_.named_fields || current_ == read_under_) return write;
+  if (!write.unparsed()) {
+    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_, *terms_.named_fields);
+  } else if (has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
+                                    current_->options.open_column.has_value())) {
+    throw columns_changed(*current_);
+  }
+  return write;
+}
+
+Task<bool> Sender::renew(partition::Epoch epoch, Instant deadline) {
+  for (Duration pause = 0ms; router_.table(current_->id)->epoch < epoch; pause = 100ms) {
+    if (router_.runtime().now() + pause >= deadline) co_return false;
+    co_await sleep(router_.runtime(), pause);
+    co_await router_.refresh();
+  }
+  if (terms_.authorise) terms_.authorise();
+  current_ = router_.table(current_->id);
+  co_return true;
+}
+
+}  // namespace millrace::feed

@@ -1,0 +1,39 @@
+// Sending a request's rows across changes of the table's epoch. See catalog/fence.h.
+#pragma once
+
+#include "feed/delivery.h"
+#include "format/options.h"
+
+namespace millrace::feed {
+
+// What a request's rows owe to the catalog of the process that sends them.
+struct Terms {
+  // Set on a node. Throws unless the user may write, by the catalog as the node knows it at the call.
+  std::function<void()> authorise;
+  // Set if fields were matched to columns by name: how their values were read.
+  std::optional<format::Options> named_fields;
+};
+
+class Sender {
+ public:
+  // `table` is the definition under which the rows are read, and the terms were met.
+  Sender(partition::Router& router, partition::TablePtr table, Terms terms)
+      : router_(router), read_under_(table), current_(std::move(table)), terms_(std::move(terms)) {}
+
+  // As deliver(). If a partition has a newer epoch, this catches up with the catalog and meets the terms
+  // again. `has_unknown_fields` says that unparsed rows are so for want of a column.
+  Task<std::vector<partition::Outcome>> send(partition::WriteRows write, Instant deadline,
+                                             bool has_unknown_fields);
+
+ private:
+  partition::WriteRows as_of_now(partition::WriteRows write, bool has_unknown_fields) const;
+  // False if this process cannot learn of `epoch` by the deadline.
+  Task<bool> renew(partition::Epoch epoch, Instant deadline);
+
+  partition::Router& router_;
+  partition::TablePtr read_under_;
+  partition::TablePtr current_;  // Under which the terms were last met.
+  Terms terms_;
+};
+
+}  // namespace millrace::feed

@@ -1,0 +1,147 @@
+"""A node that has missed a change to the catalog saves nothing by what it knew before."""
+
+import json
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+import psycopg
+import pytest
+
+from cluster import PROGRAM, Cluster, Node, Response, eventually
+from test_logins import basic
+
+PATH = "/v1/tables/t/records"
+OPEN = """CREATE TABLE t (id int, ts timestamptz, extra jsonb, PRIMARY KEY (id, ts))
+          WITH (event_time = 'ts', open_column = 'extra', partitions = 6)"""
+CLOSED = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+            WITH (event_time = 'ts', partitions = 6)"""
+
+
+def row(key: int, **fields: object) -> str:
+    return json.dumps({"id": key, "ts": "2026-01-05T10:00:05Z", **fields}) + "\n"
+
+
+def post_after_missing(cluster: Cluster, change: str, body: str, headers: dict[str, str] | None = None,
+                       path: str = PATH, **login: Any) -> Response:
+    """The request is waiting in the node's socket when it wakes."""
+    cluster[2].pause()
+    cluster[0].sql(change, **login)
+    threading.Timer(0.3, cluster[2].resume).start()
+    return cluster[2].http(path, body, headers)
+
+
+def test_a_new_column_is_not_left_in_the_open_one(cluster: Cluster) -> None:
+    cluster[0].sql(OPEN)
+    assert post_after_missing(cluster, "ALTER TABLE t ADD COLUMN kw int", row(1, kw=7, other=1)).status == 200
+    assert cluster[0].sql("SELECT kw, extra FROM t") == [(7, {"other": 1})]
+
+
+@pytest.mark.parametrize("path", [PATH, PATH + "?on_error=aside"])
+def test_a_new_column_is_not_refused_for_good(cluster: Cluster, path: str) -> None:
+    cluster[0].sql(CLOSED)
+    reply = post_after_missing(cluster, "ALTER TABLE t ADD COLUMN kw int", row(1, kw=7), path=path)
+    assert reply.status in (200, 429)
+    assert cluster[2].http(path, row(1, kw=7)).status == 200
+    assert cluster[0].sql("SELECT kw FROM t") == [(7,)]
+    assert cluster[0].sql("SELECT count(*) FROM t_aside") == [(0,)]
+
+
+def test_a_table_that_was_made_anew_gets_the_write(cluster: Cluster) -> None:
+    cluster[0].sql(CLOSED)
+    eventually(lambda: cluster[2].http(PATH, row(0)).status == 200)
+    reply = post_after_missing(cluster, f"DROP TABLE t; {CLOSED}", row(1))
+    assert reply.status in (200, 429)
+    assert cluster[0].sql("SELECT id FROM t") == ([(1,)] if reply.status == 200 else [])
+
+
+def test_a_revoked_right_saves_nothing(cluster: Cluster) -> None:
+    root = {"user": "root", "password": "pw"}
+    cluster[0].sql(CLOSED)
+    cluster[0].sql("CREATE USER root PASSWORD 'pw'")
+    cluster[0].sql("CREATE USER ann PASSWORD 'pw'; GRANT INSERT ON t TO ann", **root)
+    eventually(lambda: cluster[2].http(PATH, row(0), basic("ann", "pw")).status == 200)
+    reply = post_after_missing(cluster, "REVOKE INSERT ON t FROM ann", row(1), basic("ann", "pw"), **root)
+    assert reply.status == 403
+    assert cluster[0].sql("SELECT id FROM t", **root) == [(0,)]
+
+
+def test_a_running_load_follows_a_new_column(cluster: Cluster) -> None:
+    cluster[0].sql(OPEN)
+    with subprocess.Popen([PROGRAM, "feed", "t", "--cluster", cluster.addresses], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as feed:
+        assert feed.stdin
+        feed.stdin.write("id,ts,kw,other\n1,2026-01-05T10:00:05Z,5,a\n")
+        feed.stdin.flush()
+        eventually(lambda: cluster[0].sql("SELECT id FROM t"))
+        cluster[0].sql("ALTER TABLE t ADD COLUMN kw int")
+        feed.communicate("2,2026-01-05T10:00:05Z,7,b\n3,2026-01-05T10:00:05Z,8,\n")
+    assert feed.returncode == 0
+    assert cluster[0].sql("SELECT id, kw, extra FROM t ORDER BY id") == [
+        (1, None, {"kw": "5", "other": "a"}), (2, 7, {"other": "b"}), (3, 8, None)]
+
+
+def test_a_running_copy_outlasts_anothers_revoke_but_not_its_own(cluster: Cluster) -> None:
+    root = {"user": "root", "password": "pw"}
+    cluster[0].sql(CLOSED)
+    cluster[0].sql("CREATE USER root PASSWORD 'pw'")
+    for user in "ann", "bob":
+        cluster[0].sql(f"CREATE USER {user} PASSWORD 'pw'; GRANT INSERT ON t TO {user}", **root)
+
+    def copy_across(change: str, key: int) -> None:
+        with (cluster[1].connect(user="ann", password="pw") as ann,
+              ann.cursor().copy("COPY t FROM STDIN") as copy):
+            cluster[0].sql(change, **root)
+            copy.write_row((key, "2026-01-05T10:00:05Z"))
+
+    copy_across("REVOKE INSERT ON t FROM bob", 1)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        copy_across("REVOKE INSERT ON t FROM ann", 2)
+    assert cluster[0].sql("SELECT id FROM t", **root) == [(1,)]
+
+
+def test_without_the_catalog_records_are_saved_but_none_is_refused_for_good(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    keepers = cluster.nodes[:3]
+
+    def holders() -> list[Node]:
+        addresses = {address for address, in cluster[0].sql("SELECT node FROM millrace.replicas")}
+        return [node for node in cluster.nodes if node.address in addresses]
+
+    def down_to_lose_only_the_catalog() -> list[Node]:
+        cluster[0].sql("DROP TABLE IF EXISTS t")
+        cluster[0].sql(CLOSED.replace("partitions = 6", "partitions = 1"))
+        spared = [node for node in keepers if node not in holders()]
+        return spared[:2] if len(spared) >= 2 else []
+
+    down = eventually(down_to_lose_only_the_catalog)
+    node = holders()[0]
+    eventually(lambda: node.http(PATH, row(0)).status == 200)
+    for keeper in down:
+        keeper.kill()
+    time.sleep(2)
+    assert node.http(PATH, row(1)).status == 200
+    assert node.http(PATH, row(2, kw=7)).status == 429
+    assert node.http("/v1/tables/other/records", row(3)).status == 503
+
+
+def test_a_change_says_so_while_a_partition_cannot_be_fenced(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster[0].sql(CLOSED)
+    cluster.await_health()
+    down = cluster.nodes[3:5]
+    for node in down:
+        node.kill()
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made.*no majority"):
+            cluster[0].sql("ALTER TABLE t ADD COLUMN IF NOT EXISTS kw int")
+    for node in down:
+        node.start()
+    cluster[0].sql("ALTER TABLE t ADD COLUMN IF NOT EXISTS kw int")
+    assert cluster[3].http(PATH, "".join(row(key, kw=1) for key in range(60))).status == 200
+    assert cluster[0].sql("SELECT sum(kw) FROM t") == [(60,)]
