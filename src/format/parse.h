@@ -47,6 +47,8 @@ Interval parse_interval(std::string_view text);
 inline constexpr size_t kJsonDepthMax = 64;
 // The text that PostgreSQL prints for this jsonb: keys sorted and distinct, numbers as numerics.
 std::string normalize_jsonb(std::string_view text);
+// Likewise, but an object that is a record's fields may not give one of them two values.
+std::string normalize_jsonb_fields(std::string_view text);
 
 // Throws unless `text` is UTF-8 without a zero byte.
 void check_utf8(std::string_view text);

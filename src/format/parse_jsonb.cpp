@@ -29,8 +29,12 @@ bool is_json_number(std::string_view token) {
   return in.done();
 }
 
+enum class RepeatedField : uint8_t { kLastCounts, kRefused };
+
 class Normalizer {
  public:
+  explicit Normalizer(RepeatedField repeated) : repeated_(repeated) {}
+
   std::string take() const { return std::string(out_.view()); }
 
   void add_value(ondemand::value value, size_t depth) {
@@ -94,21 +98,27 @@ class Normalizer {
     const std::string written(out_.view().substr(start));
     out_.truncate(start);
     std::ranges::sort(members, {}, [](const Member& m) { return std::tuple(m.key.size(), m.key, m.begin); });
+    const auto text_of = [&](const Member& m) {
+      return std::string_view(written).substr(m.begin, m.end - m.begin);
+    };
     std::string_view separator;
     for (size_t i = 0; i < members.size(); ++i) {
-      if (i + 1 < members.size() && members[i + 1].key == members[i].key) continue;  // The last one counts.
-      out_.append(std::exchange(separator, ", "));
-      out_.append(std::string_view(written).substr(members[i].begin, members[i].end - members[i].begin));
+      if (i + 1 == members.size() || members[i + 1].key != members[i].key) {
+        out_.append(std::exchange(separator, ", "));
+        out_.append(text_of(members[i]));
+      } else if (repeated_ == RepeatedField::kRefused && depth == 1 &&
+                 text_of(members[i]) != text_of(members[i + 1])) {
+        throw Error("42701", "field \"{}\" is given twice", excerpt(members[i].key));
+      }
     }
     out_.put('}');
   }
 
+  RepeatedField repeated_;
   Buffer out_;
 };
 
-}  // namespace
-
-std::string normalize_jsonb(std::string_view text) {
+std::string normalize(std::string_view text, RepeatedField repeated) {
   thread_local ondemand::parser parser;
   // Inside an array, a lone scalar is a value like any other.
   std::string wrapped;
@@ -116,7 +126,7 @@ std::string normalize_jsonb(std::string_view text) {
   wrapped.append("[").append(text).append("]");
   try {
     ondemand::document document = parser.iterate(wrapped.data(), wrapped.size(), wrapped.capacity());
-    Normalizer normalizer;
+    Normalizer normalizer(repeated);
     size_t values = 0;
     for (auto value : document.get_array()) {
       if (++values > 1) break;
@@ -129,5 +139,10 @@ std::string normalize_jsonb(std::string_view text) {
     throw_syntax("json", text);
   }
 }
+
+}  // namespace
+
+std::string normalize_jsonb(std::string_view text) { return normalize(text, RepeatedField::kLastCounts); }
+std::string normalize_jsonb_fields(std::string_view text) { return normalize(text, RepeatedField::kRefused); }
 
 }  // namespace millrace::format

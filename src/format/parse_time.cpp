@@ -212,6 +212,14 @@ int64_t parse_epoch(std::string_view text, EpochUnit unit) {
   if (micros >= kMicrosMax || micros < -kMicrosMax / 2) {
     throw Error(kDatetimeOverflow, "timestamp out of range: \"{}\"; is the epoch unit right?", excerpt(text));
   }
+  // A time from 1980 to 2100 that counts a coarser unit than was said lands in the first weeks of 1970.
+  const auto is_recent = [&](int64_t per_second) {
+    return micros >= 315'532'800 * per_second && micros < 4'102'444'800 * per_second;
+  };
+  if ((unit != EpochUnit::kSeconds && is_recent(1000)) || (unit == EpochUnit::kMicros && is_recent(1))) {
+    throw Error(kDatetimeOverflow, "the timestamp \"{}\" falls in early 1970; is the epoch unit right?",
+                excerpt(text));
+  }
   return static_cast<int64_t>(micros);
 }
 

@@ -1,5 +1,7 @@
 #include "kafka/decode.h"
 
+#include <ranges>
+
 #include "column/builder.h"
 #include "format/scan.h"
 
@@ -23,13 +25,7 @@ class Decoder {
       return;
     }
     read_lines();
-    try {
-      if (!text.starts_with('{') && !text.starts_with('['))
-        throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
-      read(Bytes::copy_of(text), format::Syntax::kJson);
-    } catch (const Error& error) {
-      reject(std::string(payload.substr(0, format::kRecordBytesMax)), error);
-    }
+    read_alone(payload);
   }
 
   Decoded finish() {
@@ -40,10 +36,28 @@ class Decoder {
 
  private:
   void read_lines() {
-    if (!lines_.empty()) read(std::exchange(lines_, {}).share(), format::Syntax::kNdjson);
+    if (lines_.empty()) return;
+    const Bytes lines = std::exchange(lines_, {}).share();
+    try {
+      read(lines, format::Syntax::kNdjson);
+    } catch (const Error&) {  // One of them is not a single record.
+      for (const auto line : std::views::split(format::trim(lines.view()), '\n'))
+        read_alone(std::string_view(line));
+    }
   }
 
-  // Adds nothing if it throws, which NDJSON never does.
+  void read_alone(std::string_view payload) {
+    const std::string_view text = format::trim(payload);
+    try {
+      if (!text.starts_with('{') && !text.starts_with('['))
+        throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
+      read(Bytes::copy_of(text), format::Syntax::kJson);
+    } catch (const Error& error) {
+      reject(std::string(payload.substr(0, format::kRecordBytesMax)), error);
+    }
+  }
+
+  // Adds nothing if it throws.
   void read(Bytes text, format::Syntax syntax) {
     options_.syntax = syntax;
     format::RecordReader reader(options_);

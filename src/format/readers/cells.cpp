@@ -2,8 +2,11 @@
 
 #include <simdjson.h>
 
+#include <ranges>
+
 #include "format/pg_binary.h"
 #include "format/print.h"
+#include "format/readers/json_object.h"
 
 namespace millrace::format {
 
@@ -13,6 +16,13 @@ constexpr size_t kKeptPieceBytes = 4096;
 
 bool is_integer(Type type) {
   return type.id == TypeId::kSmallint || type.id == TypeId::kInteger || type.id == TypeId::kBigint;
+}
+
+bool spans_lines(std::string_view text) { return trim(text).find_first_of("\r\n") != std::string_view::npos; }
+
+bool is_json(std::string_view text) {
+  simdjson::dom::parser parser;
+  return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
 }
 
 }  // namespace
@@ -54,7 +64,8 @@ std::string_view Cells::keep(std::string_view text) {
 
 void Cells::add_undeclared(std::string_view name, std::string_view json) {
   if (!options_.open_column) {
-    return reject(Error("42703", "field \"{}\" is not a column, and the table has no open_column", name));
+    return reject(
+        Error(kUndeclaredField, "field \"{}\" is not a column, and the table has no open_column", name));
   }
   undeclared_.put(undeclared_.empty() ? '{' : ',');
   print_json_string(undeclared_, name);
@@ -66,7 +77,7 @@ void Cells::reject(Error cause) {
   if (!fault_) fault_ = std::move(cause);
 }
 
-// The record may also give the open column by name. Its members then come last, and so win.
+// The record may also give the open column by name.
 void Cells::fill_open_column() {
   std::string_view& cell = cells_[rows_ * width_ + *options_.open_column];
   const std::string_view given = cell.data() != nullptr ? trim(cell) : "{}";
@@ -103,6 +114,8 @@ void Cells::parse(std::string_view cell, size_t column) {
     const std::optional<int64_t> micros = parse_iso_timestamp(cell, options_.values.zone);
     if (micros) reader.same_minute.learn(cell, *micros, options_.values.zone == absl::UTCTimeZone());
     out.add(micros ? *micros : parse_timestamp(cell, options_.values));
+  } else if (column == options_.open_column) {
+    out.add_string(normalize_jsonb_fields(cell));
   } else {
     // Data frames write whole numbers as 101.0 once their column has a gap.
     if (is_integer(type) && options_.syntax < Syntax::kCopyCsv && cell.ends_with(".0")) cell.remove_suffix(2);
@@ -168,6 +181,29 @@ void Cells::convert_column(size_t column) {
   for (size_t row = 0; row < rows_; ++row) convert_cell(row, column);
 }
 
+// A stray quote or a lost line end runs records together. Setting them aside as one would hide the others.
+bool Cells::may_hide_records(size_t row, const Fault& fault) const {
+  const std::string_view raw = origins_[row].raw;
+  switch (options_.syntax) {
+    case Syntax::kCsv:
+    case Syntax::kCopyCsv:
+      if (!spans_lines(raw)) return false;
+      if (!fault.column) return !fault.cause.is(kUndeclaredField);
+      return std::ranges::any_of(std::views::iota(size_t{0}, width_), [&](size_t column) {
+        const TypeId type = options_.schema[column].type.id;
+        return type != TypeId::kText && type != TypeId::kJsonb && spans_lines(cells_[row * width_ + column]);
+      });
+    case Syntax::kNdjson: {
+      const size_t first = raw.starts_with('{') ? measure_json(raw).size : 0;
+      return first > 0 && raw.substr(first).contains('{');
+    }
+    case Syntax::kJson:
+      return std::ranges::count(raw, '{') > 1 && !is_json(raw);
+    default:
+      return false;
+  }
+}
+
 Error Cells::located(size_t row, const Fault& fault) const {
   const std::string column =
       fault.column ? fmt::format(", column \"{}\"", options_.schema[*fault.column].name) : "";
@@ -179,6 +215,10 @@ void Cells::convert_block() {
   for (size_t column = 0; column < width_; ++column) convert_column(column);
   for (const auto& [row, fault] : faults_) {
     if (!options_.keep_invalid) throw located(row, fault);
+    if (may_hide_records(row, fault)) {
+      throw Error(fault.cause.code(), "{}; it cannot be set aside, since other records may have run into it",
+                  located(row, fault).message());
+    }
     records_.invalid.push_back({records_.first_row + converted_rows_ + row,
                                 printable(origins_[row].raw, kRecordBytesMax), located(row, fault)});
   }

@@ -13,6 +13,8 @@
 namespace millrace::format {
 
 inline constexpr std::string_view kBadRecord = "22P04";
+inline constexpr std::string_view kUndeclaredField = "42703";
+inline constexpr std::string_view kRepeatedField = "42701";
 
 inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble; }
 
@@ -43,6 +45,7 @@ class Cells {
   void add_undeclared(std::string_view name, std::string_view json);
   // Makes the record invalid. The first cause is kept.
   void reject(Error cause);
+  bool rejected() const { return fault_.has_value(); }
   // A record that is begun but never ended, because it is blank or not whole yet, leaves no trace.
   void end_record(uint64_t line, std::string_view raw) {
     if (raw.size() > kRecordBytesMax || !undeclared_.empty() || fault_) end_unusual_record(raw);
@@ -57,7 +60,8 @@ class Cells {
   void reserve(size_t records) {
     builder_.reserve(std::min(converted_rows_ + rows_ + records, kStepCellsMax / width_ + 1));
   }
-  // The records since the last call. This and end_record() throw at an invalid one, unless those are kept.
+  // The records since the last call. This and end_record() throw at an invalid one, unless those are kept and
+  // it is surely only one.
   Records take();
 
  private:
@@ -92,6 +96,7 @@ class Cells {
   void convert_column(size_t column, ReadPlain read_plain);
   void convert_cell(size_t row, size_t column);
   void parse(std::string_view cell, size_t column);
+  bool may_hide_records(size_t row, const Fault& fault) const;
   Error located(size_t row, const Fault& fault) const;
 
   const ReadOptions& options_;

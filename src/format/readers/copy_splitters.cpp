@@ -49,7 +49,10 @@ class CopyLineSplitter final : public Splitter {
 
     const std::string_view raw = text.substr(0, at);
     ended_ = raw == "\\.";
-    if (!ended_ && !(line_ == 1 && options_.dialect.header)) {
+    if (in_header()) {
+      if (at == text.size() && count > record.size()) refuse_endless_header(line_);
+      if (cells_.rejected()) throw Error(kBadRecord, "line 1: the header opens a quote that is never closed");
+    } else if (!ended_) {
       if (count < record.size()) {
         cells_.reject(Error(kBadRecord, "missing data for column \"{}\"", options_.schema[count].name));
       }
@@ -60,7 +63,11 @@ class CopyLineSplitter final : public Splitter {
     return next;
   }
 
+  bool has_lines() const override { return !in_header(); }
+
  private:
+  bool in_header() const { return line_ == 1 && options_.dialect.header; }
+
   bool ended_ = false;
 };
 

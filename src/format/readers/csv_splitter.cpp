@@ -1,8 +1,10 @@
 // CSV as people and spreadsheets save it.
 
 #include <algorithm>
+#include <set>
 
 #include "format/print.h"
+#include "format/readers/field_names.h"
 #include "format/readers/plain_line.h"
 #include "format/readers/splitter.h"
 
@@ -32,24 +34,31 @@ class CsvSplitter final : public Splitter {
   using Splitter::Splitter;
 
   size_t split(std::string_view text, bool last) override {
+    if (row_fields_ == 0) [[unlikely]] {
+      if (header_.empty()) return split_header(text, last);
+      if (!settle_row_fields(text, last)) return 0;
+    }
     const std::span<std::string_view> record = cells_.begin_record();
-    if (header_.empty() && !delimiter_stated_) delimiter_ = detect_delimiter(text);
     const size_t end = cut_fields(text);
     const size_t next = after_line_end(text, end, last);
     if (next == 0) return 0;
-
-    const std::string_view raw = text.substr(0, end);
-    if (!std::ranges::all_of(fields_, is_blank) || unclosed_) {
-      if (header_.empty()) {
-        read_header(raw);
-      } else {
-        fill(record);
-        cells_.end_record(line_, raw);
-      }
+    if (!is_blank_row()) {
+      fill(record);
+      cells_.end_record(line_, text.substr(0, end));
     }
     line_ += 1 + quoted_lines_;
     return next;
   }
+
+  void check_end() const override {
+    // Such a heading is a timestamp, and the rows have run into the header.
+    const auto is_value = [](const Heading& heading) {
+      return !heading.column && std::ranges::count_if(heading.name, is_digit) >= 8;
+    };
+    if (row_fields_ == 0 && std::ranges::any_of(header_, is_value)) refuse_endless_header(1);
+  }
+
+  bool has_lines() const override { return !header_.empty(); }
 
  private:
   struct Heading {
@@ -57,6 +66,45 @@ class CsvSplitter final : public Splitter {
     std::optional<size_t> column;
     bool is_text = false;
   };
+
+  bool is_blank_row() const { return std::ranges::all_of(fields_, is_blank) && !unclosed_; }
+
+  size_t split_header(std::string_view text, bool last) {
+    if (!delimiter_stated_) delimiter_ = detect_delimiter(text);
+    const size_t end = cut_fields(text);
+    const size_t next = after_line_end(text, end, last);
+    if (next == 0) return 0;
+    if (unclosed_) throw Error(kBadRecord, "line {}: the header opens a quote that is never closed", line_);
+    if (!is_blank_row()) {
+      if (end == text.size()) refuse_endless_header(line_);
+      read_header(text.substr(0, end));
+    }
+    line_ += 1 + quoted_lines_;
+    return next;
+  }
+
+  // Some programs end every row with a separator. In any other file, a spare field shows that a value has
+  // been cut in two, even if the spare one is empty. So unless the first row is as wide as the header, the
+  // narrowest of the first few decides. False if that takes more of the input.
+  bool settle_row_fields(std::string_view text, bool last) {
+    constexpr size_t kSampleRows = 10;
+    constexpr size_t kSampleBytes = size_t{64} << 10;
+    const bool sample_whole = last || text.size() > kSampleBytes;
+    last = last && text.size() <= kSampleBytes;
+    text = text.substr(0, kSampleBytes);
+    size_t fewest = SIZE_MAX;
+    for (size_t rows = 0; rows < kSampleRows && fewest > header_fields_;) {
+      const size_t next = text.empty() ? 0 : after_line_end(text, cut_fields(text), last);
+      if (next == 0 && !sample_whole) return false;
+      if (next == 0) break;
+      text.remove_prefix(next);
+      if (is_blank_row()) continue;
+      ++rows;
+      if (fills_header()) fewest = std::min(fewest, fields_.size());
+    }
+    row_fields_ = fewest == SIZE_MAX ? header_fields_ : fewest;
+    return true;
+  }
 
   // Fills fields_, and returns where the record's text ends. An empty field without quotes is NULL.
   size_t cut_fields(std::string_view text) {
@@ -112,17 +160,19 @@ class CsvSplitter final : public Splitter {
       delimiter_stated_ = true;
       return;
     }
-    if (unclosed_) throw Error(kBadRecord, "line {}: the header opens a quote that is never closed", line_);
+    header_fields_ = fields_.size();
     while (is_blank(fields_.back())) fields_.pop_back();
     spaced_ = fields_.size() > 1 &&
               std::ranges::all_of(std::span(fields_).subspan(1),
                                   [](std::string_view field) { return field.starts_with(' '); });
+    const FieldNames names(options_.schema);
     std::vector<bool> given(options_.schema.size());
+    std::set<std::string_view> undeclared;
     for (const std::string_view field : fields_) {
-      const auto column = find_column(options_.schema, field);
-      if (column && given[*column]) {
-        throw Error("42701", "line {}: the header names column \"{}\" twice", line_,
-                    options_.schema[*column].name);
+      const auto column = names.column_of(field);
+      if (column ? given[*column] : !is_blank(field) && !undeclared.insert(trim(field)).second) {
+        throw Error(kRepeatedField, "line {}: the header names \"{}\" twice", line_,
+                    column ? options_.schema[*column].name : printable(trim(field)));
       }
       if (column) given[*column] = true;
       header_.push_back(
@@ -142,25 +192,39 @@ class CsvSplitter final : public Splitter {
     if (options_.open_column || options_.keep_invalid) return;
     for (const Heading& heading : header_) {
       if (heading.column || heading.name.empty()) continue;
-      throw Error("42703", "line {}: field \"{}\" is not a column, and the table has no open_column", line_,
-                  printable(heading.name));
+      throw Error(kUndeclaredField, "line {}: field \"{}\" is not a column, and the table has no open_column",
+                  line_, printable(heading.name));
     }
+  }
+
+  bool fills_header() const {
+    return fields_.size() >= header_.size() &&
+           std::ranges::all_of(std::span(fields_).subspan(header_.size()), is_blank);
+  }
+
+  // A row may do without the last separator that the others have, if it plainly ends with a value.
+  bool has_right_width() const {
+    return fills_header() && (fields_.size() == row_fields_ || !is_blank(fields_.back()));
   }
 
   void fill(std::span<std::string_view> record) {
     const size_t width = header_.size();
-    if (fields_.size() < width || !std::ranges::all_of(std::span(fields_).subspan(width), is_blank)) {
-      return cells_.reject(
-          Error(kBadRecord, "the row has {} fields, but the header has {}", fields_.size(), width));
+    if (fields_.size() != width || row_fields_ != width) [[unlikely]] {
+      if (!has_right_width()) {
+        return cells_.reject(Error(kBadRecord, "the row has {} fields, but the header has {}{}",
+                                   fields_.size(), width,
+                                   row_fields_ > width ? ", and other rows end with a separator" : ""));
+      }
     }
     for (size_t index = 0; index < width; ++index) {
       const Heading& heading = header_[index];
       const std::string_view field = fields_[index];
       if (heading.column) [[likely]] {
         if (heading.is_text || !is_blank(field)) record[*heading.column] = field;
-      } else if (!field.empty() && heading.name.empty()) {
-        cells_.reject(Error(kBadRecord, "field {} has a value, but no name in the header", index + 1));
-      } else if (!field.empty()) {
+      } else if (heading.name.empty()) {
+        if (!field.empty())
+          cells_.reject(Error(kBadRecord, "field {} has a value, but no name in the header", index + 1));
+      } else if (field.data() != nullptr) {
         cells_.add_undeclared(heading.name, to_json_string(field));
       }
     }
@@ -169,7 +233,9 @@ class CsvSplitter final : public Splitter {
   char delimiter_ = ',';
   bool delimiter_stated_ = false;
   bool spaced_ = false;  // The header has a space after each delimiter, so rows are taken to have one too.
-  std::vector<Heading> header_;
+  std::vector<Heading> header_;  // Without the empty ones at its end.
+  size_t header_fields_ = 0;     // With those.
+  size_t row_fields_ = 0;        // Zero until the first row.
 
   // Of the record being cut.
   std::vector<std::string_view> fields_;

@@ -34,6 +34,8 @@ class Gzip final : public Decompressor::Codec {
 
  private:
   size_t run(std::string_view& input, std::span<char> output) override {
+    // Tape blocks and some uploaders pad a file with zeros.
+    if (complete_) input.remove_prefix(std::min(input.find_first_not_of('\0'), input.size()));
     if (complete_ && input.empty()) return 0;
     if (complete_) inflateReset(&stream_);  // Files may be joined end to end.
     stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
@@ -81,9 +83,17 @@ class Zstd final : public Decompressor::Codec {
   bool complete_ = false;
 };
 
+// A frame for other programs to read, such as each index of pzstd.
+bool starts_skippable_frame(std::string_view start) {
+  return start.size() >= kMagicBytes && (start[0] & 0xF0) == 0x50 &&
+         start.substr(1).starts_with("\x2A\x4D\x18");
+}
+
 // Roughly, from a frame's header (RFC 8878), so that room can be made before the window is.
 size_t stated_zstd_window_bytes(std::string_view start) {
   constexpr char kSingleSegment = 0x20;
+  while (starts_skippable_frame(start))
+    start.remove_prefix(std::min(ZSTD_findFrameCompressedSize(start.data(), start.size()), start.size()));
   if (start.size() < kMagicBytes + 2 || !start.starts_with(kZstdMagic)) return 0;
   const uint64_t bytes = (start[kMagicBytes] & kSingleSegment) != 0
                              ? ZSTD_getFrameContentSize(start.data(), start.size())
@@ -94,7 +104,7 @@ size_t stated_zstd_window_bytes(std::string_view start) {
 // Null for plain input.
 std::unique_ptr<Decompressor::Codec> codec_for(std::string_view start) {
   if (start.starts_with("\x1F\x8B")) return std::make_unique<Gzip>();
-  if (start.starts_with(kZstdMagic)) return std::make_unique<Zstd>();
+  if (start.starts_with(kZstdMagic) || starts_skippable_frame(start)) return std::make_unique<Zstd>();
   return nullptr;
 }
 

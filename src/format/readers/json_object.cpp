@@ -1,6 +1,6 @@
 #include "format/readers/json_object.h"
 
-#include "format/readers/splitter.h"
+#include "format/readers/blocks.h"
 
 namespace millrace::format {
 namespace {
@@ -112,7 +112,7 @@ JsonObjectReader::Key* JsonObjectReader::expected_key(const Key& before, std::st
   auto found = keys_.find(std::string(quoted_tail));
   if (found == keys_.end()) {
     Key key{std::string(quoted_tail), load_block(quoted_tail.data()), std::string(name),
-            find_column(options_.schema, name)};
+            names_.column_of(name)};
     key.is_number = key.column && is_number(options_.schema[*key.column].type);
     key.is_jsonb = !key.column || options_.schema[*key.column].type.id == TypeId::kJsonb;
     if (keys_.size() > options_.schema.size() + kUndeclaredKeysMax || quoted_tail.size() > kKeptKeyBytesMax)
@@ -207,7 +207,7 @@ void JsonObjectReader::read(std::string_view text) {
     if (!key->column) {
       cells_.add_undeclared(key->name, raw_json(field.value()));
     } else if (std::exchange(filled_in_[*key->column], serial_) == serial_) {
-      throw Error("42701", "field \"{}\" is given twice", key->name);
+      throw Error(kRepeatedField, "field \"{}\" is given twice", key->name);
     } else {
       record_[*key->column] = cell_of(field.value(), options_.schema[*key->column]);
     }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "format/readers/cells.h"
+#include "format/readers/field_names.h"
 
 namespace millrace::format {
 
@@ -50,6 +51,7 @@ class JsonObjectReader {
 
   const ReadOptions& options_;
   Cells& cells_;
+  FieldNames names_{options_.schema};
   simdjson::ondemand::parser parser_;
   std::unordered_map<std::string, Key> keys_;  // By quoted_tail.
   Key start_;                                  // Its follower is the first.

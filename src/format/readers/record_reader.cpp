@@ -91,14 +91,13 @@ class RecordReader::Impl {
   }
 
   bool start() {
+    while (rest().starts_with(kByteOrderMark)) taken_ += kByteOrderMark.size();
     const bool sure = last_ || rest().size() > kRecordBytesMax;
     if (rest().size() < 4 && !sure) return false;
     refuse_other_encodings(rest());
-    const size_t mark = rest().starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-    const auto syntax =
-        options_.syntax == Syntax::kDetect ? detect_syntax(rest().substr(mark), sure) : options_.syntax;
+    const auto syntax = options_.syntax == Syntax::kDetect ? detect_syntax(rest(), sure) : options_.syntax;
     if (!syntax) return false;
-    taken_ += mark;
+    options_.syntax = *syntax;
     splitter_ = make_splitter(*syntax);
     return true;
   }
@@ -114,7 +113,7 @@ class RecordReader::Impl {
 
   void split() {
     if (skipping_line_) skip_line();
-    starved_ = false;
+    starved_ = skipping_line_;
     const size_t began_at = taken_;
     for (size_t pieces = 0; !starved_ && !cells_.full(); ++pieces) {
       if (pieces == kSampleRecords)
@@ -128,20 +127,23 @@ class RecordReader::Impl {
   }
 
   void reject_endless_record() {
-    if (!splitter_->has_lines() || rest().contains('\n')) {
+    const std::string_view text = rest().substr(0, rest().size() - 1);  // Which may be half of a CRLF.
+    if (!splitter_->has_lines() || text.contains('\n') || text.contains('\r')) {
       throw Error(sqlstate::kLimitExceeded,
-                  "line {}: the record is longer than 1 MiB, or has an unclosed quote", splitter_->line());
+                  "line {}: the record is longer than 1 MiB, or a closing quote or the line ends are missing",
+                  splitter_->line());
     }
     cells_.begin_record();
-    cells_.end_record(splitter_->line(), rest());
-    taken_ = text_.size();
+    cells_.end_record(splitter_->line(), text);
+    taken_ += text.size();
     skipping_line_ = true;
   }
 
   void skip_line() {
-    const size_t end = rest().find('\n');
-    skipping_line_ = end == std::string_view::npos;
-    taken_ = skipping_line_ ? text_.size() : taken_ + end + 1;
+    const size_t end = find_any(rest(), 0, '\n', '\r');
+    const size_t next = after_line_end(rest(), end, last_);
+    skipping_line_ = next == 0;
+    taken_ += skipping_line_ ? end : next;
     if (!skipping_line_) splitter_->skip_line();
   }
 

@@ -38,9 +38,13 @@ std::unique_ptr<Splitter> make_copy_binary_splitter(const ReadOptions& options, 
 std::unique_ptr<Splitter> make_ndjson_splitter(const ReadOptions& options, Cells& cells);
 std::unique_ptr<Splitter> make_json_splitter(const ReadOptions& options, Cells& cells);
 
-// The column that a header or a JSON key means: the one so named, or else the first that differs only in
-// case, in surrounding spaces, or in having underscores for spaces and hyphens.
-std::optional<size_t> find_column(const Schema& schema, std::string_view name);
+// For a header that is all there is.
+[[noreturn]] inline void refuse_endless_header(uint64_t line) {
+  throw Error(kBadRecord,
+              "line {}: the header runs to the end of the input, so the line ends were probably lost; curl "
+              "drops them with -d, and keeps them with --data-binary",
+              line);
+}
 
 // Where the next line starts, given that one ends at `at`, with LF, CRLF, CR or the end of the input. Zero if
 // that depends on what is yet to come.

@@ -114,7 +114,12 @@ TEST(RecordReader, FilesAsPeopleSaveThemGiveTheCleanResult) {
            "{\n \"meter_id\":1,\"load\":2.5,\"note\":\"a b\"\n}\n{\n\"meter_id\":2\n}\n"s,
            gzip(std::string(kClean)),
            gzip(std::string(kClean.substr(0, 22))) + gzip(std::string(kClean.substr(22))),
+           gzip(std::string(kClean)) + std::string(512, '\0'),
            zstd(kClean),
+           "\x50\x2A\x4D\x18\3\0\0\0abc"s + zstd(kClean),
+           "meter_id,load,note\n1,2.5,a b,\n2,,,\n"s,
+           "meter_id,load,note,\n1,2.5,a b\n2,,\n"s,
+           "\xEF\xBB\xBF\xEF\xBB\xBF\"meter_id\",load\u00a0,\u200bnote\n1,2.5,a b\n2,,\n"s,
        }) {
     EXPECT_EQ(read(Syntax::kDetect, input), kCleanResult) << input;
   }
@@ -149,6 +154,10 @@ TEST(RecordReader, ErrorsNameTheLineAndTheCause) {
       {"1,2,a\n", "line 1: the header lacks column \"meter_id\""},
       {"meter_id,colour\n", "line 1: field \"colour\" is not a column"},
       {"meter_id,Meter_id\n", "twice"},
+      {"meter_id,load,note\n1,870,\n2,1,250,\n", "line 3: the row has 4 fields"},
+      {"meter_id,load,note\n2,1,250,\n3,1,500,\n1,870,\n", "line 2: the row has 4 fields"},
+      {"meter_id,load,note\n1,870,,\n2,1,250,,\n", "line 3: the row has 5 fields"},
+      {"meter_id,load,note,\n1,870,a,\n2,5,\n", "line 3: the row has 3 fields"},
       {"\xFF\xFEm\0e\0"s, "UTF-16"},
       {"{\"meter_id\":1}\n{\"meter_id\":1,\"colour\":2}\n", "line 2: field \"colour\" is not a column"},
       {R"({"meter_id":1,"meter_id":2})", "twice"},
@@ -192,6 +201,77 @@ TEST(RecordReader, UndeclaredFieldsGoToTheOpenColumn) {
             R"(1:[1,null,null,{"colour": "red"}] 2:[2,null,null,null])");
 }
 
+TEST(RecordReader, NoUndeclaredValueIsDropped) {
+  const ReadOptions options = open_options(Syntax::kDetect);
+  for (const std::string_view input :
+       {"meter_id,volts,volts\n1,229,231\n", R"({"meter_id":1,"volts":229,"volts":231})",
+        R"({"meter_id":1,"volts":[229],"vol\u0074s":231})",
+        R"({"meter_id":1,"volts":229,"extra":{"volts":231}})",
+        "meter_id,volts,extra\n1,229,\"{\"\"volts\"\":231}\"\n"}) {
+    EXPECT_THAT(read(options, input), testing::ContainsRegex("\"volts\".* twice")) << input;
+  }
+  EXPECT_EQ(read(options, R"({"meter_id":1,"a":1,"a":1})"), R"(1:[1,null,null,{"a": 1}])");
+  EXPECT_EQ(read(options, "meter_id,a,b\n1,\"\",\n"), R"(1:[1,null,null,{"a": ""}])");
+}
+
+TEST(RecordReader, AFieldFindsItsColumnHoweverItIsSpelt) {
+  const std::pair<std::string, std::string> spellings[] = {
+      {"zählerstand", "ZÄHLERSTAND"},
+      {"zählerstand", "Za\u0308hlerstand"},
+      {"größe", "GRÖSSE"},
+      {"расход_воды", "\ufeffРасход\u00a0воды\u202f"},
+      {std::string(63, 'a'), std::string(70, 'A')},
+      {std::string(62, 'a'), std::string(62, 'A') + "Ä"}};
+  for (const auto& [column, field] : spellings) {
+    const ReadOptions options{.schema = {{"extra", {TypeId::kJsonb}}, {column, {TypeId::kInteger}}},
+                              .open_column = 0};
+    EXPECT_EQ(read(options, "extra," + field + "\n,7\n"), "1:[null,7]") << field;
+    EXPECT_EQ(read(options, "{\"" + field + "\":7}"), "1:[null,7]") << field;
+  }
+}
+
+TEST(RecordReader, RowsThatRanIntoTheHeaderAreAnError) {
+  for (const std::string& input : {"meter_id,a1,x2,y"s, "meter_id,a 1,2026-02-02 2,2026-02-03\n"s,
+                                   "meter_id," + std::string(2 << 20, 'a')}) {
+    EXPECT_THAT(read(keeping(open_options(Syntax::kDetect)), input), HasSubstr("line ends"));
+  }
+  ReadOptions copy = options_for(Syntax::kCopyCsv);
+  copy.dialect.header = true;
+  EXPECT_THAT(read(copy, "meter_id,load,note1,2.5,a"), HasSubstr("line ends"));
+  EXPECT_THAT(read(copy, "meter_id,load,\"note\n1,2.5,a\n"), HasSubstr("never closed"));
+}
+
+TEST(RecordReader, RecordsThatRanTogetherAreNotSetAsideAsOne) {
+  for (const Syntax syntax : {Syntax::kCsv, Syntax::kCopyCsv}) {
+    ReadOptions options = keeping(options_for(syntax));
+    options.dialect.header = true;
+    const auto rows = [&](const std::string& text) { return read(options, "meter_id,load,note\n" + text); };
+    for (const char* text : {"1,1,\"a\n2,2,b\n", "1,1,\"a\r2,2,b\r", "1,1,\"a\n2,2,b\n3,\"3\",c\n",
+                             "1,\"1,a\n2,2,b\n3,3\",c\n", "1,\"1,a\n2,2,b\"\n"}) {
+      EXPECT_THAT(rows(text), testing::MatchesRegex("line 2.*cannot be set aside.*")) << text;
+    }
+    EXPECT_THAT(rows("1,1,\"" + std::string(2 << 20, '\r')), HasSubstr("closing quote"));
+    EXPECT_EQ(rows("1,x,\"a\nb\"\n2,2,b\n3,3,\"c\n"), "1!1,x,\"a\nb\" 2:[2,2.000,\"b\"] 3!3,3,\"c\n");
+  }
+  for (const std::string_view input :
+       {R"({"meter_id":1}{"meter_id":2})", "{\"meter_id\":1}\r{\"meter_id\":2}\r",
+        R"([{"note":"a},{"meter_id":2},{"note":"b},{"meter_id":4}])"}) {
+    EXPECT_THAT(read(keeping(options_for(Syntax::kDetect)), input), HasSubstr("cannot be set aside"))
+        << input;
+  }
+}
+
+TEST(RecordReader, AnEpochInACoarserUnitThanWasSaidIsRefused) {
+  ReadOptions options{.schema = {{"ts", {TypeId::kTimestamp}}}};
+  options.values.epoch = EpochUnit::kMillis;
+  EXPECT_THAT(read(options, "ts\n1770022800\n"), HasSubstr("epoch unit"));
+  EXPECT_EQ(read(options, "ts\n0\n1770022800000\n"),
+            R"(1:["1970-01-01T00:00:00Z"] 2:["2026-02-02T09:00:00Z"])");
+  options.values.epoch = EpochUnit::kMicros;
+  EXPECT_THAT(read(options, "ts\n1770022800\n"), HasSubstr("epoch unit"));
+  EXPECT_THAT(read(options, "ts\n1770022800000\n"), HasSubstr("epoch unit"));
+}
+
 TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {
   EXPECT_EQ(read(keeping(options_for(Syntax::kCsv)), "meter_id,load\nx,1\n1,1\n2,\xFF\n3\n4,4\n"),
             R"(1!x,1 2:[1,1.000,null] 3!2,\xff 4!3 5:[4,4.000,null])");
@@ -208,7 +288,7 @@ TEST(RecordReader, ARecordIsLimitedInLength) {
   EXPECT_EQ(read(keeping(options_for(Syntax::kNdjson)), zstd(line(50 << 20) + "{\"meter_id\":2}\n")),
             R"(1!{"meter_id":1,"note":"xxxxxxxx 2:[2,null,null])");
   EXPECT_THAT(read(Syntax::kCsv, "meter_id,note\n1,\"" + std::string(4 << 20, '\n')),
-              HasSubstr("unclosed quote"));
+              HasSubstr("closing quote"));
 }
 
 TEST(RecordReader, ARecordIsLimitedInDepth) {

@@ -17,9 +17,10 @@ std::vector<int64_t> numbers_of(const Decoded& decoded) {
 }
 
 TEST(Decode, EveryShapeOfMessageKeepsItsPlace) {
-  const Decoded decoded = decode_numbers({R"({"n": 1})", "{\n  \"n\": 2\n}", R"([{"n": 3}, {"n": 4}])", " \n",
-                                          "{\"n\": 5}\n{\"n\": 6}\n", "{\"n\": 7}\r\n"});
-  EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  const Decoded decoded =
+      decode_numbers({R"({"n": 1})", "{\n  \"n\": 2\n}", R"([{"n": 3}, {"n": 4}])", " \n",
+                      "{\"n\": 5}\n{\"n\": 6}\n", "{\"n\": 7}\r\n", R"({"n": 8}{"n": 9})"});
+  EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9));
   EXPECT_THAT(decoded.invalid, ElementsAre());
 }
 

@@ -1,0 +1,70 @@
+"""Files are read right or refused, whichever way they come in."""
+
+import subprocess
+from collections.abc import Callable
+from decimal import Decimal
+from urllib.parse import urlencode
+
+import psycopg
+import pytest
+
+from cluster import Cluster
+from meters import Meters
+
+# Sends a file with the options given, and returns the error if there is one.
+Load = Callable[..., str | None]
+
+NINE = "2026-02-02T09:00:00Z"
+
+
+@pytest.fixture
+def meters(shared_cluster: Cluster) -> Meters:
+    return Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+
+
+@pytest.fixture(params=["feed", "http"])
+def load(request: pytest.FixtureRequest, shared_cluster: Cluster, meters: Meters) -> Load:
+    def feed(data: bytes, *options: tuple[str, str]) -> str | None:
+        file = shared_cluster.directory / f"{meters.table}.csv"
+        file.write_bytes(data)
+        flags = (f"--{name.replace('_', '-')}={value}" for name, value in options)
+        done = shared_cluster.run("feed", meters.table, file, *flags, check=False)
+        return done.stderr if done.returncode else None
+
+    def post(data: bytes, *options: tuple[str, str]) -> str | None:
+        reply = meters.node.http(meters.path() + urlencode(options), data)
+        return reply.json()["error"]["message"] if reply.status >= 400 else None
+
+    send = feed if request.param == "feed" else post
+    return lambda text, *options: send(text.encode() if isinstance(text, str) else text, *options)
+
+
+STRAY_QUOTE = f'meter,ts,note\n1,{NINE},ok\n2,{NINE},"cover loose\n3,{NINE},ok\n'
+
+
+def test_what_would_be_misread_is_refused(load: Load, meters: Meters) -> None:
+    cases: list[tuple[str, list[tuple[str, str]], str]] = [
+        (STRAY_QUOTE, [("on_error", "aside")], "line 3"),
+        (f"meter,ts,kw,note\n1,{NINE},870,\n2,{NINE},1,250,\n", [], "line 3: the row has 5 fields"),
+        (f"meter,ts,volts,volts\n2,{NINE},229,231\n", [], '"volts" twice'),
+        (f'{{"meter": 2, "ts": "{NINE}", "volts": 229, "volts": 231}}', [], '"volts" is given twice'),
+        (f"meter,ts,kw2,{NINE},0.4", [], "--data-binary"),
+        ("meter,ts\n2,1770022800\n", [("epoch", "ms")], "epoch unit"),
+    ]
+    for text, options, words in cases:
+        assert words in str(load(text, *options)), text
+    assert meters.node.sql(f"SELECT * FROM {meters.table} WHERE meter > 1") == []
+
+
+def test_copy_does_not_set_good_rows_aside_behind_a_stray_quote(meters: Meters) -> None:
+    with meters.node.connect() as connection, pytest.raises(psycopg.errors.BadCopyFileFormat, match="line 3"):
+        connection.execute("SET millrace.on_error = aside")
+        with connection.cursor().copy(f"COPY {meters.table} (meter, ts, note) FROM STDIN CSV HEADER") as copy:
+            copy.write(STRAY_QUOTE)
+
+
+def test_a_heading_finds_its_column_in_any_case(load: Load, meters: Meters) -> None:
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN zählerstand numeric(12,3)")
+    text = f"METER;TS;ZÄHLERSTAND\n1;{NINE};5120.5\n"
+    assert load(subprocess.check_output(["pzstd", "-c"], input=text.encode())) is None
+    assert meters.node.sql(f"SELECT zählerstand, extra FROM {meters.table}") == [(Decimal("5120.5"), None)]
