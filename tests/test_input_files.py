@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 import psycopg
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, eventually
 from meters import Meters
 
 # Sends a file with the options given, and returns the error if there is one.
@@ -68,3 +68,34 @@ def test_a_heading_finds_its_column_in_any_case(load: Load, meters: Meters) -> N
     text = f"METER;TS;ZÄHLERSTAND\n1;{NINE};5120.5\n"
     assert load(subprocess.check_output(["pzstd", "-c"], input=text.encode())) is None
     assert meters.node.sql(f"SELECT zählerstand, extra FROM {meters.table}") == [(Decimal("5120.5"), None)]
+
+
+@pytest.mark.parametrize("place", ["memory", "disk"])
+def test_a_resend_is_a_duplicate_however_its_values_are_held(cluster: Cluster, place: str) -> None:
+    meters = Meters(cluster[0], ", open_column = 'extra'", view=False, partitions=1)
+
+    def outcomes(*records: dict[str, object]) -> list[str]:
+        reply = meters.send(*(record | {"ts": NINE} for record in records), epoch="ms").json()
+        reasons = {aside["row"]: aside["reason"] for aside in reply["aside"]}
+        return [reasons.get(row + 1, "stored") for row in range(len(records))]
+
+    for column in ("kwh numeric", "volts float8", "span interval"):
+        meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN {column}")
+    spelt: dict[str, object] = {"meter": 1, "kwh": "1.5", "volts": 0, "span": "1 day", "a": [1, "1"]}
+    moved: dict[str, object]
+    moved = {"meter": 2, "Hops": 3, "seen": 1770022800000, "tags": ["x"], "gone": None, "b": 1}
+    csv = f"meter,ts,hops\n3,{NINE},3\n"
+    assert outcomes(spelt, moved) == ["stored"] * 2 and meters.post(csv, "text/csv").status == 200
+    for column in ("hops int", "seen timestamptz", "tags jsonb", "gone text"):
+        meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN {column}")
+    if place == "disk":
+        meters.post("meter,ts\n" + "".join(f"{meter},{NINE}\n" for meter in range(100, 9100)), "text/csv")
+        meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+        eventually(lambda: all(any(node.data.rglob("*.component")) for node in cluster.nodes))
+
+    assert meters.post(csv, "text/csv").json()["duplicate"] == 1
+    respelt = spelt | {"kwh": "1.50", "volts": -0.0, "span": "24 hours", "a": [1.0, "1"]}
+    assert outcomes(respelt, moved) == ["stored"] * 2
+    assert outcomes(spelt | {"a": [1, "1.0"]}, spelt | {"a": [10, "1"]}, spelt | {"hops": 3},
+                    moved | {"Hops": 4}, moved | {"Hops": None}, moved | {"gone": "x"},
+                    moved | {"b": 2}) == ["conflict"] * 7

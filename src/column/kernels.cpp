@@ -51,6 +51,19 @@ int compare_numerics(std::string_view a, std::string_view b) {
   return a.starts_with('-') ? -order : order;
 }
 
+// Takes a string, a number or one other character from printed jsonb.
+std::string_view take_json_token(std::string_view& text) {
+  size_t size = std::min(text.find_first_not_of("0123456789."), text.size());
+  const bool is_number = size > 0;
+  if (!is_number && text[size++] == '"') {
+    while (size < text.size() && text[size] != '"') size += text[size] == '\\' ? 2 : 1;
+    ++size;
+  }
+  const std::string_view token = text.substr(0, size);
+  text.remove_prefix(token.size());
+  return is_number ? trimmed_numeric(token) : token;
+}
+
 uint64_t word_of(double value) {
   return value != value ? 0x7ff8000000000000 : std::bit_cast<uint64_t>(value + 0.0);  // -0 + 0 is 0.
 }
@@ -124,6 +137,20 @@ int compare_values(const Column& a, size_t a_row, const Column& b, size_t b_row)
     }
     return three_way(x, y);
   });
+}
+
+bool equal_json(std::string_view a, std::string_view b) {
+  while (!a.empty() && !b.empty()) {
+    if (take_json_token(a) != take_json_token(b)) return false;
+  }
+  return a.empty() && b.empty();
+}
+
+bool equal_values(const Column& a, size_t a_row, const Column& b, size_t b_row) {
+  if (identical_values(a, a_row, b, b_row)) return true;
+  if (a.is_null(a_row) || b.is_null(b_row)) return false;
+  return a.type.id == TypeId::kJsonb ? equal_json(a.string(a_row), b.string(b_row))
+                                     : compare_values(a, a_row, b, b_row) == 0;
 }
 
 bool identical_values(const Column& a, size_t a_row, const Column& b, size_t b_row) {

@@ -14,6 +14,11 @@ std::vector<uint64_t> hash_rows(const Batch& batch, std::span<const uint32_t> co
 // The columns have the same type. NULL is greatest.
 int compare_values(const Column& a, size_t a_row, const Column& b, size_t b_row);
 
+// As compare_values() == 0, and numbers within jsonb are compared by value too.
+bool equal_values(const Column& a, size_t a_row, const Column& b, size_t b_row);
+// For text as jsonb is printed.
+bool equal_json(std::string_view a, std::string_view b);
+
 // Stricter than compare_values: true only if the two would be printed alike, so -0 differs from 0.
 bool identical_values(const Column& a, size_t a_row, const Column& b, size_t b_row);
 

@@ -17,6 +17,7 @@ class Admission {
   Admission(const Batch& batch, const Shape& shape, Slice& strays, std::span<Verdict> verdicts,
             const std::function<void()>& fill_slices)
       : batch_(batch),
+        shape_(shape),
         key_(shape.key),
         time_in_key_(std::ranges::find(key_, shape.time) - key_.begin()),
         strays_(strays),
@@ -105,7 +106,7 @@ class Admission {
     for (const uint32_t column : key_) {
       if (compare_values(batch_.columns[column], row, others.columns[column], other) != 0) return false;
     }
-    verdicts_[row] = compare_records(batch_, row, others, other);
+    verdicts_[row] = compare_records(shape_, batch_, row, others, other);
     return true;
   }
 
@@ -134,6 +135,7 @@ class Admission {
   }
 
   const Batch& batch_;
+  const Shape& shape_;
   std::span<const uint32_t> key_;
   size_t time_in_key_;
   Slice& strays_;

@@ -7,6 +7,7 @@ namespace {
 
 // The rows that are sought, in key order.
 struct Sought {
+  const Shape& shape;
   const Batch& records;
   Rows places;  // In `records`.
   Batch keys;
@@ -83,7 +84,9 @@ class Search {
       if (absent == 0) matches_.push_back({sought_.places[keys.front()], row});
       keys = keys.subspan(std::max<size_t>(absent, 1));
     }
-    if (!matches_.empty()) compare(page, block);
+    if (matches_.empty()) return;
+    compare(page, block);
+    if (sought_.shape.same_record) compare_whole_records(page, block);
   }
 
   // A column that either side lacks is NULL there.
@@ -93,7 +96,7 @@ class Search {
     const size_t stored_columns = page.zones.columns.size();
     for (uint32_t column = 0; column < std::max(offered.size(), stored_columns); ++column) {
       const auto judge = [&](Match match, const Column& stored, size_t row) {
-        if (column < offered.size() ? identical_values(offered[column], match.place, stored, row)
+        if (column < offered.size() ? equal_values(offered[column], match.place, stored, row)
                                     : stored.is_null(row))
           return;
         sought_.verdicts[match.place] = Verdict::kDifferent;
@@ -106,6 +109,18 @@ class Search {
         const EncodedColumn stored = reader_.open(page, block, column, type);
         for (const Match match : matches_) judge(match, stored.slice(match.row, match.row + 1), 0);
       }
+    }
+  }
+
+  // For the matches whose values differ.
+  void compare_whole_records(const Index& page, size_t block) {
+    Batch stored{.rows = page.rows[block]};
+    for (const Match match : matches_) {
+      Verdict& verdict = sought_.verdicts[match.place];
+      if (verdict == Verdict::kSame) continue;
+      while (stored.columns.size() < page.zones.columns.size())
+        stored.columns.push_back(*reader_.read_cached(page, block, stored.columns.size()));
+      verdict = compare_records(sought_.shape, sought_.records, match.place, stored, match.row);
     }
   }
 
@@ -137,7 +152,7 @@ std::vector<Verdict> Snapshot::find(const Batch& batch) const {
     if (!component->info.extent.overlaps(extent)) continue;
     if (!sought) {
       const Rows places = sorted_by(batch, order);
-      sought.emplace(Sought{batch, places, project(batch, order).take(places), verdicts});
+      sought.emplace(Sought{state_->shape, batch, places, project(batch, order).take(places), verdicts});
     }
     Search(component, order, *sought).run(keys_in_range(sought->keys, component->info));
   }

@@ -59,15 +59,23 @@ inline Rows sorted_by(const Batch& batch, std::span<const uint32_t> columns) {
   return sorted_rows(batch, keys);
 }
 
-// For two rows with one key. A column that either batch lacks is NULL there.
-inline Verdict compare_records(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
-  if (a.columns.size() > b.columns.size()) return compare_records(b, b_row, a, a_row);
+// A column that either batch lacks is NULL there.
+inline bool equal_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
+  if (a.columns.size() > b.columns.size()) return equal_rows(b, b_row, a, a_row);
   for (size_t i = 0; i < b.columns.size(); ++i) {
-    const bool same = i < a.columns.size() ? identical_values(a.columns[i], a_row, b.columns[i], b_row)
+    const bool same = i < a.columns.size() ? equal_values(a.columns[i], a_row, b.columns[i], b_row)
                                            : b.columns[i].is_null(b_row);
-    if (!same) return Verdict::kDifferent;
+    if (!same) return false;
   }
-  return Verdict::kSame;
+  return true;
+}
+
+// For two rows with one key.
+inline Verdict compare_records(const Shape& shape, const Batch& a, size_t a_row, const Batch& b,
+                               size_t b_row) {
+  const bool same =
+      equal_rows(a, a_row, b, b_row) || (shape.same_record && shape.same_record(a, a_row, b, b_row));
+  return same ? Verdict::kSame : Verdict::kDifferent;
 }
 
 inline Rows rows_within(const Column& times, TimeRange range) {

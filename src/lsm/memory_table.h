@@ -21,6 +21,7 @@ class MemoryTable {
 
   const Shape& shape() const { return shape_; }
   void widen(std::span<const Type> types);
+  void set_same_record(SameRecord same_record) { shape_.same_record = std::move(same_record); }
 
   // In order of time.
   const Slices& slices() const { return slices_; }

@@ -2,14 +2,19 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
-#include "column/type.h"
+#include "column/column.h"
 
 namespace millrace::lsm {
 
 // A place in the partition's log. The first is 1.
 using Position = uint64_t;
+
+// Given a row of each of two batches, with one key but not the same values: are they one record all the same?
+// It is called on any thread.
+using SameRecord = std::function<bool(const Batch&, size_t, const Batch&, size_t)>;
 
 struct Shape {
   std::vector<Type> types;
@@ -18,6 +23,7 @@ struct Shape {
   std::vector<uint32_t> key;
   // The event time: a timestamp that is never NULL.
   uint32_t time = 0;
+  SameRecord same_record;  // If it is empty, they never are.
 
   // The columns that components are sorted by: the rest of the key, then time.
   std::vector<uint32_t> order() const {

@@ -202,6 +202,9 @@ Tree::~Tree() = default;
 const Shape& Tree::shape() const { return impl_->contents.memory().shape(); }
 
 void Tree::widen(std::span<const Type> types) { impl_->contents.memory().widen(types); }
+void Tree::set_same_record(SameRecord same_record) {
+  impl_->contents.memory().set_same_record(std::move(same_record));
+}
 
 Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   Contents& contents = impl_->caught_up();

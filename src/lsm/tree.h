@@ -66,6 +66,7 @@ class Tree {
   // Adds those of `types` that lie beyond the present columns. Older rows read NULL there, as do the rows of
   // any narrower batch. The tree reopens with the wider of its stored and its given shape.
   void widen(std::span<const Type> types);
+  void set_same_record(SameRecord same_record);
 
   // A little before using a tree that is probably not in the processor's caches.
   void prefetch() const;

@@ -1,5 +1,6 @@
 #include "partition/store.h"
 
+#include "format/readers/moved_fields.h"
 #include "partition/aside.h"
 
 namespace millrace::partition {
@@ -11,11 +12,19 @@ struct SnapshotMeta {
   uint32_t record_files;  // They come first.
 };
 
+// A record that is sent again after one of its open fields has become a column is still a duplicate.
+lsm::SameRecord same_record_in(const TableDef& table) {
+  if (!table.options.open_column) return nullptr;
+  return std::bind_front(&format::MovedFields::same_record, std::make_shared<const format::MovedFields>(
+                                                                table.schema, *table.options.open_column));
+}
+
 }  // namespace
 
 Store::Store(lsm::Scheduler& scheduler, const std::vector<std::string>& directories, const TableDef& table,
              const lsm::Tree::OnDamage& on_damage)
-    : records_(scheduler, directories[0], {types_of(table.schema), table.key, table.event_time}, on_damage),
+    : records_(scheduler, directories[0],
+               {types_of(table.schema), table.key, table.event_time, same_record_in(table)}, on_damage),
       aside_(scheduler, directories[1], aside_shape(table), on_damage) {
   adopt(records_.note());
 }
@@ -26,6 +35,7 @@ View Store::view(PartitionId partition) const {
 
 void Store::widen(const TableDef& table) {
   records_.widen(types_of(table.schema));
+  records_.set_same_record(same_record_in(table));
   aside_.widen(aside_shape(table).types);
 }
 

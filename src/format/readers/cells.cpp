@@ -14,10 +14,6 @@ namespace {
 
 constexpr size_t kKeptPieceBytes = 4096;
 
-bool is_integer(Type type) {
-  return type.id == TypeId::kSmallint || type.id == TypeId::kInteger || type.id == TypeId::kBigint;
-}
-
 bool spans_lines(std::string_view text) { return trim(text).find_first_of("\r\n") != std::string_view::npos; }
 
 bool is_json(std::string_view text) {

@@ -16,6 +16,7 @@ inline constexpr std::string_view kBadRecord = "22P04";
 inline constexpr std::string_view kUndeclaredField = "42703";
 inline constexpr std::string_view kRepeatedField = "42701";
 
+inline bool is_integer(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kBigint; }
 inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble; }
 
 // The start of `raw`, as text that a column or a message can hold. If it is not that already, its odd bytes
