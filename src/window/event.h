@@ -16,8 +16,7 @@ struct WindowResult {
   TimeRange window;
   Status status = Status::kFinal;
   Batch rows;  // The view's columns, without window_status.
-  // The group of each row. Only while the window is provisional or incomplete.
-  Batch keys;
+  Batch keys;  // The group of each row.
   // If computing it failed, which leaves it without rows. For a closed window the status is then kFailed.
   std::optional<Error> error;
   std::vector<std::string> missing_feeds;

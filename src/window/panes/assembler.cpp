@@ -107,14 +107,10 @@ class Assembler::Totals {
     if (view.having) passed = view.having->filter(batch(binding, view.having_columns, {}));
     if (passed && passed->empty()) return;
 
-    if (is_closed(result.status)) {
-      // In the order of their keys, finals come out the same whichever node computes them.
-      passed = passed ? picked(*passed, order_of(keys(passed))) : order();
-      result.rows = view.outputs.evaluate(batch(binding, view.output_columns, passed));
-    } else {
-      result.rows = view.outputs.evaluate(batch(binding, view.output_columns, passed));
-      result.keys = keys(passed);
-    }
+    // In the order of their keys, finals come out the same whichever node computes them.
+    if (is_closed(result.status)) passed = passed ? picked(*passed, order_of(keys(passed))) : order();
+    result.rows = view.outputs.evaluate(batch(binding, view.output_columns, passed));
+    result.keys = keys(passed);
   }
 
  private:

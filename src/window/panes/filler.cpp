@@ -127,17 +127,19 @@ Filler::Filling& Filler::pane_at(Timestamp time) {
       ->second;
 }
 
-std::vector<PackedPane> Filler::take_panes() {
-  std::vector<PackedPane> packed;
+std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp through) {
+  std::vector<SplitPane> taken;
   recent_.clear();
-  for (auto& [end, pane] : std::exchange(panes_, {})) {
+  for (; !panes_.empty() && panes_.begin()->first <= through; panes_.erase(panes_.begin())) {
+    Filling& pane = panes_.begin()->second;
     if (pane.error) {
-      packed.push_back({pane.range, pane.records, pane.error});
+      taken.emplace_back(shard_count, PackedPane{pane.range, pane.records, pane.error});
     } else if (pane.records > 0) {
-      packed.push_back(pack(pane.range, pane.records, pane.groups.keys(), pane.states.settle()));
+      taken.push_back(split(recipe_->def, pane.range, pane.records, pane.groups.keys(), pane.states.settle(),
+                            shard_count));
     }
   }
-  return packed;
+  return taken;
 }
 
 size_t Filler::memory_bytes() const {

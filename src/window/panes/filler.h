@@ -47,7 +47,8 @@ class Filler {
   // `extent` covers the records' times, which are needed only if it reaches beyond one pane.
   void add(expr::Measures& records, TimeRange extent, uint32_t event_time);
 
-  std::vector<PackedPane> take_panes();
+  // Takes out the panes that end by `through`. `shard_count` is a power of two.
+  std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
   // How many values it has tested or aggregated so far.
   uint64_t work() const { return work_; }
   size_t pane_count() const { return panes_.size(); }

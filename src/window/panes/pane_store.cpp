@@ -1,6 +1,9 @@
 #include "window/panes/pane_store.h"
 
+#include <bit>
+
 #include "column/flags.h"
+#include "column/kernels.h"
 #include "expr/columns.h"
 
 namespace millrace::window {
@@ -26,9 +29,8 @@ SharedPane completed(Pane pane, std::vector<Accumulator> states) {
   return std::make_shared<Pane>(std::move(pane));
 }
 
-}  // namespace
-
 PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<const Accumulator> states) {
+  if (keys.rows == 0) return {range, records};
   Buffer cells;
   keys.encode(cells);
   for (const Accumulator& state : states) state.save(cells);
@@ -36,6 +38,27 @@ PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<
           .records = records,
           .cell_count = static_cast<uint32_t>(keys.rows),
           .cells = cells.share()};
+}
+
+}  // namespace
+
+SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
+                std::span<const Accumulator> states, uint32_t shard_count) {
+  invariant(std::has_single_bit(shard_count), "shards come in powers of two");
+  if (shard_count == 1) return {pack(range, records, keys, states)};
+  std::vector<uint64_t> hashes(keys.rows);
+  for (size_t key = 0; key < def.keys.size(); ++key) mix_hashes(keys.columns[key], hashes);
+  std::vector<Rows> cells(shard_count);
+  for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[hashes[cell] & (shard_count - 1)].push_back(cell);
+
+  SplitPane parts;
+  for (const Rows& some : cells) {
+    std::vector<Accumulator> theirs;
+    for (const Accumulator& state : some.empty() ? states.first(0) : states)
+      theirs.push_back(state.take(some));
+    parts.push_back(pack(range, records, keys.take(some), theirs));
+  }
+  return parts;
 }
 
 void Pane::add_to(Accumulator& sum, uint32_t state) const {
@@ -89,7 +112,7 @@ void PaneStore::add(std::span<const PackedPane> packed) {
 SharedPane PaneStore::unpack(const PackedPane& packed) {
   Pane pane{packed.range, packed.records, packed.error};
   std::vector<Accumulator> states = empty_states_;
-  if (!packed.error) {
+  if (packed.cell_count > 0) {
     Reader in(packed.cells);
     groups_.assign(Batch::decode(in), pane.groups);
     for (Accumulator& state : states) state.load(in);

@@ -1,52 +1,41 @@
 // Reads stored records once for any number of pane sets.
 #pragma once
 
+#include "lsm/snapshot.h"
 #include "window/panes/filler.h"
 #include "window/panes/pool.h"
-#include "window/panes/protocol.h"
 
 namespace millrace::window {
 
-// One pass over some records. Use it on one thread at a time.
+// One pass over some records. Use it, and its fillers, on one thread at a time.
 class Scan {
  public:
-  struct Target {
-    size_t request;  // Its index among those that the scans were opened for.
-    Filler filler;
-  };
+  // Adds the records within `time` to `fillers`, which may have others already.
+  Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time);
 
-  Scan(std::vector<Target> targets, uint32_t event_time);
-
-  // Adds a partition's records that were logged after `position`.
+  // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, uint64_t position);
 
-  // Works for a few milliseconds. False once it is done. Throws kTooMuch.
+  // Works for a few milliseconds. False once it is done.
   bool step();
-  // By request, once it is done.
-  std::map<size_t, std::vector<PackedPane>> take_panes() { return std::move(panes_); }
+  // Gives no more records to one of the fillers.
+  void leave_out(const Filler& filler);
 
   uint64_t records_read() const { return records_read_; }
-  size_t memory_bytes() const;
+  // Apart from the fillers'.
+  size_t memory_bytes() const { return pool_ ? pool_->memory_bytes() : 0; }
 
  private:
   uint64_t work() const;
   // False once every record has been added.
   bool add_batch();
 
-  std::vector<Target> targets_;
+  std::vector<std::shared_ptr<Filler>> fillers_;
   uint32_t event_time_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
-  std::optional<Pool> pool_;  // Only for several targets.
-  bool has_added_all_ = false;
+  std::optional<Pool> pool_;  // Only for several fillers.
   uint64_t records_read_ = 0;
-  std::map<size_t, std::vector<PackedPane>> panes_;
 };
-
-// Scans that between them answer `requests`, and may run side by side. The requests agree on the positions of
-// `views`. A single one is split up to `splits` ways. Throws kPositionLost. Not for the event loop.
-std::vector<std::shared_ptr<Scan>> open_scans(std::span<const PullPanes> requests,
-                                              std::span<const partition::View> views, uint32_t event_time,
-                                              size_t splits);
 
 }  // namespace millrace::window

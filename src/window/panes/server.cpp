@@ -30,18 +30,59 @@ uint32_t event_time_of(const Context& context, partition::TableId table) {
   }
 }
 
-Task<> run_scan(const Context& context, std::shared_ptr<Scan> scan, Priority priority,
-                std::span<PullPanes::Reply> replies) {
+TimeRange around(Timestamp time, TimeRange range) {
+  return time < range.begin ? TimeRange{.end = range.begin}
+         : time < range.end ? range
+                            : TimeRange{.begin = range.end};
+}
+
+Cuts cuts_for(const PullPanes& request, const PaneSetDef& def) {
+  return [windows = std::vector<Windows>(def.windows.begin(), def.windows.end()), range = request.range,
+          live = request.live](Timestamp time) {
+    if (!range.contains(time)) return around(time, range);
+    const TimeRange pane =
+        intersection(intersection(between_edges(windows, time), range), around(time, live));
+    const Timestamp start = floor_to(time, kLivePaneMax);
+    return live.contains(time) ? intersection(pane, {start, start + kLivePaneMax}) : pane;
+  };
+}
+
+Task<> run_scan(const Context& context, std::span<const PullPanes> requests,
+                std::vector<partition::View> views, std::span<PullPanes::Reply> replies) {
+  constexpr size_t kPanesMax = 8192;
+  const Priority priority = requests[0].priority;
+  TimeRange time = requests[0].range;
+  std::vector<std::shared_ptr<Filler>> fillers;
+  for (const PullPanes& request : requests) {
+    const auto recipe = std::make_shared<Recipe>(from_bytes<PaneSetDef>(request.set));
+    fillers.push_back(std::make_shared<Filler>(recipe, request.range, cuts_for(request, recipe->def)));
+    time = hull(time, request.range);
+  }
+  const auto scan = std::make_shared<Scan>(fillers, time, event_time_of(context, requests[0].table));
+  for (const partition::View& view : views) {
+    const uint64_t after = requests[0].after.at(view.partition);
+    if (after >= view.position || !view.records.extent(time)) continue;
+    if (after > 0 && !view.records.can_scan_after(after, time))
+      throw Error(kPositionLost, "the records have been flushed");
+    scan->read(view.records, after);
+  }
   Charge charge(context);
-  const auto step = [scan] { return scan->step() ? std::optional(scan->memory_bytes()) : std::nullopt; };
-  while (const std::optional<size_t> memory_bytes = co_await offload(context.runtime, priority, step)) {
-    charge.set(*memory_bytes);
+  for (bool has_more = true; has_more;) {
+    has_more = co_await offload(context.runtime, priority, [scan] { return scan->step(); });
+    size_t bytes = scan->memory_bytes();
+    for (const auto& filler : fillers) {
+      if (filler->pane_count() > kPanesMax) throw too_much();
+      bytes += filler->memory_bytes();
+    }
+    charge.set(bytes);
     if (charge.is_excessive()) throw too_much();
   }
   context.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
-  for (auto& [request, panes] : scan->take_panes()) {
-    std::ranges::move(panes, std::back_inserter(replies[request].panes));
-    replies[request].records_read += scan->records_read();
+  for (size_t i = 0; i < fillers.size(); ++i) {
+    const auto take = [filler = fillers[i]] { return filler->take_panes(1); };
+    for (SplitPane& pane : co_await offload(context.runtime, priority, take))
+      replies[i].panes.push_back(std::move(pane[0]));
+    replies[i].records_read += scan->records_read();
   }
 }
 
@@ -58,17 +99,13 @@ Task<std::vector<PullPanes::Reply>> scan_views(const Context& context, std::vect
     }
   }
   // Each scan returns cells of its own, so only history, which is long, is split among the workers.
-  const Priority priority = requests[0].priority;
-  const size_t splits = priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
-  const uint32_t event_time = event_time_of(context, requests[0].table);
+  const size_t splits =
+      requests[0].priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
+  std::vector<std::vector<partition::View>> shares(std::min(splits, views.size()));
+  for (size_t i = 0; i < views.size(); ++i) shares[i % splits].push_back(std::move(views[i]));
   std::vector<Task<>> running;
-  for (std::shared_ptr<Scan>& scan :
-       co_await offload(context.runtime, priority,
-                        [requests = std::move(requests), views = std::move(views), event_time, splits] {
-                          return open_scans(requests, views, event_time, splits);
-                        })) {
-    running.push_back(run_scan(context, std::move(scan), priority, replies));
-  }
+  running.reserve(shares.size());
+  for (auto& share : shares) running.push_back(run_scan(context, requests, std::move(share), replies));
   co_await when_all(context.runtime, std::move(running));
   co_return replies;
 }
