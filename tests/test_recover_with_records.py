@@ -1,9 +1,13 @@
 """What `millrace recover --accept-loss` leaves of a table, and what is written to it afterwards."""
 
+from contextlib import closing
+from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster import Cluster, Node, eventually
-from meters import Meters, at, reading
+from meters import START, Meters, at, next_with, reading, subscribe
 
 METERS = 50
 
@@ -85,3 +89,70 @@ def test_what_a_survivor_had_missed_is_lost_and_can_be_sent_again(cluster: Clust
     assert meters.count() == 30 * METERS
     cluster.restart()
     assert_holds_everywhere(cluster, meters, 30)
+
+
+def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Cluster) -> None:
+    meters = Meters(cluster[0])
+    meters.send(reading(1, 1), feed="north", progress=at(10))
+    cluster.await_health()
+    cluster[2].kill()
+    records = reading(1, 11), reading(1, 21)
+    eventually(lambda: meters.send(*records, feed="north", progress=at(30)).status == 200)
+    with subscribe(cluster[0], view=meters.view, emit="final") as messages:
+        cursor = next_with(messages, window_end=at(30))["cursor"]
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster[2].start()
+    cluster.run("recover", "--accept-loss")
+
+    meters.node = cluster[2]
+    with subscribe(cluster[2], view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
+        for end in 20, 30:
+            assert next_with(messages, window_end=at(end), status="restated")["rows"] == []
+        assert meters.send(reading(2, 21, 5), feed="north", progress=at(40)).status == 200
+        assert [row["kw"] for row in next_with(messages, window_end=at(30))["rows"]] == [5]
+
+
+@pytest.mark.parametrize("partition", [0, 1])
+def test_views_lose_what_their_table_has_lost(tmp_path: Path, partition: int) -> None:
+    """The other nodes, with their panes and perhaps the table's clock, are never stopped."""
+    with closing(Cluster(tmp_path, 6)) as cluster:
+        cluster.form()
+        meters = Meters(cluster[0], partitions=2)
+        meters.create_view("hopping", "HOP({table}, ts, INTERVAL '10 seconds', INTERVAL '1 hour')")
+        cluster.await_health()
+        held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE partition_id = {partition}")
+        behind, *lost = (node for node in cluster.nodes if (node.address,) in held)
+        meters.node = next(node for node in cluster.nodes if (node.address,) not in held)
+
+        def close_window(end: int) -> None:
+            records = [reading(meter, second) for meter in range(METERS) for second in (end - 1, end + 1)]
+            eventually(lambda: meters.send(*records, feed="north", progress=at(end)).status == 200)
+
+        with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+            close_window(10)
+            cluster.await_health()
+            behind.kill()
+            close_window(20)
+            close_window(30)
+            told = {end: next_with(messages, window_end=at(end))["rows"] for end in (10, 20, 30)}
+            assert meters.node.sql("SELECT count(*) FROM hopping")[0][0] > 0
+            for node in lost:
+                node.wipe()
+            behind.start()
+            cluster.run("recover", "--accept-loss")
+
+            assert meters.count() < 6 * METERS
+            meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+            while 40 not in told:
+                message = next_with(messages, type="window")
+                told[[at(end) for end in range(41)].index(message["window_end"])] = message["rows"]
+
+        tumbling = meters.select("TUMBLE({table}, ts, INTERVAL '10 seconds')")
+        stored = meters.node.sql(f"{tumbling} ORDER BY 2, 3")
+        assert sorted((end, row["meter"], row["kw"]) for end, rows in told.items() for row in rows) == [
+            ((end - START).total_seconds(), meter, kw) for _, end, meter, kw in stored]
+        [(total,)] = meters.node.sql(f"SELECT sum(kw) FROM hopping WHERE window_end = '{at(50)}'")
+        assert total == meters.count()
+        for view in meters.view, "hopping":
+            cluster.run("verify", view)

@@ -4,7 +4,7 @@
 #include "column/flags.h"
 #include "feed/client.h"
 #include "partition/clock/client.h"
-#include "window/plan.h"
+#include "window/demands.h"
 
 namespace millrace::backup {
 namespace {
@@ -174,9 +174,11 @@ Task<> restore_views(const Target& target, const catalog::State& original) {
   for (const auto& [name, def] : original.views) {
     catalog::ViewDef view = *def;
     view.table = ids_in(state).at(catalog::find(original.tables, def->table)->name);
-    co_await partition::register_view(router, view.table,
-                                      from_bytes<window::ViewPlan>(view.plan).window.size);
     co_await target.change({catalog::CreateView{std::move(view)}});
+  }
+  const catalog::State with_views = co_await target.state();
+  for (const auto& [name, table] : original.tables) {
+    co_await window::announce_views(router, with_views, ids_in(state).at(name));
   }
 }
 

@@ -45,7 +45,7 @@ class TableSaver {
     runtime_.disk().make_directory(directory);
     SavedPartition& saved = saved_.partitions[partition] = {};
 
-    const auto restatements = static_cast<uint32_t>(marks_.restatements.size());
+    const uint32_t restatements = marks_.restatements_issued();
     ReadChunk request{.table = table_->id,
                       .partition = partition,
                       .level = {.confirmed = true, .sealed_through = marks_.seal(), .restated = restatements},

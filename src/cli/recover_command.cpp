@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "consensus/protocol.h"
 #include "node/survey.h"
+#include "partition/clock/client.h"
 
 namespace millrace::cli {
 namespace {
@@ -77,6 +78,42 @@ void describe(const Stuck& stuck) {
     fmt::print("  Until other nodes join it, new writes will be on one disk only.\n");
 }
 
+Task<> let_carry_on(Client& client, const Stuck& group) {
+  for (const Address& node : group.survivors) {
+    or_throw(co_await client.rpc.call(node, consensus::AcceptLoss{group.group, group.gone}, kCallTimeout));
+  }
+}
+
+bool is_partition(GroupId group, const catalog::State& state) {
+  const partition::TablePtr table = catalog::find(state.tables, group.table);
+  return table && group.index < table->partitions.size();
+}
+
+// Tells each table's clock, so that no view keeps what the table loses. False if one could not be told.
+Task<bool> announce_losses(Client& client, const catalog::State& state, std::span<const Stuck> stuck) {
+  partition::Router router(client.rpc,
+                           [&](partition::TableId id) { return catalog::find(state.tables, id); });
+  bool all_told = true;
+  for (const auto& [name, table] : state.tables) {
+    std::set<partition::PartitionId> partitions;
+    std::set<Address> survivors;
+    for (const Stuck& group : stuck) {
+      if (group.group.table != table->id) continue;
+      survivors.insert(group.survivors.begin(), group.survivors.end());
+      if (is_partition(group.group, state)) partitions.insert(group.group.index);
+    }
+    if (survivors.empty()) continue;
+    try {
+      co_await partition::announce_loss(router, table->id, std::move(partitions), std::move(survivors));
+    } catch (const Error& error) {
+      fmt::print("The views of {} may keep lost records, so drop and create them again: {}.\n", name,
+                 error.message());
+      all_told = false;
+    }
+  }
+  co_return all_told;
+}
+
 Task<int> recover(Client& client, bool accept_loss) {
   const std::vector<Stuck> stuck = co_await find_stuck(client, kElectionWait);
   if (stuck.empty()) {
@@ -92,15 +129,19 @@ Task<int> recover(Client& client, bool accept_loss) {
     co_return 1;
   }
 
+  // The partitions go last, so that they still wait if this command is interrupted before the clocks know.
+  const catalog::State state = (co_await node::survey(client.rpc, client.seeds)).state;
   for (const Stuck& group : stuck) {
-    for (const Address& node : group.survivors) {
-      or_throw(co_await client.rpc.call(node, consensus::AcceptLoss{group.group, group.gone}, kCallTimeout));
-    }
+    if (!is_partition(group.group, state)) co_await let_carry_on(client, group);
+  }
+  const bool all_told = co_await announce_losses(client, state, stuck);
+  for (const Stuck& group : stuck) {
+    if (is_partition(group.group, state)) co_await let_carry_on(client, group);
   }
   const std::vector<Stuck> left = co_await find_stuck(client, kResumeWait);
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
   if (left.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
-  co_return left.empty() ? 0 : 1;
+  co_return left.empty() && all_told ? 0 : 1;
 }
 
 Command::Action define(CLI::App& app) {

@@ -1,5 +1,7 @@
 #include "node/storage.h"
 
+#include "window/demands.h"
+
 namespace millrace::node {
 
 Storage::Storage(Runtime& runtime, const Options& options)
@@ -46,6 +48,7 @@ void Storage::follow(const catalog::State& state) {
     if (!tables_.contains(id)) partitions.drop(id);
   }
   for (const auto& [id, table] : tables_) partitions.update(table);
+  for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
 
   // Only a catalog that is known to be current can say that a replica on the disk is no longer wanted.
   if (catalog.has_synced() && !std::exchange(strays_dropped_, true)) partitions.drop_strays();

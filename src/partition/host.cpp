@@ -27,6 +27,10 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
         const std::shared_ptr<ClockFollower> follower = clock(request.follow.table);
         co_return co_await follower->serve(std::move(request));
       }));
+  handlers_.push_back(
+      rpc.serve<ReadHeaders>([this](Caller /*caller*/, ReadHeaders request) -> Task<ReadHeaders::Reply> {
+        co_return headers(request);
+      }));
   serve_clock<ReportFeed>();
   serve_clock<FollowClock>();
   serve_clock<ClockCommand>();
@@ -59,6 +63,8 @@ void Host::update(TablePtr table) {
   sweeper_.sweep(table->id);
 }
 
+void Host::follow_views(TableId table, ViewDemands views) { find(table)->follow_views(std::move(views)); }
+
 void Host::drop(TableId table) {
   if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
   sweeper_.sweep(table);
@@ -79,6 +85,15 @@ Task<WriteRows::Reply> Host::write(WriteRows request) {
 Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {
   const std::shared_ptr<HostedTable> hosted = find(table);
   co_return co_await hosted->read(std::move(partitions), level);
+}
+
+ReadHeaders::Reply Host::headers(const ReadHeaders& request) const {
+  ReadHeaders::Reply headers;
+  const std::shared_ptr<HostedTable> table = find(request.table);
+  for (const auto& [partition, replica] : table->replicas()) {
+    if (request.partitions.contains(partition)) headers[partition] = replica->store().header();
+  }
+  return headers;
 }
 
 std::shared_ptr<ClockFollower> Host::clock(TableId table) { return find(table)->clock(); }

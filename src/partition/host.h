@@ -35,6 +35,8 @@ class Host {
   // Call for every table at start, and whenever one changes. Opens the replicas that `table` places on this
   // node, and deletes those that it no longer does.
   void update(TablePtr table);
+  // Call for every table after update(), with each version of the catalog.
+  void follow_views(TableId table, ViewDemands views);
   // Deletes all that this node holds of a table.
   void drop(TableId table);
 
@@ -56,6 +58,7 @@ class Host {
  private:
   std::shared_ptr<HostedTable> find(TableId table) const;
   Task<WriteRows::Reply> write(WriteRows request);
+  ReadHeaders::Reply headers(const ReadHeaders& request) const;
   template <class Request>
   void serve_clock();
 

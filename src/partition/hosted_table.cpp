@@ -76,6 +76,11 @@ void HostedTable::update(TablePtr table) {
   }
 }
 
+void HostedTable::follow_views(ViewDemands views) {
+  views_ = std::move(views);
+  if (clock_replica_) clock_replica_->follow_views(views_);
+}
+
 void HostedTable::destroy() {
   tasks_.cancel();
   for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy();
@@ -105,7 +110,7 @@ Redirects HostedTable::redirects(const std::set<PartitionId>& partitions) const 
 }
 
 NodeReport HostedTable::describe() const {
-  NodeReport report{.restated = UINT32_MAX};
+  NodeReport report{.restated = UINT32_MAX, .views = views_};
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
     report.leads.push_back(id);

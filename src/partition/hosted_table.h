@@ -29,6 +29,7 @@ class HostedTable {
 
   // Opens and deletes replicas to match `table`.
   void update(TablePtr table);
+  void follow_views(ViewDemands views);
   void destroy();
 
   Task<WriteRows::Reply> write(WriteRows request);
@@ -43,6 +44,7 @@ class HostedTable {
   Router& router_;
   consensus::Host& groups_;
   TableContext context_;
+  ViewDemands views_;
   OutcomeTotals& totals_;
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;

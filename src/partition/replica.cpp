@@ -45,10 +45,9 @@ void Replica::follow_table() {
 void Replica::follow_clock() {
   if (!leader_) return;
   leader_->follow_clock();
-  const Marks& marks = context_.clock->reading().marks;
-  const uint32_t number = marks.running_restatement();
-  if (number > store_.header().restated && restatement_.size() == 0) {
-    restatement_.spawn(restate(number, marks.restatements[number - 1].period));
+  const Restatement* const running = context_.clock->reading().marks.running_restatement();
+  if (running != nullptr && running->number > store_.header().restated && restatement_.size() == 0) {
+    restatement_.spawn(restate(running->number, running->period));
   }
 }
 

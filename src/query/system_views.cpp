@@ -65,6 +65,9 @@ std::vector<partition::TablePtr> readable_tables(const Engine& engine, const std
 
 Expr number(uint64_t value) { return expr::constant(expr::kBigint, static_cast<int64_t>(value)); }
 Expr integer(size_t value) { return expr::constant(expr::kInteger, static_cast<int32_t>(value)); }
+Expr text_or_null(const std::string& text) {
+  return text.empty() ? expr::null(expr::kText) : expr::text(text);
+}
 Expr time(std::optional<Timestamp> value) {
   return value ? expr::constant(expr::kTimestamp, micros(*value)) : expr::null(expr::kTimestamp);
 }
@@ -83,7 +86,8 @@ Task<Table> nodes(Engine& engine, std::string /*user*/) {
   for (const catalog::NodeDef& node : engine.catalog.state()->nodes) {
     const bool draining = node.state == catalog::NodeState::kDraining;
     const std::string_view state = !census.contains(node.address) ? "down" : draining ? "draining" : "up";
-    rows.push_back({expr::text(node.address), expr::text(node.zone), expr::text(state)});
+    rows.push_back({expr::text(node.address), expr::text(node.zone), expr::text(state),
+                    text_or_null(node.sql), text_or_null(node.http)});
   }
   co_return rows;
 }
@@ -158,11 +162,14 @@ Task<Table> tables(Engine& engine, std::string user) {
   for (size_t i = 0; i < all.size(); ++i) {
     const partition::TablePtr& table = all[i];
     const ReplicaStatus total = sum_partitions(*table, found);
-    rows.push_back({expr::text(table->name), time(readings[i].value_or(last_heard[i]).marks.watermark),
-                    number(total.records), number(total.bytes), number(total.components),
-                    number(total.merge_backlog_bytes), integer(table->partitions.size()),
-                    expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
-                    interval(table->options.retention)});
+    const partition::ClockReading& clock = readings[i] ? *readings[i] : last_heard[i];
+    rows.push_back(
+        {expr::text(table->name), time(clock.marks.watermark), number(total.records), number(total.bytes),
+         number(total.components), number(total.merge_backlog_bytes), integer(table->partitions.size()),
+         expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
+         interval(table->options.retention),
+         time(clock.marks.cutoff == kBeginningOfTime ? std::nullopt : std::optional(clock.marks.cutoff)),
+         text_or_null(clock.retention_held_by)});
   }
   co_return rows;
 }
@@ -222,7 +229,8 @@ void add_system_views(Engine& engine) {
   using namespace expr;
   engine.handlers.push_back(engine.rpc.serve<ListReplicas>(
       [&engine](Caller /*caller*/, ListReplicas request) { return list_replicas(engine, request); }));
-  add(engine, "nodes", nodes, {{"node", kText}, {"zone", kText}, {"state", kText}});
+  add(engine, "nodes", nodes,
+      {{"node", kText}, {"zone", kText}, {"state", kText}, {"sql_address", kText}, {"http_address", kText}});
   add(engine, "replicas", replicas,
       {{"table_name", kText},
        {"partition_id", kInteger},
@@ -241,7 +249,9 @@ void add_system_views(Engine& engine) {
        {"partitions", kInteger},
        {"event_time", kText},
        {"lateness", kInterval},
-       {"retention", kInterval}});
+       {"retention", kInterval},
+       {"retained_from", kTimestamp},
+       {"retention_held_by", kText}});
   add(engine, "feeds", feeds,
       {{"table_name", kText},
        {"feed", kText},

@@ -7,16 +7,12 @@
 
 namespace millrace::window {
 
-inline uint32_t restatements_done(const partition::Marks& marks) {
-  return std::ranges::count_if(marks.restatements, &partition::Restatement::done);
-}
-
 // Adds to a closed window what the clock knows of it. The marks' watermark has reached its end.
 inline void annotate(WindowResult& result, const partition::Marks& marks) {
   if (!is_closed(result.status)) return;
   result.missing_feeds = marks.missing_feeds(result.window.end);
-  for (const partition::Restatement& restatement : marks.restatements) {
-    const bool replaced = result.window.end <= restatement.watermark &&
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    const bool replaced = restatement.done && result.window.end <= restatement.watermark &&
                           std::ranges::any_of(restatement.changed, [&](TimeRange changed) {
                             return changed.overlaps(result.window);
                           });

@@ -75,7 +75,7 @@ struct Verification {
 };
 
 // Follows the catalog, so a view starts and stops by being created and dropped there. Call
-// partition::register_view() before creating one.
+// announce_views() after creating one.
 class Service {
  public:
   Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router);

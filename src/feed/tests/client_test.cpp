@@ -187,7 +187,7 @@ TEST_F(FeedTest, TheSealReachesALeaderThatIsCutOffFromTheClocks) {
   world_.cut("b:1", "a:1");
   world_.run_for(5s);
   write({}, {Progress::Kind::kStated, at(50)});
-  world_.run(partition::register_view(*router_, 1, 10s));
+  world_.run(partition::announce_views(*router_, 1, {1, "load", 10s}));
   world_.run_for(1s);
   EXPECT_THAT(clock().unavailable, testing::IsEmpty());
   EXPECT_THAT(write(all_meters(20)), Each(kLate));
@@ -269,7 +269,7 @@ TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
   world_.run(partition::restate(*router_, 1, {at(0), at(50)}));
   EXPECT_EQ(stored(), 2);
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late"));
-  EXPECT_THAT(clock().marks.restatements.at(0).changed,
+  EXPECT_THAT(clock().marks.recent_restatements.at(0).changed,
               ElementsAre(TimeRange{at(10), at(10) + 1us}, TimeRange{at(20), at(20) + 1us}));
 
   EXPECT_THAT(write({{1, 10, 1}, {4, 30}}), ElementsAre(kDuplicate, kLate));

@@ -24,6 +24,9 @@ void Census::hear_of_partitions(const NodeReport& report, Instant now) {
     if (id >= partitions_.size()) continue;
     partitions_[id] = {now, std::max(partitions_[id].restated, report.restated)};
   }
+  if (report.leads.empty()) return;
+  if (!changed_.contains(report.restated))
+    changed_.erase(changed_.begin(), changed_.lower_bound(restated_by_all()));
   std::vector<TimeRange>& changed = changed_[report.restated];
   changed.insert(changed.end(), report.changed.begin(), report.changed.end());
   coalesce(changed);
@@ -58,9 +61,14 @@ std::vector<PartitionId> Census::unavailable(Instant now) const {
   return ids;
 }
 
+uint32_t Census::restated_by_all() const {
+  return std::ranges::min(partitions_, {}, &Partition::restated).restated;
+}
+
 std::optional<std::vector<TimeRange>> Census::finished(uint32_t restatement) const {
-  if (std::ranges::min(partitions_, {}, &Partition::restated).restated != restatement) return std::nullopt;
-  return changed_.at(restatement);
+  if (restated_by_all() < restatement) return std::nullopt;
+  // Partitions are beyond it only if the clock has lost its last states.
+  return changed_.contains(restatement) ? changed_.at(restatement) : std::vector<TimeRange>{{}};
 }
 
 }  // namespace millrace::partition

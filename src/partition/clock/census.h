@@ -41,6 +41,8 @@ class Census {
     uint32_t restated;
   };
 
+  uint32_t restated_by_all() const;
+
   std::map<Address, Node> nodes_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<TimeRange>> changed_;

@@ -39,8 +39,8 @@ Task<> close_feed(Router& router, TableId table, std::string feed) {
   co_await command(router, table, ClockCommand::CloseFeed{std::move(feed)});
 }
 
-Task<> register_view(Router& router, TableId table, Duration window_size) {
-  co_await command(router, table, ClockCommand::RegisterView{window_size});
+Task<> announce_views(Router& router, TableId table, ViewDemands views) {
+  co_await command(router, table, ClockCommand::FollowViews{std::move(views)});
 }
 
 Task<> seal(Router& router, TableId table, Timestamp through) {
@@ -56,8 +56,8 @@ Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
   const ClockCommand::Restate restate{period, router.runtime().random()};
   ClockReading reading = (co_await command(router, table, restate)).reading;
-  const size_t number = reading.marks.restatements.size();
-  for (Instant whole_at = router.runtime().now(); !reading.marks.restatements[number - 1].done;) {
+  const uint32_t number = reading.marks.restatements_issued();
+  for (Instant whole_at = router.runtime().now(); reading.marks.restatements_done() < number;) {
     if (reading.unavailable.empty()) whole_at = router.runtime().now();
     if (router.runtime().now() - whole_at > kPatience) {
       throw Error(sqlstate::kUnavailable, "{}; the restatement will finish when that is back",
@@ -66,6 +66,27 @@ Task<> restate(Router& router, TableId table, TimeRange period) {
     co_await sleep(router.runtime(), 50ms);
     reading = co_await read_clock(router, table);
   }
+}
+
+Task<> announce_loss(Router& router, TableId table, std::set<PartitionId> partitions,
+                     std::set<Address> survivors) {
+  std::map<PartitionId, std::vector<Header>> kept;
+  for (const Address& node : survivors) {
+    const ReadHeaders::Reply headers =
+        or_throw(co_await router.rpc().call(node, ReadHeaders{table, partitions}, kPatience));
+    for (const auto& [partition, header] : headers) {
+      if (header != Header{}) kept[partition].push_back(header);  // An empty disk yields to any other.
+    }
+  }
+  ClockCommand::Lose lose{.token = router.runtime().random()};
+  for (const PartitionId partition : partitions) {
+    if (kept[partition].empty()) kept[partition].emplace_back();
+    for (const Header& header : kept[partition]) {
+      lose.seal = std::min(lose.seal, header.seal);
+      lose.restated = std::min(lose.restated, header.restated);
+    }
+  }
+  co_await command(router, table, lose);
 }
 
 void check_feed_name(std::string_view feed) {

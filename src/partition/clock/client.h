@@ -2,6 +2,8 @@
 // the clock has no majority for several seconds. What each does is committed when it returns.
 #pragma once
 
+#include <set>
+
 #include "partition/clock/reading.h"
 #include "partition/router.h"
 
@@ -17,9 +19,9 @@ void check_feed_name(std::string_view feed);
 Task<> open_feed(Router& router, TableId table, std::string feed);
 Task<> close_feed(Router& router, TableId table, std::string feed);
 
-// Call before creating a view: it turns sealing on, and keeps retention out of unfinished windows of this
-// size.
-Task<> register_view(Router& router, TableId table, Duration window_size);
+// Tells the clock now what its nodes' reports would tell it within a second. A view turns sealing on, and
+// keeps retention out of its unfinished windows.
+Task<> announce_views(Router& router, TableId table, ViewDemands views);
 
 // Moves the watermark by hand. On return, every partition that has a majority treats older records as late.
 Task<> seal(Router& router, TableId table, Timestamp through);
@@ -29,5 +31,11 @@ Task<> expire(Router& router, TableId table, Timestamp before);
 
 // Moves the period's late records into the table, and returns once every partition has done so.
 Task<> restate(Router& router, TableId table, TimeRange period);
+
+// Call before letting `partitions` carry on with only the replicas on `survivors`, and after letting the
+// clock do so. No window becomes final until they have resumed; then those that may have lost records are
+// restated.
+Task<> announce_loss(Router& router, TableId table, std::set<PartitionId> partitions,
+                     std::set<Address> survivors);
 
 }  // namespace millrace::partition

@@ -7,6 +7,7 @@
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
 #include "partition/router.h"
+#include "partition/view.h"
 
 namespace millrace::partition {
 
@@ -48,6 +49,7 @@ struct NodeReport {
   std::vector<PartitionId> leads;
   uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
   std::vector<TimeRange> changed;  // By that restatement.
+  ViewDemands views;
 };
 
 template <class Answer>
@@ -94,8 +96,8 @@ struct ClockCommand {
   struct CloseFeed {
     std::string feed;
   };
-  struct RegisterView {
-    Duration window_size;
+  struct FollowViews {
+    ViewDemands views;
   };
   struct Seal {
     Timestamp through;
@@ -107,7 +109,13 @@ struct ClockCommand {
   struct Expire {
     Timestamp before;
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, RegisterView, Seal, Restate, Expire>;
+  // Some partitions are about to go back to an earlier state, which had logged at least these.
+  struct Lose {
+    Timestamp seal = kEndOfTime;
+    uint32_t restated = UINT32_MAX;
+    uint64_t token = 0;
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, FollowViews, Seal, Restate, Expire, Lose>;
 
   struct Answer {
     ClockReading reading;
@@ -126,6 +134,17 @@ struct ClockCommand {
         std::holds_alternative<OpenFeed>(action) || std::holds_alternative<CloseFeed>(action);
     return {of_a_feed ? Right::kWrite : Right::kAdmin, table};
   }
+};
+
+// The headers of a node's replicas of some partitions, as far as they have applied their logs.
+struct ReadHeaders {
+  static constexpr std::string_view kName = "clock.read_headers";
+  using Reply = std::map<PartitionId, Header>;
+
+  TableId table;
+  std::set<PartitionId> partitions;
+
+  Permission permission() const { return {Right::kAdmin, table}; }
 };
 
 // Sends what `make_request` returns to the clock's leader, afresh for each try. Throws if it is refused, and

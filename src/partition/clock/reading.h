@@ -1,6 +1,7 @@
 // What a table clock tells the rest of the cluster.
 #pragma once
 
+#include "base/codec.h"
 #include "partition/table.h"
 
 namespace millrace::partition {
@@ -15,23 +16,40 @@ struct Absence {
   bool operator==(const Absence&) const = default;
 };
 
-// One CALL restate. They are numbered from 1, and run one at a time.
+// A change to the records before the watermark. They run one at a time, and each partition logs each.
 struct Restatement {
-  TimeRange period;
+  // These numbers are stored.
+  enum class Cause : uint8_t {
+    kLateRecords,  // CALL restate
+    kLoss,         // millrace recover --accept-loss
+  };
+
+  TimeRange period;  // Whose late records it moves into the table.
   // The watermark when it was issued: windows that end later had no final to replace.
   Timestamp watermark;
   // Whether every partition has logged it.
   bool done = false;
-  // Once done: a few ranges, in order, that cover the times of all the records moved.
+  // Once done: a few ranges, in order, that cover the times of all the records moved or lost.
   std::vector<TimeRange> changed;
 
+  Since<2> since_2;
+  uint32_t number = 0;  // Rises from 1, with gaps.
+  Cause cause = Cause::kLateRecords;
+
   bool operator==(const Restatement&) const = default;
+};
+
+// What a table's views ask of its clock, going by one version of the catalog.
+struct ViewDemands {
+  uint64_t catalog_version = 0;
+  std::string longest_view;  // Empty if the table has no view.
+  Duration window_size{};    // That view's.
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.
 void coalesce(std::vector<TimeRange>& ranges);
 
-// The committed state of a table's time. Nothing in it ever moves back.
+// The committed state of a table's time. Nothing in it moves back, unless a loss is accepted.
 struct Marks {
   std::optional<Timestamp> watermark;
   // Whether the watermark makes records late: true from the first view or CALL seal.
@@ -39,12 +57,18 @@ struct Marks {
   // Records before this are past retention.
   Timestamp cutoff = kBeginningOfTime;
   std::vector<Absence> absences;
-  std::vector<Restatement> restatements;  // Number n is at index n - 1.
+  // Oldest first. The first also stands for those that have been forgotten.
+  std::vector<Restatement> recent_restatements;
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }
-  // The number of the first restatement that is not done, or 0.
-  uint32_t running_restatement() const;
+  // Each is the number of the last such, or 0.
+  uint32_t restatements_issued() const;
+  uint32_t restatements_done() const;
+  // What comes next for a reader that has followed the restatements through `number`. There must be one.
+  const Restatement& restatement_after(uint32_t number) const;
+  // The first that is not done, or null.
+  const Restatement* running_restatement() const;
   // The feeds that a final window ending at `end` was closed without.
   std::vector<std::string> missing_feeds(Timestamp end) const;
 
@@ -60,8 +84,10 @@ struct ClockReading {
   Timestamp now;
   // False while the only two clocks disagree and nothing tells which is right. `now` is then the earlier.
   bool now_is_sure = false;
-  // The first few named feeds whose progress is the watermark.
+  // The first few named feeds whose progress is the watermark, or which have none yet.
   std::vector<std::string> holding_feeds;
+  // What keeps records that are past the table's retention, such as "view daily". Empty if nothing does.
+  std::string retention_held_by;
   // Partitions for which no node has lately claimed to lead a majority.
   std::vector<PartitionId> unavailable;
 };

@@ -86,7 +86,7 @@ Task<> ClockReplica::keep_time() {
     term.timekeeper.advance(*now);
     term.timekeeper.note_restated(term.census);
     ClockRecord record = term.timekeeper.record();
-    record.version = committed_.version;
+    record.version = std::max(record.version, committed_.version);
     const bool moves = record.marks != committed_.marks || record.event_time != committed_.event_time;
     if (record != committed_) {
       if (moves) ++record.version;
@@ -112,8 +112,8 @@ std::optional<Moment> ClockReplica::moment() const {
   const size_t clocks_min = group_->group().members().voters.size() == 1 ? 1 : 2;
   const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_min);
   if (!time) return std::nullopt;
-  return Moment{now,        time->time, table_->options, term_->census.unavailable(now).empty(),
-                time->sure, time->doubt};
+  return Moment{now,        time->time,  table_->options, term_->census.unavailable(now).empty(),
+                time->sure, time->doubt, views_};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -131,6 +131,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
     if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
   }
+  reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
   if (!moment.partitions_available) reading.unavailable = term_->census.unavailable(moment.now);
   return reading;
 }
@@ -154,10 +155,14 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   if (!term) co_return redirect<FollowClock::Reply>();
   const bool knew_time = term->census.cluster_time(runtime_.now()).has_value();
   term->census.hear(request.report, runtime_.now());
-  for (const NodeReport& report : request.passed_on) term->census.hear_of_partitions(report, runtime_.now());
+  term->timekeeper.follow_views(request.report.views);
+  for (const NodeReport& report : request.passed_on) {
+    term->census.hear_of_partitions(report, runtime_.now());
+    term->timekeeper.follow_views(report.views);
+  }
   if (!knew_time) progress_.notify();
 
-  const bool restating = committed_.marks.running_restatement() != 0;
+  const bool restating = committed_.marks.running_restatement() != nullptr;
   const Instant deadline = runtime_.now() + (restating ? 50ms : kFollowPeriod);
   while (term == term_ && committed_.version == request.known_version &&
          co_await changed_.wait_until(deadline)) {

@@ -12,6 +12,7 @@ class ClockReplica : private consensus::SmallMachine {
   ClockReplica(consensus::Host& groups, TablePtr table, const Address& self);
 
   void follow_table(TablePtr table);
+  void follow_views(ViewDemands views) { views_ = std::move(views); }
   // Stops the replica, and deletes its log and file.
   void destroy();
 
@@ -33,7 +34,7 @@ class ClockReplica : private consensus::SmallMachine {
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   Bytes save() const override { return to_stored(committed_); }
-  void load(Bytes saved) override { committed_ = from_stored<ClockRecord>(std::move(saved)); }
+  void load(Bytes saved) override { committed_ = ClockRecord::from_saved(std::move(saved)); }
   void on_leading(bool leading) override;
 
   Task<> keep_time();
@@ -51,6 +52,7 @@ class ClockReplica : private consensus::SmallMachine {
   consensus::Host& groups_;
   Runtime& runtime_;
   TablePtr table_;
+  ViewDemands views_;
   ClockRecord committed_;
   std::shared_ptr<Term> term_;
   Signal news_;      // Wakes keep_time().

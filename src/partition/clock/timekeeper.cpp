@@ -30,7 +30,24 @@ Result<Timestamp> not_ahead(Timestamp time, const Moment& moment, std::string_vi
               "{} is {} s ahead of the cluster's clock", what, ahead / 1s);
 }
 
+// A reader that had followed neither is then sent the windows of both, and some that lie between.
+void fold_into(Restatement& later, const Restatement& earlier) {
+  later.watermark = std::max(later.watermark, earlier.watermark);
+  later.changed.insert(later.changed.end(), earlier.changed.begin(), earlier.changed.end());
+  coalesce(later.changed);
+  if (earlier.cause == Restatement::Cause::kLoss) later.cause = earlier.cause;
+}
+
 }  // namespace
+
+ClockRecord ClockRecord::from_saved(Bytes saved) {
+  auto record = from_stored<ClockRecord>(std::move(saved));
+  // In layout 1 a restatement's number is its place in the list.
+  for (uint32_t place = 1; Restatement& restatement : record.marks.recent_restatements) {
+    restatement.number = std::max(restatement.number, place++);
+  }
+  return record;
+}
 
 bool ClockRecord::is_open(const std::string& feed) const {
   if (feed.empty()) return unnamed.has_value();
@@ -164,9 +181,12 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*m
   activity_.erase(command.feed);
 }
 
-void Timekeeper::apply(const ClockCommand::RegisterView& command, const Moment& /*moment*/) {
-  record_.marks.sealing = true;
-  record_.window_size_max = std::max(record_.window_size_max, command.window_size);
+void Timekeeper::follow_views(const ViewDemands& views) {
+  if (views.catalog_version <= record_.catalog_version) return;
+  record_.catalog_version = views.catalog_version;
+  record_.longest_view = views.longest_view;
+  record_.window_size_max = views.window_size;
+  if (!views.longest_view.empty()) record_.marks.sealing = true;
 }
 
 void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
@@ -180,11 +200,39 @@ void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) 
 }
 
 void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*moment*/) {
+  if (record_.restate_token == command.token) return;
+  Marks& marks = record_.marks;
+  const size_t waiting = std::ranges::count(marks.recent_restatements, false, &Restatement::done);
+  if (waiting >= kRestatementsMax) {
+    throw Error(sqlstate::kLimitExceeded, "{} restatements of the table are waiting already",
+                kRestatementsMax);
+  }
+  record_.restate_token = command.token;
+  marks.recent_restatements.push_back(
+      {.period = command.period, .watermark = marks.seal(), .number = marks.restatements_issued() + 1});
+}
+
+// This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
+// on from the time of day, which has outrun any that was given out.
+void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) {
   if (std::exchange(record_.restate_token, command.token) == command.token) return;
-  record_.marks.restatements.push_back({command.period, record_.marks.seal()});
+  Marks& marks = record_.marks;
+  const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration::zero());
+  record_.version = std::max<uint64_t>(record_.version, since_epoch.count());
+  Restatement loss{.period = {kEndOfTime, kEndOfTime},
+                   .watermark = marks.seal(),
+                   .number = std::max<uint32_t>(marks.restatements_issued() + 1, since_epoch / 1s),
+                   .cause = Restatement::Cause::kLoss};
+  // Only a restatement adds records before a partition's seal.
+  if (command.seal < kEndOfTime) loss.changed.push_back({.begin = command.seal});
+  for (const Restatement& earlier : marks.recent_restatements) {
+    if (earlier.number > command.restated) fold_into(loss, earlier);
+  }
+  marks.recent_restatements.push_back(std::move(loss));
 }
 
 void Timekeeper::advance(const Moment& moment) {
+  follow_views(moment.views);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     take_medians(moment);
@@ -200,11 +248,17 @@ void Timekeeper::advance(const Moment& moment) {
 }
 
 void Timekeeper::note_restated(const Census& census) {
-  const uint32_t number = record_.marks.running_restatement();
-  if (number == 0) return;
-  if (auto changed = census.finished(number)) {
-    record_.marks.restatements[number - 1].done = true;
-    record_.marks.restatements[number - 1].changed = std::move(*changed);
+  std::vector<Restatement>& restatements = record_.marks.recent_restatements;
+  const auto running = std::ranges::find(restatements, false, &Restatement::done);
+  if (running == restatements.end()) return;
+  const std::optional<std::vector<TimeRange>> changed = census.finished(running->number);
+  if (!changed) return;
+  running->done = true;
+  running->changed.insert(running->changed.end(), changed->begin(), changed->end());
+  coalesce(running->changed);
+  for (size_t done = running - restatements.begin() + 1; done > kRestatementsMax; --done) {
+    fold_into(restatements[1], restatements[0]);
+    restatements.erase(restatements.begin());
   }
 }
 
@@ -264,18 +318,36 @@ std::optional<Timestamp> Timekeeper::limited_by_holds(std::optional<Timestamp> w
 
 // What retention deletes cannot be brought back, and most clocks may share one bad source. So when the
 // cluster's clock leaps ahead, there is time to set it right first.
-bool Timekeeper::doubts_time(const Moment& moment) {
+bool Timekeeper::doubts_time(const Moment& moment) const {
   constexpr Duration kLeapMin = 10min;
   constexpr Duration kDoubtMax = 1h;
   const Duration since = believed_ ? moment.now - believed_->first : kDoubtMax;
-  if (since < kDoubtMax && moment.cluster_time - believed_->second > since + kLeapMin) return true;
-  believed_ = {moment.now, moment.cluster_time};
-  return false;
+  return since < kDoubtMax && moment.cluster_time - believed_->second > since + kLeapMin;
+}
+
+std::string Timekeeper::retention_held_by(const Moment& moment) const {
+  if (!moment.options.retention) return {};
+  if (doubts_time(moment)) return "a leap of the cluster's clock";
+  if (record_.longest_view.empty()) return {};
+  const Timestamp due = moment.cluster_time - *moment.options.retention;
+  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  if (watermark >= due + record_.window_size_max) return {};
+  std::string view = "view " + record_.longest_view;
+  // Its windows alone are the cause if even the freshest watermark would not do.
+  if (moment.options.lateness + record_.window_size_max > *moment.options.retention && watermark >= due)
+    return view;
+  const auto holds = [&](const auto& feed) { return record_.holds_watermark(feed.second); };
+  const auto feed = std::ranges::find_if(record_.feeds, holds);
+  return view + ", which waits for " +
+         (feed == record_.feeds.end() ? "the watermark" : "feed " + feed->first);
 }
 
 void Timekeeper::move_cutoff(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
-  if (doubts_time(moment) || !moment.options.retention) return;
+  if (doubts_time(moment)) return;
+  believed_ = {moment.now, moment.cluster_time};
+  // A newer catalog than this node has may have lengthened the retention.
+  if (!moment.options.retention || moment.views.catalog_version < record_.catalog_version) return;
   const Duration retention = *moment.options.retention;
   if (moment.now - cutoff_moved_at_ < std::clamp<Duration>(retention / 20, 1s, 10s)) return;
   cutoff_moved_at_ = moment.now;

@@ -27,6 +27,13 @@ struct ClockRecord {
   Duration window_size_max{};
   uint64_t restate_token = 0;
 
+  Since<2> since_2;
+  // With `window_size_max`, the newest ViewDemands heard.
+  uint64_t catalog_version = 0;
+  std::string longest_view;
+
+  static ClockRecord from_saved(Bytes saved);
+
   bool is_open(const std::string& feed) const;
   bool holds_watermark(const Feed& feed) const {
     return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
@@ -43,6 +50,7 @@ struct Moment {
   bool partitions_available = true;
   bool time_is_sure = true;
   Duration time_doubt{};  // See ClusterTime.
+  ViewDemands views;      // From the same catalog as `options`.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
@@ -51,6 +59,8 @@ class Timekeeper {
  public:
   static constexpr size_t kFeedsMax = 20'000;
   static constexpr size_t kAbsencesMax = 4'000;
+  // Of those that are done, and likewise of those that wait.
+  static constexpr size_t kRestatementsMax = 32;
 
   Timekeeper(ClockRecord record, Instant now);
 
@@ -60,10 +70,16 @@ class Timekeeper {
   Refusals hear(const FeedReport& report, const Moment& moment);
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
+  // Ignores them unless they are from the newest catalog heard of.
+  void follow_views(const ViewDemands& views);
+
   // Derives the watermark and the cutoff from all that has been heard.
   void advance(const Moment& moment);
   // Marks the running restatement done, if every partition has finished it.
   void note_restated(const Census& census);
+
+  // As in ClockReading.
+  std::string retention_held_by(const Moment& moment) const;
 
  private:
   // What has been heard of one feed in this term.
@@ -92,16 +108,19 @@ class Timekeeper {
   void give_up_on_silent_feeds(const Moment& moment);
   std::optional<Timestamp> least_progress() const;
   std::optional<Timestamp> limited_by_holds(std::optional<Timestamp> watermark, const Moment& moment);
-  bool doubts_time(const Moment& moment);
+  bool doubts_time(const Moment& moment) const;
   void move_cutoff(const Moment& moment);
 
   void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
   void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
-  void apply(const ClockCommand::RegisterView& command, const Moment& moment);
+  void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
+    follow_views(command.views);
+  }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
   void apply(const ClockCommand::Restate& command, const Moment& moment);
+  void apply(const ClockCommand::Lose& command, const Moment& moment);
 
   ClockRecord record_;
   Instant holds_renewed_at_;

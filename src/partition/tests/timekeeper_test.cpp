@@ -140,9 +140,75 @@ TEST_F(TimekeeperTest, OnlyIdleAdvanceMovesASilentTable) {
 
 TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   moment_.options.retention = 1min;
-  perform(ClockCommand::RegisterView{5min});
+  moment_.views = {1, "load", 5min};
   for (int i = 0; i < 4; ++i, pass(10s)) state("north", 1'000 + i);
   EXPECT_EQ(marks().cutoff, at(701));
+}
+
+TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
+  moment_.options.retention = 1min;
+  moment_.options.feed_timeout.reset();
+  const auto cutoff_later = [&] {
+    for (int i = 0; i < 4; ++i) {
+      pass(10s);
+      hear({.feed = "north", .stated = {moment_.cluster_time}});
+    }
+    return marks().cutoff;
+  };
+  moment_.views = {1, "hourly", 1h};
+  EXPECT_EQ(cutoff_later(), moment_.cluster_time - 20s - 1h);
+  EXPECT_EQ(keeper_.retention_held_by(moment_), "view hourly");
+  EXPECT_TRUE(marks().sealing);
+
+  // This node's options may be out of date too.
+  const Timestamp held = marks().cutoff;
+  keeper_.follow_views({3});
+  keeper_.follow_views({2, "daily", 24h});
+  EXPECT_EQ(cutoff_later(), held);
+
+  moment_.views = {3};
+  EXPECT_EQ(cutoff_later(), moment_.cluster_time - 1min);
+  EXPECT_EQ(keeper_.retention_held_by(moment_), "");
+
+  moment_.views = {4, "load", 10s};
+  keeper_.advance(moment_);
+  EXPECT_EQ(keeper_.retention_held_by(moment_), "");
+  pass(2min);
+  EXPECT_EQ(keeper_.retention_held_by(moment_), "view load, which waits for feed north");
+}
+
+TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
+  perform(ClockCommand::Seal{at(5'000)});
+  Census census(1, moment_.now);
+  for (uint32_t number = 1; number <= 1'000; ++number) {
+    perform(ClockCommand::Restate{{}, number});
+    census.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
+                moment_.now);
+    keeper_.note_restated(census);
+  }
+  EXPECT_EQ(marks().restatements_done(), 1'000);
+  EXPECT_EQ(marks().recent_restatements.size(), Timekeeper::kRestatementsMax);
+  for (uint32_t number = 1; number <= 1'000; ++number) {
+    EXPECT_THAT(
+        marks().restatement_after(number - 1).changed,
+        testing::Contains(testing::Truly([&](TimeRange range) { return range.contains(at(2 * number)); })));
+  }
+  EXPECT_THAT(marks().restatement_after(999).changed, ElementsAre(TimeRange{at(2'000), at(2'001)}));
+}
+
+TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
+  perform(ClockCommand::Seal{at(5'000)});
+  Census census(1, moment_.now);
+  for (uint32_t number = 1; number <= 2; ++number) {
+    perform(ClockCommand::Restate{{}, number});
+    census.hear({.leads = {0}, .restated = number, .changed = {{at(10 * number), at(10 * number + 1)}}},
+                moment_.now);
+    keeper_.note_restated(census);
+  }
+  perform(ClockCommand::Lose{.seal = at(4'000), .restated = 1, .token = 3});
+  EXPECT_EQ(marks().restatements_done(), 2);
+  EXPECT_THAT(marks().running_restatement()->changed,
+              ElementsAre(TimeRange{at(20), at(21)}, TimeRange{at(4'000)}));
 }
 
 TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {

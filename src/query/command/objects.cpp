@@ -4,6 +4,7 @@
 #include "partition/clock/client.h"
 #include "query/command/command.h"
 #include "query/errors.h"
+#include "window/demands.h"
 
 namespace millrace::query {
 
@@ -39,13 +40,10 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.sql = statement.text();
   // A view changes its table, by making records late.
   binder.environment.require(Right::kAdmin, view.table, catalog::find(state.tables, view.table)->name);
-  session.check_writable();
-  if (!state.has_relation(view.name)) {
-    co_await partition::register_view(session.engine.router(), view.table,
-                                      from_bytes<window::ViewPlan>(view.plan).window.size);
-  }
+  const partition::TableId table = view.table;
   co_await change_catalog(session, catalog::CreateView{std::move(view)},
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_await window::announce_views(session.engine.router(), *session.engine.catalog.state(), table);
   co_return "CREATE MATERIALIZED VIEW";
 }
 

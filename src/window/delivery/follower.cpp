@@ -11,6 +11,8 @@ constexpr size_t kOutboxEventsMax = 256;
 constexpr size_t kOutboxRowsMax = 1 << 15;
 constexpr Duration kTurn = 2s;
 constexpr Duration kRetryDelay = 200ms;
+// Nobody knows which windows had the records that a loss took, so this many are announced even if empty.
+constexpr int kEmptyWindowsMax = 10'000;
 
 std::vector<std::string> waiting_for(const partition::ClockFollower& clock, const Channel* channel) {
   std::vector<std::string> causes;
@@ -115,7 +117,7 @@ Task<> Follower::start() {
   const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   if (options_.after) {
     cursor_ = *options_.after;
-    const bool is_this_tables = cursor_.restated <= marks.restatements.size();
+    const bool is_this_tables = cursor_.restated <= marks.restatements_issued();
     if (!is_this_tables && context_.partitions.clock(view_->table())->in_touch()) {
       throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
     }
@@ -123,7 +125,7 @@ Task<> Follower::start() {
   } else {
     const Timestamp through = options_.from ? *options_.from : co_await before_newest_final(marks.seal());
     cursor_ = {view_->id(), std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
-               restatements_done(marks)};
+               marks.restatements_done()};
     retained_from_ = marks.cutoff;
   }
   channel_ = relay_.join(view_, !options_.finals_only, marks);
@@ -147,9 +149,9 @@ Task<bool> Follower::step() {
   const Bulletin& bulletin = channel_->bulletin();
   if (cursor_.restated < bulletin.restated()) {
     const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
-    if (restatements_done(marks) <= cursor_.restated)
+    if (marks.restatements_done() <= cursor_.restated)
       throw Error(sqlstate::kUnavailable, "the table's clock is behind");
-    co_await send_restated(marks.restatements[cursor_.restated]);
+    co_await send_restated(marks.restatement_after(cursor_.restated));
     co_return true;
   }
   if (cursor_.restated > bulletin.restated()) co_return false;
@@ -174,19 +176,44 @@ Task<> Follower::send_history(Timestamp through) {
 }
 
 Task<> Follower::send_restated(partition::Restatement restatement) {
+  // Where it had got to in a restatement that has since been folded into this one is of no use.
+  if (cursor_.restated + 1 < restatement.number)
+    cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
+  const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
   for (const TimeRange changed : restatement.changed) {
     const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
                          std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
     if (is_empty(ends)) continue;
     WindowReader reader(context_, roster_, view_, {view_->def, ends});
-    reader.require(last, cursor_.restated + 1, kEndOfTime);
+    reader.require(last, restatement.number, kEndOfTime);
+    if (is_loss) reader.include_empty(worth_announcing(ends));
     const auto cursor_after = [&](Timestamp end) {
       return Cursor{cursor_.view, cursor_.through, cursor_.restated, end};
     };
     if (!co_await send_all(reader, cursor_after)) co_return;
   }
-  cursor_ = {cursor_.view, cursor_.through, cursor_.restated + 1};
+  if (is_loss) co_await withdraw_after(restatement.watermark);
+  cursor_ = {cursor_.view, cursor_.through, restatement.number};
+}
+
+TimeRange Follower::worth_announcing(TimeRange ends) const {
+  const Timestamp newest = ends.end - kEmptyWindowsMax * view_->windows.spec().slide;
+  return intersection(ends, {.begin = std::max(newest, options_.from.value_or(kBeginningOfTime) + 1us)});
+}
+
+// A table clock that has lost its last states opens windows again. Their finals are void, and will come anew.
+Task<> Follower::withdraw_after(Timestamp watermark) {
+  if (options_.from >= cursor_.through || cursor_.through <= watermark) co_return;
+  const Windows& windows = view_->windows;
+  const TimeRange ends = worth_announcing({watermark + 1us, cursor_.through + 1us});
+  for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
+       window = windows.next(window)) {
+    co_await outbox_.wait_for_room();
+    co_await send_closed(std::make_shared<Edition>(WindowResult{window, Status::kRestated}), cursor_,
+                         Priority::kScan);
+  }
+  cursor_.through = std::max(watermark, options_.from.value_or(watermark));
 }
 
 // False if it gave up its turn early, because the subscriber stalled or others wait. The cursor says where.

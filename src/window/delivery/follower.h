@@ -69,6 +69,9 @@ class Follower {
   Task<bool> step();
   Task<> send_history(Timestamp through);
   Task<> send_restated(partition::Restatement restatement);
+  // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
+  TimeRange worth_announcing(TimeRange ends) const;
+  Task<> withdraw_after(Timestamp watermark);
   Task<bool> send_all(WindowReader& reader, std::function<Cursor(Timestamp end)> cursor_after);
   Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
   Task<bool> send_revision();

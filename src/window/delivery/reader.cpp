@@ -60,7 +60,7 @@ Task<> WindowReader::read_marks() {
   clock_ = co_await latest_clock_reading(
       context_, view_->table(), request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience);
   const partition::Marks& marks = clock_.marks;
-  if (marks.seal() < watermark_min_ || restatements_done(marks) < restated_min_) {
+  if (marks.seal() < watermark_min_ || marks.restatements_done() < restated_min_) {
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
   }
   TimeRange& ends = request_.ends;
@@ -97,7 +97,7 @@ Task<Chunk> WindowReader::take() {
   const partition::Marks& marks = clock_.marks;
   if (!unheld_.contains(first) && !view_->depends_on_window && recomputation_.missing().empty()) {
     const ReadWindows request{view_->id(),     ends,         descending,
-                              windows_wanted_, marks.seal(), restatements_done(marks)};
+                              windows_wanted_, marks.seal(), marks.restatements_done()};
     const Result<ReadWindows::Reply> reply =
         co_await context_.rpc.call(roster_.merger_to_ask(*view_), request, kMergerTimeout);
     const TimeRange held = reply ? reply->held : TimeRange{kEndOfTime, kEndOfTime};
@@ -119,6 +119,22 @@ Task<Chunk> WindowReader::take() {
   co_return chunk;
 }
 
+void WindowReader::add_empty(Chunk& chunk) const {
+  const Timestamp passed = is_empty(chunk.rest) ? request_.ends.end : chunk.rest.begin;
+  const TimeRange ends = intersection(including_empty_, {request_.ends.begin, passed});
+  if (is_empty(ends)) return;
+  const auto end_of = [](const WindowResult& result) { return result.window.end; };
+  std::vector<WindowResult>& results = chunk.results;
+  const std::ptrdiff_t with_records = std::ssize(results);
+  for (TimeRange window = view_->windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
+       window = view_->windows.next(window)) {
+    if (std::ranges::binary_search(results.begin(), results.begin() + with_records, window.end, {}, end_of))
+      continue;
+    annotate(results.emplace_back(window), clock_.marks);
+  }
+  std::ranges::sort(results, {}, end_of);
+}
+
 Task<std::optional<WindowResult>> WindowReader::next_with_records() {
   if (!std::exchange(has_begun_, true)) co_await begin();
   Instant deadline = context_.runtime.now() + kRestatementPatience;
@@ -127,6 +143,7 @@ Task<std::optional<WindowResult>> WindowReader::next_with_records() {
     if (is_empty(request_.ends)) co_return std::nullopt;
     try {
       Chunk chunk = co_await take();
+      add_empty(chunk);
       request_.ends = chunk.rest;
       std::ranges::move(chunk.results, std::back_inserter(ready_));
       deadline = context_.runtime.now() + kRestatementPatience;

@@ -24,6 +24,9 @@ class WindowReader final : public Reading {
   // Makes the reader fail with kUnavailable unless the clock has come this far, and with kRetired if
   // retention has cut into a window that starts at or after `retained_from`.
   void require(Timestamp watermark, uint32_t restated, Timestamp retained_from);
+  // Makes next_with_records() also give the empty windows that end in `ends`. They are closed, and read in
+  // order.
+  void include_empty(TimeRange ends) { including_empty_ = ends; }
 
  private:
   using Outcome = Result<std::optional<WindowResult>>;
@@ -33,6 +36,7 @@ class WindowReader final : public Reading {
   Task<> read_marks();
   Task<> begin();
   Task<Chunk> take();
+  void add_empty(Chunk& chunk) const;
 
   const Context& context_;
   Roster& roster_;
@@ -41,6 +45,7 @@ class WindowReader final : public Reading {
   Timestamp watermark_min_ = kBeginningOfTime;
   uint32_t restated_min_ = 0;
   Timestamp retained_from_ = kEndOfTime;
+  TimeRange including_empty_{kEndOfTime, kEndOfTime};
 
   bool has_begun_ = false;
   partition::ClockReading clock_;

@@ -80,10 +80,10 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   const bool is_one_window = some.end - some.begin == 1us;
   if (view_->depends_on_window) {
     start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
-  } else if (!workspace_ || options_.each_alone || restated_ != restatements_done(marks)) {
+  } else if (!workspace_ || options_.each_alone || restated_ != marks.restatements_done()) {
     start_over(view_);
   }
-  restated_ = restatements_done(marks);
+  restated_ = marks.restatements_done();
 
   const Timestamp sealed = missing_.empty() ? marks.seal() : kBeginningOfTime;
   Chunk chunk{.rest = {some.end, some.begin}};

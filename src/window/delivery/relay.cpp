@@ -28,7 +28,7 @@ std::shared_ptr<Channel> Relay::join(const SharedView& view, bool wants_revision
     const Timestamp closed = closed_through(view->windows, marks.seal());
     followed.channel = std::make_shared<Channel>(
         context_.runtime, view, closed_through(view->windows, std::max(closed - 1us, kBeginningOfTime)),
-        restatements_done(marks));
+        marks.restatements_done());
     if (view->depends_on_window) followed.tasks.spawn(revise_here(followed.channel));
   }
   const std::shared_ptr<Channel> channel = followed.channel;

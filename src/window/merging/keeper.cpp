@@ -103,11 +103,11 @@ Task<> Keeper::drop_from(Timestamp time, uint32_t restated) {
 }
 
 Task<> Keeper::follow_restatements(const partition::Marks& marks) {
-  const uint32_t done = restatements_done(marks);
+  const uint32_t done = marks.restatements_done();
   if (done <= holding_.restated) co_return;
   Timestamp changed_from = kEndOfTime;
-  for (uint32_t i = holding_.restated; i < done; ++i) {
-    for (const TimeRange changed : marks.restatements[i].changed) {
+  for (uint32_t number = holding_.restated; number < done; number = marks.restatement_after(number).number) {
+    for (const TimeRange changed : marks.restatement_after(number).changed) {
       if (changed.overlaps(holding_.sealed)) changed_from = std::min(changed_from, changed.begin);
     }
   }

@@ -60,7 +60,7 @@ void LiveSet::on_clock_changed() {
   note_watermark();
   const partition::ClockReading& reading = clock_->reading();
   const bool is_steady = is_warm_ && keeper_.sealable(watermark()) == target_ &&
-                         reading.marks.restatements.size() == keeper_.holding().restated &&
+                         reading.marks.restatements_issued() == keeper_.holding().restated &&
                          reading.unavailable.empty() && !publisher_.is_incomplete();
   if (!is_steady || (!round_ && prefetch_at_ == kNever && should_prefetch())) wake();
 }
@@ -214,7 +214,7 @@ Task<> LiveSet::shelve() {
 Task<> LiveSet::start() {
   co_await copy_from_peers();
   if (is_started_) co_return;
-  co_await keeper_.start_at(kBeginningOfTime, restatements_done(clock_->reading().marks));
+  co_await keeper_.start_at(kBeginningOfTime, clock_->reading().marks.restatements_done());
   is_started_ = true;
 }
 
@@ -264,7 +264,7 @@ Task<Instant> LiveSet::act() {
   // A window that is still open when a restatement begins has no final to replace, so its first must wait.
   // So must windows from a peer's panes, if only the peer knows what a restatement changed.
   const bool is_restating =
-      holding.restated != marks.restatements.size() || holding.restated != restatements_done(marks);
+      holding.restated != marks.restatements_issued() || holding.restated != marks.restatements_done();
   const Timestamp target = target_ = keeper_.sealable(marks.seal());
   bool is_stuck = is_restating || (is_cold() && !keeper_.missing().empty());
   if (holding.sealed.end < target && !is_stuck) is_stuck = !co_await seal(target, marks);
@@ -372,8 +372,8 @@ Task<ReadWindows::Reply> LiveSet::read(SharedBinding binding, ReadWindows reques
   const auto is_up_to_date = [&] {
     return is_started_ && holding.restated >= request.restated &&
            std::min(holding.sealed.end, watermark()) >= closed &&
-           clock_->reading().marks.restatements.size() == holding.restated &&
-           restatements_done(clock_->reading().marks) ==
+           clock_->reading().marks.restatements_issued() == holding.restated &&
+           clock_->reading().marks.restatements_done() ==
                holding.restated;  // Or its windows would lack their label.
   };
   while (!is_up_to_date()) {

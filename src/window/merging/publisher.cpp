@@ -35,7 +35,7 @@ std::vector<Served> those(std::span<const Served> views, Test test) {
 
 bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks) {
   const Timestamp closed = closed_through(windows, marks.seal());
-  const uint32_t restated = std::max(bulletin.restated(), restatements_done(marks));
+  const uint32_t restated = std::max(bulletin.restated(), marks.restatements_done());
   if (closed <= bulletin.through() && restated == bulletin.restated()) return false;
   bulletin.skip_to(closed, restated);
   return true;

@@ -1,6 +1,7 @@
 #include "window/tests/cluster.h"
 
 #include "partition/clock/client.h"
+#include "window/demands.h"
 
 namespace millrace::window {
 namespace {
@@ -97,6 +98,8 @@ void ClusterTest::start(size_t node) {
   auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
   partitions.update(table);
+  partitions.follow_views(table->id, demands_of(*catalog->state())[table->id]);
+  nodes[node].partitions = &partitions;
   nodes[node].windows = &machine.emplace<Service>(routes.rpc(), *catalog, partitions, routes);
 }
 
@@ -106,14 +109,18 @@ int64_t ClusterTest::metric(std::string_view name) {
   return total;
 }
 
-ViewPtr ClusterTest::create(const catalog::ViewDef& def, Duration size) {
-  world->run(partition::register_view(*router, table->id, size));
+ViewPtr ClusterTest::create(const catalog::ViewDef& def) {
   or_throw(world->run(catalog->change(catalog::CreateView{def})));
+  const partition::ViewDemands demands = demands_of(*catalog->state())[table->id];
+  for (const Node& node : nodes) {
+    if (node.machine->running()) node.partitions->follow_views(table->id, demands);
+  }
+  world->run(announce_views(*router, *catalog->state(), table->id));
   return catalog::find(catalog->state()->views, def.name);
 }
 
 const ClusterTest::TestView& ClusterTest::create(ModelView model) {
-  const ViewPtr def = create(model.def(fmt::format("v{}", views.size()), table->id), model.window.size);
+  const ViewPtr def = create(model.def(fmt::format("v{}", views.size()), table->id));
   return views.emplace_back(std::move(model), def);
 }
 

@@ -38,6 +38,7 @@ class ClusterTest : public testing::Test {
   struct Node {
     sim::Machine* machine;
     Service* windows = nullptr;
+    partition::Host* partitions = nullptr;
   };
 
   struct TestView {
@@ -51,7 +52,7 @@ class ClusterTest : public testing::Test {
   int64_t metric(std::string_view name);
 
   const TestView& create(ModelView model);
-  ViewPtr create(const catalog::ViewDef& def, Duration size);
+  ViewPtr create(const catalog::ViewDef& def);
   size_t merger_of(const ViewPtr& view);
 
   // Adds those that are saved to `records`.

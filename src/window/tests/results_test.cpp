@@ -96,8 +96,7 @@ TEST_F(Results, AnAlarmOnAMaximumKeepsOnlyTheRecordsThatTripIt) {
   plan.outputs = {expr::plan_aggregate({"max", {col("load")}}, plan.states, ViewPlan::kFirstKey)};
   plan.having = expr::call(">", {plan.outputs[0], expr::number("50")});
   const ViewPtr alarm = create(
-      {.name = "alarm", .table = table->id, .columns = {{"peak", expr::kBigint}}, .plan = to_bytes(plan)},
-      20s);
+      {.name = "alarm", .table = table->id, .columns = {{"peak", expr::kBigint}}, .plan = to_bytes(plan)});
   write(
       std::vector<Record>{
           {1, kStart - 55s, 0, {}, 50}, {1, kStart - 35s, 0, {}, 51}, {1, kStart - 25s, 0, {}, 70}},
@@ -286,7 +285,7 @@ TEST_F(Results, AnErrorFailsOnlyItsOwnWindowsOfItsOwnView) {
   const ModelView::Term divides{
       expr::call(">", {expr::call("/", {expr::number("100"), col("load")}), expr::number("0")})};
   const ViewPtr fragile =
-      create(ModelView{.window = {20s, 10s}, .terms = {divides}}.def("fragile", table->id), 20s);
+      create(ModelView{.window = {20s, 10s}, .terms = {divides}}.def("fragile", table->id));
   subscribe(0, {.views = {sound.def, fragile}, .from = kBeginningOfTime});
   write(
       std::vector<Record>{

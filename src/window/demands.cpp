@@ -1,0 +1,39 @@
+#include "window/demands.h"
+
+#include "partition/clock/client.h"
+#include "window/plan.h"
+
+namespace millrace::window {
+namespace {
+
+// A plan that this release cannot read holds back as much as any could.
+Duration window_size_of(const catalog::ViewDef& view) {
+  try {
+    return from_bytes<ViewPlan>(view.plan).window.size;
+  } catch (const Error&) {
+    return WindowSpec::kSizeMax;
+  }
+}
+
+}  // namespace
+
+std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
+  std::map<partition::TableId, partition::ViewDemands> demands;
+  for (const auto& [name, table] : state.tables) demands[table->id] = {state.version};
+  for (const auto& [name, view] : state.views) {
+    const Duration size = window_size_of(*view);
+    if (size > demands[view->table].window_size) demands[view->table] = {state.version, name, size};
+  }
+  return demands;
+}
+
+Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {
+  try {
+    partition::ViewDemands views = demands_of(state)[table];
+    co_await partition::announce_views(router, table, std::move(views));
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) throw;
+  }
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,17 @@
+// What views ask of their tables' clocks.
+#pragma once
+
+#include "catalog/state.h"
+#include "partition/clock/reading.h"
+#include "partition/router.h"
+
+namespace millrace::window {
+
+// For every stream table.
+std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
+
+// Call after creating a view, with a catalog that has it. On return the table has late records, and retention
+// keeps out of the view's unfinished windows. A clock that has no majority moves nothing, and hears later.
+Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
+
+}  // namespace millrace::window
