@@ -228,6 +228,17 @@ def test_wrong_options_are_refused_without_repeating_secrets(
     assert "hidden" not in str(refusal.value)
 
 
+def test_the_cause_of_a_failed_handshake_stays_in_view(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table}
+                       CONNECTION 'bootstrap.servers={broker.address} security.protocol=ssl'
+                       PUBLICATION {topic.table} WITH (table = '{topic.table}', readers = 1)""")
+    eventually(lambda: "SSL" in str(topic.readers("error")))
+    time.sleep(5)  # Another round of asking.
+    assert "SSL" in str(topic.readers("error"))
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+
+
 def test_a_password_is_in_no_view_log_or_backup(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster[0], broker, partitions=1)
     topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={broker.address}

@@ -1,5 +1,7 @@
 #include "kafka/consumer.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <librdkafka/rdkafka.h>
 #include <spdlog/spdlog.h>
 #include <syslog.h>
@@ -7,8 +9,12 @@
 #include <array>
 #include <ranges>
 
+#include "base/bytes.h"
+
 namespace millrace::kafka {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 constexpr int kBrokerTimeoutMillis = 3000;
 constexpr std::chrono::milliseconds kWaitForFirst = 500ms;
@@ -25,6 +31,7 @@ using Owned = std::unique_ptr<T, Destroy<kDestroy>>;
 
 using Config = Owned<rd_kafka_conf_t, rd_kafka_conf_destroy>;
 using PartitionList = Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
+using Message = Owned<rd_kafka_message_t, rd_kafka_message_destroy>;
 using ErrorText = std::array<char, 512>;
 
 void set(const Config& config, const Properties& properties) {
@@ -38,8 +45,38 @@ void set(const Config& config, const Properties& properties) {
 }
 
 void expect_success(rd_kafka_resp_err_t code, std::string_view what) {
-  if (code != RD_KAFKA_RESP_ERR_NO_ERROR)
-    throw Error(sqlstate::kUnavailable, "{}: {}", what, rd_kafka_err2str(code));
+  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return;
+  const bool missing = code == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
+  throw Error(missing ? kNoSuchPartition : sqlstate::kUnavailable, "{}: {}", what, rd_kafka_err2str(code));
+}
+
+void expect_success(rd_kafka_error_t* result) {
+  const Owned<rd_kafka_error_t, rd_kafka_error_destroy> error(result);
+  if (error) throw Error(sqlstate::kUnavailable, "{}", rd_kafka_error_string(error.get()));
+}
+
+Message receive(rd_kafka_t* handle, Clock::time_point deadline) {
+  const Clock::time_point now = Clock::now();
+  return Message(now < deadline ? rd_kafka_consumer_poll(handle, ((deadline - now) / 1ms) + 1) : nullptr);
+}
+
+Landmark landmark_of(const rd_kafka_message_t& message) {
+  const uint32_t of_time = checksum(std::to_string(rd_kafka_message_timestamp(&message, nullptr)));
+  return {message.offset, checksum({static_cast<const char*>(message.payload), message.len}, of_time)};
+}
+
+// A landmark is committed as its offset's metadata, which Kafka's tools clear when they move an offset.
+std::string to_metadata(Landmark landmark) {
+  return fmt::format("millrace {} {}", landmark.offset, landmark.fingerprint);
+}
+
+std::optional<Landmark> from_metadata(absl::string_view text) {
+  const std::vector<absl::string_view> words = absl::StrSplit(text, ' ');
+  Landmark landmark;
+  const bool ours = words.size() == 3 && words[0] == "millrace" &&
+                    absl::SimpleAtoi(words[1], &landmark.offset) &&
+                    absl::SimpleAtoi(words[2], &landmark.fingerprint);
+  return ours ? std::optional(landmark) : std::nullopt;
 }
 
 // librdkafka has no event for this, only a warning in its log.
@@ -60,15 +97,35 @@ PartitionList list_of(const std::vector<TopicPartition>& partitions, int64_t off
   return list_of(offsets);
 }
 
+PartitionList list_of(const Bookmarks& bookmarks) {
+  PartitionList list(rd_kafka_topic_partition_list_new(bookmarks.size()));
+  for (const auto& [partition, bookmark] : bookmarks) {
+    auto* entry = rd_kafka_topic_partition_list_add(list.get(), partition.topic.c_str(), partition.number);
+    entry->offset = bookmark.next_offset;
+    if (!bookmark.last_message) continue;
+    const std::string metadata = to_metadata(*bookmark.last_message);
+    entry->metadata = ::strdup(metadata.c_str());  // The list frees it.
+    entry->metadata_size = metadata.size();
+  }
+  return list;
+}
+
+// The entries of an answer. Throws if one has failed.
+std::span<const rd_kafka_topic_partition_t> entries_of(const PartitionList& list) {
+  const std::span entries(list->elems, list->cnt);
+  for (const rd_kafka_topic_partition_t& entry : entries)
+    expect_success(entry.err, fmt::format("partition {} of topic {}", entry.partition, entry.topic));
+  return entries;
+}
+
 }  // namespace
 
 void Consumer::check(const Properties& properties) { set(Config(rd_kafka_conf_new()), properties); }
 
-Consumer::Consumer(const Properties& properties, size_t queue_bytes) {
+Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_bytes) {
   Config config(rd_kafka_conf_new());
   set(config, {{"client.id", "millrace"},
-               {"enable.auto.offset.store", "false"},
-               {"auto.commit.interval.ms", "1000"},
+               {"enable.auto.commit", "false"},
                {"enable.partition.eof", "true"},
                {"check.crcs", "true"},
                {"fetch.wait.max.ms", "100"},
@@ -77,6 +134,10 @@ Consumer::Consumer(const Properties& properties, size_t queue_bytes) {
                {"queued.min.messages", "1000000"},
                {"queued.max.messages.kbytes", std::to_string(queue_bytes >> 10)}});
   set(config, properties);
+  // Whatever the subscription says, this is asked only when an offset is out of range, and must skip nothing.
+  set(config, {{"auto.offset.reset", purpose == Purpose::kReading ? "earliest" : "error"}});
+  if (purpose == Purpose::kLooking)
+    set(config, {{"max.partition.fetch.bytes", "32768"}, {"fetch.wait.max.ms", "10"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
       config.get(), [](const rd_kafka_t* handle, int level, const char* facility, const char* text) {
@@ -112,59 +173,119 @@ std::vector<TopicPartition> Consumer::list_partitions(const std::vector<std::str
 }
 
 Offsets Consumer::end_offsets(const std::vector<TopicPartition>& partitions) {
-  if (partitions.empty()) return {};
-  const PartitionList list = list_of(partitions, RD_KAFKA_OFFSET_END);
-  expect_success(rd_kafka_offsets_for_times(handle_, list.get(), kBrokerTimeoutMillis), "asking for offsets");
-  Offsets ends;
-  for (const rd_kafka_topic_partition_t& found : std::span(list->elems, list->cnt)) {
-    expect_success(found.err, fmt::format("partition {} of topic {}", found.partition, found.topic));
-    if (found.offset >= 0) ends[{found.topic, found.partition}] = found.offset;
-  }
-  return ends;
+  return offsets_at(partitions, RD_KAFKA_OFFSET_END);
 }
 
-void Consumer::assign(const std::vector<TopicPartition>& partitions) {
+Offsets Consumer::offsets_at(const std::vector<TopicPartition>& partitions, int64_t end) {
+  if (partitions.empty()) return {};
+  const PartitionList list = list_of(partitions, end);
+  expect_success(rd_kafka_offsets_for_times(handle_, list.get(), kBrokerTimeoutMillis), "asking for offsets");
+  Offsets offsets;
+  for (const rd_kafka_topic_partition_t& found : entries_of(list)) {
+    if (found.offset >= 0) offsets[{found.topic, found.partition}] = found.offset;
+  }
+  return offsets;
+}
+
+Bookmarks Consumer::committed(const std::vector<TopicPartition>& partitions) {
+  if (partitions.empty()) return {};
+  const PartitionList list = list_of(partitions, RD_KAFKA_OFFSET_INVALID);
+  expect_success(rd_kafka_committed(handle_, list.get(), kBrokerTimeoutMillis),
+                 "asking for the group's offsets");
+  Bookmarks bookmarks;
+  for (const rd_kafka_topic_partition_t& found : entries_of(list)) {
+    if (found.offset < 0) continue;
+    bookmarks[{found.topic, found.partition}] = {
+        found.offset, from_metadata({static_cast<const char*>(found.metadata), found.metadata_size})};
+  }
+  return bookmarks;
+}
+
+void Consumer::assign(const std::vector<TopicPartition>& partitions, const Bookmarks& bookmarks) {
   if (partitions.empty()) return;
-  const Owned<rd_kafka_error_t, rd_kafka_error_destroy> error(
-      rd_kafka_incremental_assign(handle_, list_of(partitions, RD_KAFKA_OFFSET_STORED).get()));
-  if (error) throw Error(sqlstate::kUnavailable, "{}", rd_kafka_error_string(error.get()));
+  Offsets starts;
+  for (const TopicPartition& partition : partitions)
+    starts[partition] =
+        bookmarks.contains(partition) ? bookmarks.at(partition).next_offset : RD_KAFKA_OFFSET_BEGINNING;
+  expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
 }
 
 std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max) {
-  using Clock = std::chrono::steady_clock;
   std::map<TopicPartition, Messages> polled;
   TopicPartition last;
   Messages* run = nullptr;  // Of `last`. Messages come in long runs.
+  Message latest;           // Of `run`.
+  const auto end_run = [&] {
+    if (latest) run->reached.last_message = landmark_of(*std::exchange(latest, {}));
+  };
   Clock::time_point deadline = Clock::now() + kWaitForFirst;
   for (size_t bytes = 0; bytes < bytes_max;) {
-    const Clock::time_point now = Clock::now();
-    if (now >= deadline) break;
-    const Owned<rd_kafka_message_t, rd_kafka_message_destroy> message(
-        rd_kafka_consumer_poll(handle_, ((deadline - now) / 1ms) + 1));
+    Message message = receive(handle_, deadline);
     if (!message) break;
     const bool at_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
     if (!at_end && message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
       // It fetches the same offset again, also after a damaged batch, which a test checks.
-      complain(rd_kafka_message_errstr(message.get()));
+      // That all brokers are down comes after the cause, and would hide it.
+      if (message->err != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
+        complain(rd_kafka_message_errstr(message.get()));
       continue;
     }
     const char* topic = rd_kafka_topic_name(message->rkt);
     if (run == nullptr) deadline = Clock::now() + kWaitForMore;
     if (run == nullptr || message->partition != last.number || topic != last.topic) {
+      end_run();
       last = {topic, message->partition};
       run = &polled[last];
     }
     // The end may lie past the last message, since the markers of transactions have offsets too.
-    run->next_offset = at_end ? message->offset : message->offset + 1;
-    if (at_end || message->len == 0) continue;
-    run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
+    run->reached.next_offset = at_end ? message->offset : message->offset + 1;
+    if (at_end) continue;
+    if (message->len > 0)
+      run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
     bytes += sizeof(std::string) + message->len;
+    latest = std::move(message);
   }
+  end_run();
   return polled;
 }
 
-void Consumer::commit(const Offsets& offsets) {
-  if (!offsets.empty()) expect_success(rd_kafka_offsets_store(handle_, list_of(offsets).get()), "committing");
+void Consumer::commit(const Bookmarks& bookmarks) {
+  if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 1), "committing");
+}
+
+void Consumer::commit_and_wait(const Bookmarks& bookmarks) {
+  if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 0), "committing");
+}
+
+std::map<TopicPartition, bool> Consumer::look_for(const Landmarks& landmarks) {
+  Offsets starts;
+  for (const auto& [partition, landmark] : landmarks) starts[partition] = landmark.offset;
+  expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
+  const auto stop = [&](const Offsets& some) {
+    expect_success(rd_kafka_incremental_unassign(handle_, list_of(some).get()));
+  };
+
+  std::map<TopicPartition, bool> agrees;
+  std::vector<TopicPartition> missing;
+  const auto patiently = [] { return Clock::now() + kBrokerTimeoutMillis * 1ms; };
+  for (Clock::time_point deadline = patiently(); !starts.empty();) {
+    const Message message = receive(handle_, deadline);
+    if (!message) break;
+    const bool present = message->err == RD_KAFKA_RESP_ERR_NO_ERROR;
+    if (!present && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF &&
+        message->err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET)
+      continue;
+    const TopicPartition partition{rd_kafka_topic_name(message->rkt), message->partition};
+    if (starts.erase(partition) == 0) continue;
+    stop({{partition, 0}});
+    deadline = patiently();
+    agrees[partition] = present && landmark_of(*message) == landmarks.at(partition);
+    if (!agrees[partition]) missing.push_back(partition);
+  }
+  if (!starts.empty()) stop(starts);
+  for (const auto& [partition, first] : offsets_at(missing, RD_KAFKA_OFFSET_BEGINNING))
+    agrees[partition] = first > landmarks.at(partition).offset;
+  return agrees;
 }
 
 std::string Consumer::take_complaint() {

@@ -3,50 +3,56 @@
 
 #include <mutex>
 
+#include "kafka/bookmark.h"
 #include "kafka/connection.h"
 
 struct rd_kafka_s;
 
 namespace millrace::kafka {
 
-struct TopicPartition {
-  std::string topic;
-  int32_t number = 0;
-
-  auto operator<=>(const TopicPartition&) const = default;
-};
-
-using Offsets = std::map<TopicPartition, int64_t>;
+inline constexpr std::string_view kNoSuchPartition = "42704";
 
 // Consecutive messages of one partition. There are none if only its end was reached.
 struct Messages {
   std::vector<std::string> payloads;
-  int64_t next_offset = 0;
+  Bookmark reached;
 };
 
 // Several threads may use it at once. Calls that wait for a broker say so, and throw kUnavailable if it does
-// not answer. Destroying it also waits, to commit.
+// not answer. Destroying it may also wait.
 class Consumer {
  public:
   // Throws kInvalidParameter if librdkafka would not accept the values. Connects to nothing.
   static void check(const Properties& properties);
 
-  // Holds about `queue_bytes` that poll() has not taken yet.
-  Consumer(const Properties& properties, size_t queue_bytes);
+  enum class Purpose : uint8_t {
+    kReading,  // Holds about `queue_bytes` that poll() has not taken yet.
+    kLooking,  // For look_for(), which would lose a reader its place.
+  };
+
+  Consumer(const Properties& properties, Purpose purpose, size_t queue_bytes);
   Consumer(const Consumer&) = delete;
   ~Consumer();
 
-  // Waits.
+  // Waits. Throws kNoSuchPartition if a topic is missing.
   std::vector<TopicPartition> list_partitions(const std::vector<std::string>& topics);
   // Waits. For each partition, the offset that its next message will have.
   Offsets end_offsets(const std::vector<TopicPartition>& partitions);
 
-  // Starts to read these too, from the group's committed offsets.
-  void assign(const std::vector<TopicPartition>& partitions);
+  // Waits. The group's, for those that have one.
+  Bookmarks committed(const std::vector<TopicPartition>& partitions);
+
+  // Starts to read these too: each from its bookmark, or else from its beginning.
+  void assign(const std::vector<TopicPartition>& partitions, const Bookmarks& bookmarks);
   // Waits a moment for a first message, and then briefly for more, up to about `bytes_max`.
   std::map<TopicPartition, Messages> poll(size_t bytes_max);
-  // Has these offsets committed within a second or so. No others ever are.
-  void commit(const Offsets& offsets);
+  // No other offsets are ever committed. The first only starts to, and a failure is a complaint.
+  void commit(const Bookmarks& bookmarks);
+  void commit_and_wait(const Bookmarks& bookmarks);
+
+  // Waits. For each partition that answers, whether its log still agrees with the landmark. One that has
+  // deleted all its messages up to there does.
+  std::map<TopicPartition, bool> look_for(const Landmarks& landmarks);
 
   // The last thing that librdkafka complained of since the previous call, and is retrying by itself.
   std::string take_complaint();
@@ -54,6 +60,7 @@ class Consumer {
   std::string take_loss();
 
  private:
+  Offsets offsets_at(const std::vector<TopicPartition>& partitions, int64_t end);
   void complain(std::string_view complaint, bool of_loss = false);
 
   std::mutex mutex_;

@@ -17,6 +17,7 @@ using feed::Outcome;
 using feed::Progress;
 
 constexpr Duration kWatchPeriod = 1s;
+constexpr Duration kSweepPeriod = 5s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kFeedsAtOnce = 32;
 
@@ -43,8 +44,9 @@ Task<T> blocking(Runtime& runtime, Work work) {
 }
 
 // Closing waits for the brokers too, whichever thread lets go last.
-std::shared_ptr<Consumer> open_consumer(const Properties& properties, size_t queue_bytes) {
-  return {std::make_unique<Consumer>(properties, queue_bytes).release(),
+std::shared_ptr<Consumer> open_consumer(const Properties& properties, Consumer::Purpose purpose,
+                                        size_t queue_bytes) {
+  return {std::make_unique<Consumer>(properties, purpose, queue_bytes).release(),
           [](Consumer* consumer) { std::thread([owned = std::unique_ptr<Consumer>(consumer)] {}).detach(); }};
 }
 
@@ -75,6 +77,7 @@ Task<> Reader::run() {
     if (const std::optional<Error> error = co_await server::failure_of(connect_and_read()))
       note_health(error->message());
     consumer_.reset();
+    scout_.reset();
     discovered_.clear();
     positions_.clear();
     co_await sleep(runtime_, kRetryDelay);
@@ -82,8 +85,11 @@ Task<> Reader::run() {
 }
 
 Task<> Reader::connect_and_read() {
-  consumer_ = co_await blocking(runtime_, [properties = connection_(), bytes = queue_bytes(runtime_)] {
-    return open_consumer(properties, bytes);
+  const Properties properties = connection_();
+  starts_at_latest_ = properties.at(catalog::SourceDef::kOffsetReset) == "latest";
+  std::tie(consumer_, scout_) = co_await blocking(runtime_, [properties, bytes = queue_bytes(runtime_)] {
+    return std::pair(open_consumer(properties, Consumer::Purpose::kReading, bytes),
+                     open_consumer(properties, Consumer::Purpose::kLooking, bytes / 2));
   });
   co_await both(runtime_, keep_watching(), keep_reading());
 }
@@ -94,24 +100,53 @@ Task<> Reader::discover() {
   std::vector<TopicPartition> found = co_await blocking(
       runtime_,
       [consumer = consumer_, topics = settings_.topics] { return consumer->list_partitions(topics); });
-  std::erase_if(found, [&](const TopicPartition& partition) { return discovered_.contains(partition); });
+  if (std::erase_if(found, [&](const TopicPartition& partition) { return discovered_.contains(partition); }) <
+      discovered_.size()) {
+    throw Error(kNoSuchPartition, "a topic has lost partitions, so it has been made anew");
+  }
   if (found.empty()) co_return;
+  if (starts_at_latest_ && discovered_.empty()) {
+    for (const std::string& topic : settings_.topics) co_await skip_history(topic, found);
+  }
   co_await for_each_index(runtime_, found.size(), kFeedsAtOnce,
                           [&](size_t i) { return partition::open_feed(router_, table_, feed_of(found[i])); });
 
   std::vector<TopicPartition> mine;
   for (const TopicPartition& partition : found) {
     const size_t topic = std::ranges::find(settings_.topics, partition.topic) - settings_.topics.begin();
-    if ((topic + partition.number) % settings_.readers != number_) continue;
-    mine.push_back(partition);
-    positions_[partition].last_message_at = runtime_.now();
+    if ((topic + partition.number) % settings_.readers == number_) mine.push_back(partition);
   }
-  co_await blocking(runtime_, [consumer = consumer_, mine] {
-    consumer->assign(mine);
+  Bookmarks starts =
+      co_await blocking(runtime_, [consumer = consumer_, mine] { return consumer->committed(mine); });
+  for (const TopicPartition& partition : mine) {
+    if (replaced_.contains(partition)) starts.erase(partition);
+    const auto start = starts.contains(partition) ? std::optional(starts.at(partition)) : std::nullopt;
+    positions_.insert_or_assign(partition, Position{Trail(start), std::nullopt, runtime_.now()});
+  }
+  co_await blocking(runtime_, [consumer = consumer_, mine, starts] {
+    consumer->assign(mine, starts);
     return true;
   });
   discovered_.insert(found.begin(), found.end());
   status_.partitions = positions_.size();
+}
+
+// Only the subscription's very first start skips anything, by committing the ends of all the topic's
+// partitions before it opens their feeds. A partition that has no offset later on is new, or has lost it. The
+// ends are asked for first, so that those which any reader commits date from before all reading.
+Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> partitions) {
+  std::erase_if(partitions, [&](const TopicPartition& partition) { return partition.topic != topic; });
+  const Offsets ends = co_await blocking(
+      runtime_, [consumer = consumer_, partitions] { return consumer->end_offsets(partitions); });
+  for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_)) {
+    if (feed.state != "closed" && feed.feed.starts_with(feed_prefix(subscription_) + topic + '/')) co_return;
+  }
+  Bookmarks starts;
+  for (const auto& [partition, end] : ends) starts[partition] = {end};
+  co_await blocking(runtime_, [consumer = consumer_, partitions, starts] {
+    if (consumer->committed(partitions).empty()) consumer->commit_and_wait(starts);
+    return true;
+  });
 }
 
 // The next load is fetched and parsed while the last is written.
@@ -125,6 +160,9 @@ Task<> Reader::keep_reading() {
 Task<> Reader::fetch(Load& load) {
   auto polled = co_await blocking(
       runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8] { return consumer->poll(bytes); });
+  for (const auto& [partition, messages] : polled)
+    positions_.at(partition).trail.note_fetched(messages.reached, runtime_.now());
+  load.confirmed = co_await check_trails();
   // Taken after the wait, so that a message may use a column that was added meanwhile.
   load.table = router_.table(table_);
   format::ReadOptions options = server::read_options_for(*load.table);
@@ -134,20 +172,53 @@ Task<> Reader::fetch(Load& load) {
     std::vector<Parcel> parcels;
     parcels.reserve(polled.size());
     for (const auto& [partition, messages] : polled)
-      parcels.push_back({partition, decode(messages.payloads, options), messages.next_offset});
+      parcels.push_back({partition, decode(messages.payloads, options), messages.reached.next_offset});
     return parcels;
   });
 }
 
-Task<> Reader::deliver(Load load) {
-  Offsets offsets;
-  std::vector<Task<>> deliveries;
-  for (Parcel& parcel : load.parcels) {
-    offsets[parcel.partition] = parcel.next_offset;
-    deliveries.push_back(deliver(load.table, std::move(parcel)));
+// Throws if a log is no longer the one that was read, or if one that has moved cannot be checked.
+Task<Bookmarks> Reader::check_trails() {
+  const bool sweep = runtime_.now() >= sweep_at_ && status_.state == "running";
+  if (sweep) sweep_at_ = runtime_.now() + kSweepPeriod;
+  std::vector<TopicPartition> due;
+  Landmarks landmarks;
+  for (const auto& [partition, position] : positions_) {
+    if (!sweep && !position.trail.is_due(runtime_.now())) continue;
+    due.push_back(partition);
+    if (const std::optional<Landmark> landmark = position.trail.landmark()) landmarks[partition] = *landmark;
   }
+  std::map<TopicPartition, bool> agrees;
+  if (!landmarks.empty())
+    agrees = co_await blocking(runtime_, [scout = scout_, landmarks] { return scout->look_for(landmarks); });
+
+  std::optional<Error> doubt;
+  Bookmarks confirmed;
+  for (const TopicPartition& partition : due) {
+    Trail& trail = positions_.at(partition).trail;
+    if (landmarks.contains(partition) && !agrees.contains(partition)) {
+      if (trail.has_moved()) doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
+    } else if (landmarks.contains(partition) && !agrees.at(partition)) {
+      replaced_.insert(partition);
+      doubt = Error(kNoSuchPartition,
+                    "{} no longer has the message at offset {}, and is read again from its beginning",
+                    feed_of(partition), landmarks.at(partition).offset);
+      note_loss(doubt->message());
+    } else if (const std::optional<Bookmark> bookmark = trail.confirm(runtime_.now())) {
+      confirmed[partition] = *bookmark;
+    }
+  }
+  if (doubt) throw Error(*doubt);
+  co_return confirmed;
+}
+
+Task<> Reader::deliver(Load load) {
+  std::vector<Task<>> deliveries;
+  deliveries.reserve(load.parcels.size());
+  for (Parcel& parcel : load.parcels) deliveries.push_back(deliver(load.table, std::move(parcel)));
   co_await when_all(runtime_, std::move(deliveries));
-  consumer_->commit(offsets);
+  consumer_->commit(load.confirmed);
+  for (const auto& [partition, bookmark] : load.confirmed) replaced_.erase(partition);
 }
 
 Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
@@ -173,10 +244,13 @@ Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
 }
 
 Task<> Reader::keep_watching() {
-  while (true) {
+  for (std::string complaint;;) {
     const std::optional<Error> error = co_await server::failure_of(watch());
-    const std::string complaint = consumer_->take_complaint();
+    // librdkafka tells of a cause once, such as a certificate that it does not trust.
+    if (std::string latest = consumer_->take_complaint(); !latest.empty() || !error)
+      complaint = std::move(latest);
     if (error) status_.lag.reset();
+    if (error && error->is(kNoSuchPartition) && !discovered_.empty()) throw Error(*error);
     note_loss(consumer_->take_loss());
     note_health(!error              ? complaint
                 : complaint.empty() ? error->message()
@@ -206,7 +280,7 @@ Task<> Reader::watch() {
   status_.lag = 0;
   std::vector<Task<>> reports;
   for (const auto& [partition, end] : ends) {
-    const auto [acknowledged, last_message_at] = positions_.at(partition);
+    const auto& [trail, acknowledged, last_message_at] = positions_.at(partition);
     status_.lag = status_.lag && acknowledged
                       ? std::optional(*status_.lag + std::max<int64_t>(end - *acknowledged, 0))
                       : std::nullopt;
@@ -239,7 +313,8 @@ void Reader::note_health(std::string error) {
 void Reader::note_loss(std::string loss) {
   if (loss.empty()) return;
   ++runtime_.metrics()["kafka_losses_total"];
-  spdlog::error("subscription {}: Kafka deleted messages before they were read: {}", subscription_, loss);
+  spdlog::error("subscription {}: Kafka may have deleted messages before they were read: {}", subscription_,
+                loss);
   status_.last_loss = std::move(loss);
 }
 

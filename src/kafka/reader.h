@@ -8,6 +8,7 @@
 #include "kafka/decode.h"
 #include "kafka/protocol.h"
 #include "kafka/settings.h"
+#include "kafka/trail.h"
 
 namespace millrace::kafka {
 
@@ -23,6 +24,7 @@ class Reader {
 
  private:
   struct Position {
+    Trail trail;
     std::optional<int64_t> acknowledged;  // Every message before this offset has its outcome.
     Instant last_message_at;
   };
@@ -36,14 +38,17 @@ class Reader {
   struct Load {
     partition::TablePtr table;  // The definition that the records follow.
     std::vector<Parcel> parcels;
+    Bookmarks confirmed;  // To be committed once this load and those before it are saved.
   };
 
   Task<> run();
   Task<> connect_and_read();
   Task<> discover();
+  Task<> skip_history(std::string topic, std::vector<TopicPartition> partitions);
 
   Task<> keep_reading();
   Task<> fetch(Load& load);
+  Task<Bookmarks> check_trails();
   Task<> deliver(Load load);
   Task<> deliver(partition::TablePtr table, Parcel parcel);
 
@@ -63,8 +68,12 @@ class Reader {
   Settings settings_;
   std::function<Properties()> connection_;
   uint32_t number_;
+  bool starts_at_latest_ = false;
 
   std::shared_ptr<Consumer> consumer_;
+  std::shared_ptr<Consumer> scout_;      // Looks for landmarks.
+  Instant sweep_at_;                     // When it next looks in the partitions that have not moved.
+  std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.
   std::map<TopicPartition, Position> positions_;
   ReaderStatus status_;

@@ -1,0 +1,134 @@
+"""A stand-in for a Kafka broker, whose topics can be changed in ways that librdkafka's mock does not allow.
+
+It has the oldest version of each request that a consumer needs, and no producers: tests change `topics`.
+"""
+
+import io
+import socketserver
+import struct
+import threading
+import time
+import zlib
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+UNKNOWN_TOPIC, OUT_OF_RANGE, UNSUPPORTED_VERSION = 3, 1, 35
+
+
+def text(value: str) -> bytes:
+    return struct.pack(">h", len(value)) + value.encode()
+
+
+def array(items: Iterable[bytes]) -> bytes:
+    listed = list(items)
+    return struct.pack(">i", len(listed)) + b"".join(listed)
+
+
+def message(offset: int, value: str) -> bytes:
+    body = struct.pack(">bbqii", 1, 0, 0, -1, len(value)) + value.encode()
+    return struct.pack(">qiI", offset, len(body) + 4, zlib.crc32(body)) + body
+
+
+class Request(io.BytesIO):
+    def numbers(self, layout: str) -> tuple[int, ...]:
+        return struct.unpack(">" + layout, self.read(struct.calcsize(">" + layout)))
+
+    def text(self) -> str:
+        return self.read(max(self.numbers("h")[0], 0)).decode()
+
+    def count(self) -> range:
+        return range(self.numbers("i")[0])
+
+    def by_partition(self, answer: Callable[[str, int], bytes]) -> bytes:
+        """Answers a list of topics and partitions. `answer` reads whatever else the request has for each."""
+        def of_topic(topic: str) -> bytes:
+            numbers = (self.numbers("i")[0] for _ in self.count())
+            return text(topic) + array(struct.pack(">i", each) + answer(topic, each) for each in numbers)
+
+        return array(of_topic(self.text()) for _ in self.count())
+
+
+class ChangingBroker(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Connection)
+        self.port: int = self.socket.getsockname()[1]
+        self.address = f"127.0.0.1:{self.port}"
+        self.topics: dict[str, list[list[str]]] = {}  # The messages of each partition.
+        self.offsets: dict[tuple[str, int], tuple[int, str]] = {}  # With their metadata, for any group.
+        self.answers: dict[int, tuple[int, Callable[[Request], bytes]]] = {
+            1: (0, self.fetch), 2: (1, self.list_offsets), 3: (0, self.metadata), 8: (2, self.commit),
+            9: (1, self.committed), 10: (0, lambda _: b"\0\0" + self.itself()), 18: (0, self.versions)}
+        threading.Thread(target=self.serve_forever, args=[0.05]).start()
+
+    def close(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+    def log(self, topic: str, number: int) -> list[str] | None:
+        return dict(enumerate(self.topics.get(topic, []))).get(number)
+
+    def itself(self) -> bytes:
+        return struct.pack(">i", 1) + text("127.0.0.1") + struct.pack(">i", self.port)
+
+    def versions(self, request: Request) -> bytes:
+        too_new = request.getvalue()[2:4] != b"\0\0"
+        return struct.pack(">h", UNSUPPORTED_VERSION * too_new) + array(
+            struct.pack(">hhh", key, 0, version) for key, (version, _) in self.answers.items())
+
+    def metadata(self, request: Request) -> bytes:
+        def of_topic(topic: str) -> bytes:
+            logs = self.topics.get(topic, [])
+            return struct.pack(">h", 0 if logs else UNKNOWN_TOPIC) + text(topic) + array(
+                struct.pack(">h6i", 0, number, 1, 1, 1, 1, 1) for number in range(len(logs)))
+
+        return array([self.itself()]) + array(of_topic(request.text()) for _ in request.count())
+
+    def fetch(self, request: Request) -> bytes:
+        def answer(topic: str, number: int) -> bytes:
+            log, (offset, _) = self.log(topic, number), request.numbers("qi")
+            if log is None or offset > len(log):
+                return struct.pack(">hqi", UNKNOWN_TOPIC if log is None else OUT_OF_RANGE, -1, 0)
+            data = b"".join(message(*entry) for entry in enumerate(log[offset:], offset))
+            return struct.pack(">hqi", 0, len(log), len(data)) + data
+
+        time.sleep(request.numbers("iii")[1] / 1000)
+        return request.by_partition(answer)
+
+    def list_offsets(self, request: Request) -> bytes:
+        def answer(topic: str, number: int) -> bytes:
+            log, at_end = self.log(topic, number), request.numbers("q") == (-1,)
+            return struct.pack(">hqq", UNKNOWN_TOPIC if log is None else 0, -1, len(log or []) * at_end)
+
+        request.numbers("i")
+        return request.by_partition(answer)
+
+    def commit(self, request: Request) -> bytes:
+        def answer(topic: str, number: int) -> bytes:
+            self.offsets[topic, number] = request.numbers("q")[0], request.text()
+            return b"\0\0"
+
+        request.text(), request.numbers("i"), request.text(), request.numbers("q")
+        return request.by_partition(answer)
+
+    def committed(self, request: Request) -> bytes:
+        def answer(topic: str, number: int) -> bytes:
+            offset, metadata = self.offsets.get((topic, number), (-1, ""))
+            return struct.pack(">q", offset) + text(metadata) + b"\0\0"
+
+        request.text()
+        return request.by_partition(answer)
+
+
+class Connection(socketserver.StreamRequestHandler):
+    server: ChangingBroker
+
+    def handle(self) -> None:
+        with suppress(ConnectionError):
+            while size := self.rfile.read(4):
+                request = Request(self.rfile.read(int.from_bytes(size, "big")))
+                key, _, number = request.numbers("hhi")
+                request.text()
+                reply = self.server.answers[key][1](request)
+                self.wfile.write(struct.pack(">ii", len(reply) + 4, number) + reply)
