@@ -154,9 +154,31 @@ class Node:
         self.kill()
         shutil.rmtree(self.data, ignore_errors=True)
 
+    @property
+    def witness(self) -> Path:
+        return Path(f"/dev/shm/millrace-{os.geteuid()}-{self.address}")
+
     def forget_witness(self) -> None:
         """What a reboot does to a node that is down."""
-        Path(f"/dev/shm/millrace-{os.geteuid()}-{self.address}").unlink(missing_ok=True)
+        self.witness.unlink(missing_ok=True)
+
+    def change_machine(self) -> None:
+        """Kills the node, to start with a copy of its data on a machine that has no witness."""
+        self.kill()
+        old = self.data.with_suffix(".machine")
+        shutil.rmtree(old, ignore_errors=True)
+        shutil.copytree(self.data, old / "data")
+        if self.witness.exists():
+            shutil.move(self.witness, old / "witness")
+
+    def return_to_old_machine(self) -> None:
+        """Kills the node, to start with the disk and the witness that it left behind."""
+        self.wipe()
+        self.forget_witness()
+        old = self.data.with_suffix(".machine")
+        (old / "data").rename(self.data)
+        if (old / "witness").exists():
+            shutil.move(old / "witness", self.witness)
 
     def http(self, path: str, body: str | bytes | None = None,
              headers: dict[str, str] | None = None) -> Response:
@@ -200,11 +222,12 @@ class Cluster:
     def addresses(self) -> str:
         return ",".join(node.address for node in self.nodes)
 
-    def form(self, *arguments: object) -> str:
-        """Starts the nodes, and returns what `millrace init` prints."""
-        for node in self.nodes:
+    def form(self, *arguments: object, founders: int | None = None) -> str:
+        """Starts the nodes, or the first few, and returns what `millrace init` prints."""
+        for node in self.nodes[:founders]:
             node.start()
-        return millrace("init", self.addresses, *arguments, cwd=self.directory).stdout
+        addresses = ",".join(node.address for node in self.nodes[:founders])
+        return millrace("init", addresses, *arguments, cwd=self.directory).stdout
 
     def add_node(self, *arguments: object) -> Node:
         node = Node(self.directory / f"node{len(self.nodes)}",
@@ -216,6 +239,15 @@ class Cluster:
     def run(self, command: str, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a client command against this cluster."""
         return millrace(command, "--cluster", self.addresses, *arguments, **options)
+
+    def begin_drain(self, node: Node) -> bool:
+        """Interrupts `millrace drain` once it has begun. False if it failed."""
+        with subprocess.Popen([PROGRAM, "drain", "--cluster", self.addresses, node.address], text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as drain:
+            assert drain.stdout
+            line = drain.stdout.readline()
+            drain.kill()
+        return "to move" in line or line.startswith("Node")
 
     def restart(self) -> None:
         """Kills all the nodes, and then starts them."""

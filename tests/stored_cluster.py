@@ -65,13 +65,13 @@ CREATE MATERIALIZED VIEW by_site AS
 """
 
 
-def cluster_in(directory: Path) -> Cluster:
+def cluster_in(directory: Path, ports: list[int] = NODE_PORTS) -> Cluster:
     def claim() -> list[Port]:
         with suppress(LookupError):
-            return [Port([number]) for number in NODE_PORTS]
+            return [Port([number]) for number in ports]
         return []
 
-    return Cluster(directory, ports=eventually(claim, seconds=600))
+    return Cluster(directory, len(ports), ports=eventually(claim, seconds=600))
 
 
 def send(node: Node, rows: list[Row], **login: str) -> None:
@@ -111,22 +111,29 @@ def fill(cluster: Cluster) -> None:
     send(node, ONLY_LOGGED, **ADMIN)
 
 
+def kill_and_pack(cluster: Cluster, folder: Path, suffix: str = "") -> None:
+    for node in cluster.nodes:
+        if node.process:
+            node.pause()
+    for node in cluster.nodes:
+        node.kill()
+    archive = folder / f"{millrace('--version').stdout.split()[1]}{suffix}.tar.xz"
+    folder.mkdir(exist_ok=True)
+    with tarfile.open(archive, "w:xz") as packed:
+        for node in cluster.nodes:
+            packed.add(node.data, node.data.name)
+    print(f"Wrote {archive}, of {archive.stat().st_size:,} bytes")
+
+
 def main() -> None:
-    archive = ARCHIVES / f"{millrace('--version').stdout.split()[1]}.tar.xz"
     with tempfile.TemporaryDirectory() as directory:
         cluster = cluster_in(Path(directory))
         try:
             cluster.form()
             fill(cluster)
-            for node in cluster.nodes:
-                node.kill()
-            ARCHIVES.mkdir(exist_ok=True)
-            with tarfile.open(archive, "w:xz") as packed:
-                for node in cluster.nodes:
-                    packed.add(node.data, node.data.name)
+            kill_and_pack(cluster, ARCHIVES)
         finally:
             cluster.close()
-    print(f"Wrote {archive}, of {archive.stat().st_size:,} bytes")
 
 
 if __name__ == "__main__":

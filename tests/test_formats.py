@@ -2,7 +2,9 @@
 
 import struct
 import tarfile
+import time
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from datetime import timedelta
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import psycopg
 import pytest
 
 import stored_cluster as stored
+import stored_move
 from cluster import Cluster, millrace
 from stored_cluster import ADMIN, READER, Row
 
@@ -26,7 +29,7 @@ def unpacked(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster
 
 
 def test_there_is_an_archive() -> None:
-    assert list(stored.ARCHIVES.glob("*.tar.xz"))
+    assert list(stored.ARCHIVES.glob("*.tar.xz")) and list(stored_move.ARCHIVES.glob("*.tar.xz"))
 
 
 def expected_windows() -> list[Row]:
@@ -66,6 +69,30 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster) -> None:
     stored.send(node, stored.RECORDS[::50], **ADMIN)
     ask(f"CALL restate('readings', '{stored.START}', '{stored.SEAL}')")
     assert ask("SELECT count(*) FROM readings") == [(len(stored.RECORDS) + 1,)]
+
+
+@pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_path: Path) -> None:
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path)
+    with closing(stored_move.cluster_in(tmp_path)) as cluster:
+        # The founders, which have let groups go, get the chance to elect leaders among themselves.
+        for node in cluster.nodes[:3]:
+            node.start()
+        time.sleep(3)
+        for node in cluster.nodes[3:]:
+            node.start()
+        cluster.await_health()
+        assert cluster[1].sql("SELECT * FROM t ORDER BY ts, id") == stored_move.RECORDS
+
+        cluster.run("drain", cluster[3].address, "--remove")
+        cluster[3].kill()
+        cluster.await_health()
+        cluster[4].wipe()
+        stored_move.send(cluster[1], 2)
+        cluster[1].sql(f"CALL seal('t', '{stored_move.SEAL}')")
+        finals = f"SELECT * FROM counts WHERE window_end <= '{stored_move.SEAL}' ORDER BY window_end"
+        assert cluster[2].sql(finals) == stored_move.FINALS
 
 
 def crc32c(data: bytes) -> int:
