@@ -38,12 +38,17 @@ def test_demo_shows_revisions_and_checks_its_finals(tmp_path: Path) -> None:
     assert list(tmp_path.iterdir()) == []
 
 
-@pytest.mark.parametrize("queries, via", [("grid", "native"), ("hard", "http"), ("grid", "copy")])
+@pytest.mark.parametrize("queries, via", [("mixed", "native"), ("hard", "http"), ("grid", "copy")])
 def test_bench_is_right_through_each_way_in(tmp_path: Path, queries: str, via: str) -> None:
     figures = bench(queries, *SMALL, "--via", via, "--data", tmp_path, "--csv", tmp_path / "t.csv")
     assert figures["table_records"] == figures["records_saved"] > 90_000
     assert all(figures[name] > 0 for name in ("records_per_cpu_second", "ack_p99_ms", "peak_rss_bytes"))
     assert [file.name for file in tmp_path.iterdir()] == ["t.csv"]
+
+
+def test_bench_is_right_with_hot_keys(tmp_path: Path) -> None:
+    figures = bench("grid", *SMALL, "--hot-keys", "--data", tmp_path)
+    assert figures["table_records"] == figures["records_saved"] > 90_000
 
 
 @pytest.mark.parametrize("fault, seconds", [("kill", 1), ("cut", 4)])

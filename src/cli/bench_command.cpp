@@ -73,8 +73,9 @@ void complete(Options& options) {
 }
 
 std::vector<View> views_of(const Options& options, const Workload& workload) {
-  std::vector<Query> queries = options.queries_kind == "grid" ? grid_queries(options.queries)
-                                                              : hard_queries(options.queries, workload);
+  std::vector<Query> queries = options.queries_kind == "grid"    ? grid_queries(options.queries)
+                               : options.queries_kind == "mixed" ? mixed_queries(options.queries, workload)
+                                                                 : hard_queries(options.queries, workload);
   if (options.meter_view)
     queries.push_back(
         {.keys = {{kMeter}}, .aggregates = {{Aggregate::kSum, kLoad}}, .slide = kMinute, .size = kMinute});
@@ -174,8 +175,6 @@ void add_load_options(CLI::App& app, Options& options) {
   add("--pause-merges-seconds", run.pause_merges_seconds, "For how long")
       ->check(CLI::Range(1, 43'200))
       ->capture_default_str();
-  add("--sender-threads", run.sender_threads, "For native feeds; by default as the rate needs")
-      ->check(CLI::Range(1, 1000));
   add("--retention", options.retention_seconds, "Let the first records expire after this many seconds")
       ->check(CLI::Range(60, 86'400));
   add("--table-options", run.table_options, "More of them, such as \"partitions = 640\"");
@@ -225,8 +224,9 @@ const Command kCommand(
       app.footer(
           "The defaults send 1.5 million records a second. For a small machine: millrace bench grid --meters "
           "1000000 --nodes 3");
-      app.add_option("queries_kind", options->queries_kind, "grid: a utility's queries; hard: random ones")
-          ->check(CLI::IsMember({"grid", "hard"}));
+      app.add_option("queries_kind", options->queries_kind,
+                     "grid: a utility's queries; mixed: many people's; hard: random ones")
+          ->check(CLI::IsMember({"grid", "mixed", "hard"}));
       app.add_flag("--json", options->json, "End with one line of JSON");
       app.add_option("--csv", options->csv_file, "Write each second's figures to this file");
       app.add_option("--metrics", options->metrics_file, "Write the nodes' metrics, summed, to this file");

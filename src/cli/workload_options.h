@@ -23,9 +23,14 @@ inline void add_workload_options(CLI::App& app, grid::WorkloadOptions& workload)
   app.add_flag("--long-key", workload.shape.long_key, "Start the key with feeder_id and transformer_id")
       ->group("Workload");
   app.add_flag("--hot-group", workload.hot_group, "Put half of the meters on one feeder")->group("Workload");
+  app.add_flag("--hot-keys", workload.hot_keys, "Have one meter send all of every eighth feed's readings")
+      ->group("Workload");
   app.parse_complete_callback([&workload] {
     if (workload.meters < 20 * workload.feeds)
       throw CLI::ValidationError("--feeds", "each needs at least 20 meters");
+    // The largest feed has about three times the mean, and a meter reports at most once a microsecond.
+    if (workload.hot_keys && workload.meters > int64_t{5'000'000} * workload.feeds)
+      throw CLI::ValidationError("--hot-keys", "needs a feed for every 5 million meters");
   });
 }
 

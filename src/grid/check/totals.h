@@ -2,7 +2,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
+#include <memory>
+#include <set>
 
 #include "grid/check/answer.h"
 
@@ -20,7 +23,7 @@ using Chunk = std::array<Columns, kDistrictCount>;
 class Totals {
  public:
   // Queries with equal signatures can share one Totals.
-  using Signature = std::tuple<std::vector<Filter>, std::vector<Term>, int64_t>;
+  using Signature = std::tuple<std::vector<Filter>, std::vector<Term>, int64_t, std::set<Aggregate>>;
   static Signature signature(const Query& query);
 
   explicit Totals(const Query& query);
@@ -46,24 +49,34 @@ class Totals {
   struct Cell {
     int64_t rows = 0;
     int64_t id_digest = 0;
+    int64_t distinct = 0;  // Only for a whole window.
     Measure load;
     Measure voltage;
 
     // In the record's units, and for an average its sum.
-    int64_t value(Aggregate aggregate) const;
-    double result(Aggregate aggregate) const;
+    int64_t value(const Aggregate& aggregate) const;
+    double result(const Aggregate& aggregate) const;
     const Measure& measure(Col column) const { return column == kLoad ? load : voltage; }
   };
 
   using Groups = boost::unordered_flat_map<GroupKey, Cell>;
 
+  struct Stretch {
+    Groups groups;
+    boost::unordered_flat_set<std::pair<GroupKey, int64_t>> values;  // Of counted_, in each group.
+  };
+
+  Groups sum(int64_t begin, int64_t end) const;
   void select(const Columns& columns);
   void add_selected(const Columns& columns);
 
   std::vector<Filter> filters_;
   std::vector<Term> keys_;
   int64_t stretch_;
-  std::map<int64_t, Groups> by_start_;
+  std::optional<Col> counted_;
+  std::map<int64_t, Stretch> by_start_;
+  // An aggregate with FILTER or DISTINCT is worked out as a query of its own.
+  std::map<Aggregate, std::unique_ptr<Totals>> apart_;
   std::vector<uint32_t> selected_;
 };
 

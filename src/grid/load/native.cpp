@@ -161,18 +161,11 @@ Task<std::optional<Timestamp>> read_watermark(NativeClient& native) {
 
 }  // namespace
 
-void send_native(const Target& target, const std::vector<int>& feeds, const std::stop_token& stop) {
+void send_native(const Target& target, int feed, const std::stop_token& stop) {
   NativeClient native(target);
   native.run(stop, [&]() -> Task<> {
-    // A client for each feed, as if each were a machine: none shares its messages with another.
-    std::deque<feed::Client> clients;
-    std::deque<NativeFeed> senders;
-    std::vector<Task<>> tasks;
-    tasks.reserve(feeds.size());
-    for (const int feed : feeds) {
-      tasks.push_back(senders.emplace_back(target, native, clients.emplace_back(native.router), feed).run());
-    }
-    co_await when_all(native.runtime, std::move(tasks));
+    feed::Client client(native.router);
+    co_await NativeFeed(target, native, client, feed).run();
   });
 }
 

@@ -1,13 +1,14 @@
-// The feeds, through each way in. Each function takes a thread, and returns once all that it sent is
-// acknowledged or it is stopped. It throws on any failure that a retry cannot mend.
+// The feeds, through each way in. Each stands for a machine, so it has a thread and connections of its own. A
+// function returns once all that it sent is acknowledged or it is stopped. It throws on any failure that a
+// retry cannot mend.
 #pragma once
 
 #include "grid/load/target.h"
 
 namespace millrace::grid {
 
-// Keeps many requests of each feed in flight.
-void send_native(const Target& target, const std::vector<int>& feeds, const std::stop_token& stop);
+// Keeps many requests of the feed in flight.
+void send_native(const Target& target, int feed, const std::stop_token& stop);
 
 // These send one request at a time, and repeat it on the next node if it fails.
 void send_http(const Target& target, int feed, TextFormat format, const std::stop_token& stop);

@@ -46,7 +46,6 @@ struct RunOptions {
   std::string table = "readings";
   std::string table_options;
   Via via = Via::kNative;
-  int sender_threads = 0;  // Zero for as many as the rate needs.
   int subscribers = 400;
   int analysts = 1;
   int64_t sample_every = 1;

@@ -61,12 +61,16 @@ void add_cpu(FigureList& list, const Results& results) {
   list.add("cpu_seconds", cpu, 2);
   list.add("settling_cpu_seconds", cpu_between(results.load_ended, results.settled), 2);
   constexpr std::string_view kPrefix = "millrace_cpu_micros_total{work=\"";
+  std::map<std::string, double> micros_of;
   for (const auto& [name, micros] : results.metrics) {
-    if (!name.starts_with(kPrefix)) continue;
-    const std::string work = name.substr(kPrefix.size(), name.rfind('"') - kPrefix.size());
-    list.add(work + "_ns_per_record", ratio(micros * 1000, results.table_records), 1);
-    if (work == "scan") list.add("analyst_cpu_seconds", micros / 1e6, 2);
+    if (name.starts_with(kPrefix))
+      micros_of[name.substr(kPrefix.size(), name.rfind('"') - kPrefix.size())] = micros;
   }
+  micros_of["views"] = micros_of["pane"] + micros_of["revision"];
+  micros_of["analyst"] = micros_of["scan"];
+  for (const auto& [work, micros] : micros_of)
+    list.add(work + "_ns_per_record", ratio(micros * 1000, results.table_records), 1);
+  list.add("analyst_cpu_seconds", micros_of["analyst"] / 1e6, 2);
   list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
 }
 

@@ -23,19 +23,6 @@ void stop_if_interrupted() {
   if (interrupted != 0) throw Error(sqlstate::kCancelled, "interrupted");
 }
 
-// Each feed, from the largest down, joins the group that has the fewest meters so far.
-std::vector<std::vector<int>> even_groups(const Workload& workload, std::vector<int> feeds, size_t count) {
-  std::ranges::sort(feeds, std::greater(), [&](int feed) { return workload.meters_of(feed); });
-  std::vector<std::vector<int>> groups(std::min(count, feeds.size()));
-  std::vector<int64_t> meters(groups.size());
-  for (const int feed : feeds) {
-    const size_t least = std::ranges::min_element(meters) - meters.begin();
-    groups[least].push_back(feed);
-    meters[least] += workload.meters_of(feed);
-  }
-  return groups;
-}
-
 Consultation consult(HttpClient& http, Question question) {
   Answer answer;
   for (const simdjson::dom::array row : http.sql(question.sql))
@@ -158,25 +145,19 @@ void Run::subscribe() {
 }
 
 void Run::start_senders() {
-  const std::vector<int> feeds = own_share_of(workload_.options().feeds);
-  if (options_.via != Via::kNative) {
-    const TextFormat format = options_.via == Via::kHttp ? TextFormat::kNdjson : TextFormat::kCsv;
-    for (const int feed : feeds) {
-      senders_.start([=, this](const std::stop_token& stop) {
-        options_.via == Via::kCopy ? send_copy(target_, feed, stop) : send_http(target_, feed, format, stop);
-      });
-    }
-    return;
-  }
-  constexpr double kRecordsPerThread = 500'000;
-  const double peak_speed =
-      options_.pace.speed * (options_.pace.burst_seconds > 0 ? options_.pace.burst_factor : 1);
-  const double rate = peak_speed * workload_.options().meters * kSecond / kReportPeriod / options_.shares;
-  const int threads = options_.sender_threads > 0
-                          ? options_.sender_threads
-                          : std::min(1 + static_cast<int>(rate / kRecordsPerThread), 20);
-  for (const std::vector<int>& group : even_groups(workload_, feeds, threads)) {
-    senders_.start([group, this](const std::stop_token& stop) { send_native(target_, group, stop); });
+  for (const int feed : own_share_of(workload_.options().feeds)) {
+    senders_.start([feed, this](const std::stop_token& stop) {
+      switch (options_.via) {
+        case Via::kNative:
+          return send_native(target_, feed, stop);
+        case Via::kHttp:
+          return send_http(target_, feed, TextFormat::kNdjson, stop);
+        case Via::kCsv:
+          return send_http(target_, feed, TextFormat::kCsv, stop);
+        case Via::kCopy:
+          return send_copy(target_, feed, stop);
+      }
+    });
   }
 }
 

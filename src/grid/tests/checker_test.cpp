@@ -106,6 +106,26 @@ TEST_F(CheckerTest, HoldsAnAnalystsAnswerBetweenWhatWasAcknowledgedAndWhatWasSen
   EXPECT_THAT(told(55'000), ElementsAre(HasSubstr("should be between")));
 }
 
+TEST(Totals, FilterAndDistinctApplyToOneAggregateEach) {
+  std::vector<Chunk> chunks(1);
+  for (const Record& record : {Record{1, 1, 0, 7, 0, 0, 0, 2000, 2300, 0},
+                               {2, 11, 0, 7, 0, 0, 0, 3000, kNull, 0},
+                               {3, 12, 0, 8, 0, 0, 0, 4000, 2100, 0},
+                               {4, 13, 0, 8, 0, 0, 1, 5000, 2300, 0}}) {
+    for (size_t column = 0; column < record.size(); ++column) chunks[0][0][column].push_back(record[column]);
+  }
+  const Filter unusual{.term = {kVoltage}, .least = 2250, .greatest = 2350, .is_negated = true};
+  const Query query{
+      .keys = {{.column = kTariff}},
+      .aggregates = {{Aggregate::kRows}, {Aggregate::kDistinct, kFeeder}, {Aggregate::kSum, kLoad, unusual}},
+      .having = Having{true, 1},
+      .slide = 10,
+      .size = 20};
+  Totals totals(query);
+  totals.add(chunks);
+  EXPECT_THAT(totals.answer(query, 0, 20).values, ElementsAre(3, 2, 4));
+}
+
 TEST_F(CheckerTest, FollowsAnUnexpectedOutcomeAndReportsIt) {
   deliver(0);
   EXPECT_THAT(check(), ElementsAre());

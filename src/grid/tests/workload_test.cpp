@@ -53,10 +53,25 @@ TEST(Delivery, HasItsSharesOfDisorderResendsAndWrongClocks) {
   EXPECT_NEAR(counts["wrong clock"], 300, 100);
 }
 
+TEST(Delivery, AFewHotKeysHaveAGoodPartOfTheReadings) {
+  const Workload workload({.meters = 3'000'000, .hot_keys = true, .begin = kBegin, .end = kBegin + kSecond});
+  std::map<int64_t, std::set<int64_t>> times;
+  size_t readings = 0;
+  for (int feed = 0; feed < 40; ++feed) {
+    for (const ReadingId id : workload.due_between(feed, kBegin, kBegin + kSecond)) {
+      const Record record = workload.record(id);
+      ASSERT_TRUE(times[record[kMeter]].insert(time_of(time_text(record[kTs]))).second);
+      ++readings;
+    }
+  }
+  EXPECT_NEAR(readings, 150'000, 40);
+  EXPECT_EQ(std::ranges::count_if(times, [](const auto& meter) { return meter.second.size() > 1000; }), 5);
+}
+
 TEST(Queries, NoTwoAreIdentical) {
   const Workload workload({.meters = 1000});
   for (const std::vector<Query>& queries :
-       {grid_queries(600), grid_queries(6000), hard_queries(600, workload)}) {
+       {grid_queries(600), grid_queries(6000), hard_queries(600, workload), mixed_queries(600, workload)}) {
     std::set<std::string> texts;
     for (const Query& query : queries)
       EXPECT_TRUE(texts.insert(select_sql(query, "t", {})).second) << select_sql(query, "t", {});
@@ -71,6 +86,20 @@ TEST(Queries, TheGridHasItsMix) {
             "SELECT window_start, window_end, feeder_id, sum(load_kw) AS v1, count(*) AS v2 "
             "FROM HOP(readings, ts, INTERVAL '10 seconds', INTERVAL '300 seconds') "
             "GROUP BY window_start, window_end, feeder_id");
+}
+
+TEST(Queries, MixedOnesOverlapButVary) {
+  std::set<std::vector<Term>> groupings;
+  std::set<std::pair<int64_t, int64_t>> windows;
+  std::map<std::string, int> uses = {{"DISTINCT", 0}, {"FILTER", 0}, {"LIKE", 0}, {"abs(", 0}, {"HAVING", 0}};
+  for (const Query& query : mixed_queries(600, Workload({.meters = 1000}))) {
+    groupings.insert(query.keys);
+    windows.emplace(query.slide, query.size);
+    for (auto& [word, count] : uses) count += select_sql(query, "t", {}).contains(word) ? 1 : 0;
+  }
+  EXPECT_NEAR(groupings.size(), 50, 5);
+  EXPECT_GT(windows.size(), 30);
+  for (const auto& [word, count] : uses) EXPECT_GT(count, 10) << word;
 }
 
 TEST(Pace, RunsFasterInABurst) {

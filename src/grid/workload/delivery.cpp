@@ -3,19 +3,35 @@
 #include <algorithm>
 
 namespace millrace::grid {
+namespace {
+
+constexpr int kFeedsPerHotKey = 8;
+
+}  // namespace
 
 Workload::Workload(const WorkloadOptions& options)
     : options_(options),
       fleet_(options.seed, options.meters, options.hot_group),
-      first_meter_of_feed_(cut_unevenly(options.meters, options.feeds, 3, Dice(options.seed, 0))) {}
+      first_meter_of_feed_(cut_unevenly(options.meters, options.feeds, 3, Dice(options.seed, 0))) {
+  for (int feed = 0; options.hot_keys && feed < options.feeds; feed += kFeedsPerHotKey) {
+    int64_t& meter = hot_meters_.emplace_back(first_meter_of_feed_[feed]);
+    while (fleet_.clock(meter) != Fleet::Clock::kRight) ++meter;
+  }
+}
+
+Record Workload::record(ReadingId id, Fleet::Traits traits) const {
+  Record record = fleet_.reading(id.meter, traits, id.due);
+  // To the microsecond, and without jitter, or its readings would share keys.
+  if (std::ranges::binary_search(hot_meters_, id.meter)) record[kTs] = id.due;
+  return record;
+}
 
 std::vector<Record> Workload::records(std::span<const Delivery> deliveries) const {
   std::vector<Fleet::Traits> traits(deliveries.size());
   for (size_t i = 0; i < traits.size(); ++i) traits[i] = fleet_.traits(deliveries[i].id.meter);
   std::vector<Record> records;
   records.reserve(traits.size());
-  for (size_t i = 0; i < traits.size(); ++i)
-    records.push_back(fleet_.reading(deliveries[i].id.meter, traits[i], deliveries[i].id.due));
+  for (size_t i = 0; i < traits.size(); ++i) records.push_back(record(deliveries[i].id, traits[i]));
   return records;
 }
 
@@ -34,6 +50,9 @@ std::vector<ReadingId> Workload::due_between(int feed, int64_t from, int64_t to)
     for (int64_t turn = turn_at(from), end = turn_at(to); turn < end; ++turn) {
       ids.push_back({first + turn, round + turn * kReportPeriod / meters});
     }
+  }
+  if (options_.hot_keys && feed % kFeedsPerHotKey == 0) {
+    for (ReadingId& id : ids) id.meter = hot_meters_[feed / kFeedsPerHotKey];
   }
   return ids;
 }

@@ -16,6 +16,8 @@ struct WorkloadOptions {
   double delayed_percent = 5;
   double resent_percent = 1;
   bool hot_group = false;
+  // One feed in eight has a single meter, which reports as often as all of that feed's meters would have.
+  bool hot_keys = false;
   Shape shape;
   // Readings are due in [begin, end) of event time. What would be sent later is never sent.
   int64_t begin = 0;
@@ -42,7 +44,7 @@ class Workload {
 
   const WorkloadOptions& options() const { return options_; }
   const Fleet& fleet() const { return fleet_; }
-  Record record(ReadingId id) const { return fleet_.reading(id.meter, fleet_.traits(id.meter), id.due); }
+  Record record(ReadingId id) const { return record(id, fleet_.traits(id.meter)); }
   // Quicker than one at a time.
   std::vector<Record> records(std::span<const Delivery> deliveries) const;
   int64_t meters_of(int feed) const { return first_meter_of_feed_[feed + 1] - first_meter_of_feed_[feed]; }
@@ -57,9 +59,12 @@ class Workload {
   Sendings sendings(ReadingId id) const;
 
  private:
+  Record record(ReadingId id, Fleet::Traits traits) const;
+
   WorkloadOptions options_;
   Fleet fleet_;
   std::vector<int64_t> first_meter_of_feed_;
+  std::vector<int64_t> hot_meters_;  // Of feeds 0, 8, 16...
 };
 
 // One feed's deliveries, in ticks of event time.

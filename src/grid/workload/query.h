@@ -1,6 +1,7 @@
 // A standing query as plain data, from which come both its SQL and the checker's recomputation.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -8,21 +9,24 @@
 
 namespace millrace::grid {
 
-// A column, or with a modulus its remainder.
+// A column, or with a modulus its remainder, or with a width the number of its band.
 struct Term {
   Col column;
   int64_t modulus = 0;
+  int64_t width = 0;  // In the record's units.
 
   auto operator<=>(const Term&) const = default;
 };
 
-// least <= term <= greatest, in the record's units. NULL never passes.
+// least <= term <= greatest, in the record's units. NULL passes only if `least` is kNull.
 struct Filter {
   static constexpr int64_t kUnbounded = INT64_MAX;
 
   Term term;
   int64_t least = -kUnbounded;
   int64_t greatest = kUnbounded;
+  bool is_negated = false;   // The other values pass, but never NULL.
+  std::string_view wording;  // SQL that means the same, if it is not to be written in the plainest way.
 
   auto operator<=>(const Filter&) const = default;
 };
@@ -35,11 +39,16 @@ struct Aggregate {
     kAvg,
     kMin,
     kMax,
-    kIdDigest
-  };  // The last only over the whole table.
+    kDistinct,  // Counts the values of any column.
+    kIdDigest   // Only over the whole table.
+  };
 
   Function function = kRows;
   Col column = kLoad;  // Or kVoltage.
+  std::optional<Filter> filter;
+
+  bool is_count() const { return function <= kCount || function == kDistinct; }
+  auto operator<=>(const Aggregate&) const = default;
 };
 
 // The first aggregate is above the threshold, or below it. It is never an average or a sum of voltages, where
@@ -67,7 +76,12 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
 // `count` distinct queries. Any first few are a fair sample of the mix; the very first is the load per
 // feeder.
 std::vector<Query> grid_queries(int count);
+// Drawn from the whole grammar, with nothing in common.
 std::vector<Query> hard_queries(int count, const Workload& workload);
+// As many people might each have written them: they overlap, but follow no template.
+std::vector<Query> mixed_queries(int count, const Workload& workload);
+// The first `count` queries from `draw` that differ.
+std::vector<Query> distinct_queries(int count, const std::function<Query()>& draw);
 // Sums up ids, loads and voltages, to compare the table with the records that were saved.
 Query table_digest_query();
 

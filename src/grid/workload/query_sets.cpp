@@ -175,10 +175,14 @@ std::vector<Query> grid_queries(int count) {
 
 std::vector<Query> hard_queries(int count, const Workload& workload) {
   Dice dice(workload.options().seed, count);
+  return distinct_queries(count, [&] { return random_query(dice, workload.fleet()); });
+}
+
+std::vector<Query> distinct_queries(int count, const std::function<Query()>& draw) {
   std::set<std::string> seen;
   std::vector<Query> queries;
   while (std::ssize(queries) < count) {
-    const Query query = random_query(dice, workload.fleet());
+    const Query query = draw();
     if (seen.insert(select_sql(query, "t", {})).second) queries.push_back(query);
   }
   return queries;

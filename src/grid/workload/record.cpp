@@ -33,7 +33,11 @@ void append_time(std::string& out, int64_t micros) {
   out += up_to_minute;
   if (second < 10) out += '0';
   append_number(out, second);
-  if (micros % kSecond != 0) append_fraction(out, micros / kMillisecond, 1000);
+  if (micros % kMillisecond != 0) {
+    append_fraction(out, micros, kSecond);
+  } else if (micros % kSecond != 0) {
+    append_fraction(out, micros / kMillisecond, 1000);
+  }
   out += 'Z';
 }
 

@@ -19,12 +19,20 @@ std::string literal(Col column, int64_t value) {
 
 std::string term_sql(Term term) {
   const std::string_view name = kColumnNames[term.column];
-  return term.modulus == 0 ? std::string(name) : fmt::format("{} % {}", name, term.modulus);
+  if (term.modulus != 0) return fmt::format("{} % {}", name, term.modulus);
+  if (term.width == 0) return std::string(name);
+  const int64_t unit = unit_of(term.column);
+  if (unit == 1) return fmt::format("{} / {}", name, term.width);
+  return term.width == unit ? fmt::format("floor({})", name)
+                            : fmt::format("floor({} / {})", name, term.width / unit);
 }
 
 std::string filter_sql(const Filter& filter) {
+  if (!filter.wording.empty()) return std::string(filter.wording);
   const std::string term = term_sql(filter.term);
   const auto value = [&](int64_t bound) { return literal(filter.term.column, bound); };
+  if (filter.is_negated)
+    return fmt::format("{} NOT BETWEEN {} AND {}", term, value(filter.least), value(filter.greatest));
   if (filter.least == filter.greatest) return fmt::format("{} = {}", term, value(filter.least));
   if (is_text(filter.term.column)) {
     std::vector<std::string> values;
@@ -36,14 +44,21 @@ std::string filter_sql(const Filter& filter) {
   return fmt::format("{} BETWEEN {} AND {}", term, value(filter.least), value(filter.greatest));
 }
 
-std::string aggregate_sql(Aggregate aggregate, const Shape& shape) {
+std::string call_sql(const Aggregate& aggregate, const Shape& shape) {
   constexpr std::string_view kNames[] = {"", "count", "sum", "avg", "min", "max"};
   if (aggregate.function == Aggregate::kRows) return "count(*)";
+  if (aggregate.function == Aggregate::kDistinct)
+    return fmt::format("count(DISTINCT {})", kColumnNames[aggregate.column]);
   if (aggregate.function == Aggregate::kIdDigest) {
     return fmt::format("sum(({} + transformer_id + feeder_id + substation_id) % {})",
                        shape.text_key ? "substr(meter_id, 3)::bigint" : "meter_id", kIdDigestModulus);
   }
   return fmt::format("{}({})", kNames[aggregate.function], kColumnNames[aggregate.column]);
+}
+
+std::string aggregate_sql(const Aggregate& aggregate, const Shape& shape) {
+  const std::string call = call_sql(aggregate, shape);
+  return aggregate.filter ? fmt::format("{} FILTER (WHERE {})", call, filter_sql(*aggregate.filter)) : call;
 }
 
 std::string source_sql(const Query& query, std::string_view table) {
@@ -74,10 +89,10 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
   std::vector<std::string> columns = groups;
   for (const Term key : query.keys) {
     groups.push_back(term_sql(key));
-    columns.push_back(key.modulus == 0 ? groups.back()
-                                       : fmt::format("{} AS k{}", groups.back(), groups.size()));
+    columns.push_back(key == Term{key.column} ? groups.back()
+                                              : fmt::format("{} AS k{}", groups.back(), groups.size()));
   }
-  for (int n = 0; const Aggregate aggregate : query.aggregates) {
+  for (int n = 0; const Aggregate& aggregate : query.aggregates) {
     columns.push_back(fmt::format("{} AS v{}", aggregate_sql(aggregate, shape), ++n));
   }
   std::string sql = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), source_sql(query, table));
@@ -86,11 +101,10 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
   }
   sql += fmt::format(" GROUP BY {}", fmt::join(groups, ", "));
   if (query.having) {
-    const Aggregate tested = query.aggregates.front();
+    const Aggregate& tested = query.aggregates.front();
     const int64_t threshold = query.having->threshold;
-    sql += fmt::format(
-        " HAVING {} {} {}", aggregate_sql(tested, shape), query.having->above ? '>' : '<',
-        tested.function <= Aggregate::kCount ? std::to_string(threshold) : literal(tested.column, threshold));
+    sql += fmt::format(" HAVING {} {} {}", aggregate_sql(tested, shape), query.having->above ? '>' : '<',
+                       tested.is_count() ? std::to_string(threshold) : literal(tested.column, threshold));
   }
   return sql;
 }
