@@ -4,13 +4,33 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+
+#include "lsm/keys.h"
 
 namespace millrace::partition {
 namespace {
 
 // The stored columns. The table's come last, so that adding one to the table adds one here.
 enum Stored : uint32_t { kAt, kDigest, kReason, kFeed, kRaw, kFirstOfTable };
+
+Timestamp time_at(const Batch& stored, uint32_t column, size_t row) {
+  return timestamp(stored.columns[column].as<int64_t>()[row]);
+}
+
+bool is_late(const Batch& stored, size_t row) {
+  return stored.columns[kReason].string(row) == name_of(Outcome::kLate);
+}
+
+bool was_moved(const Header& header, const Batch& stored, uint32_t event_time, size_t row) {
+  return is_late(stored, row) && std::ranges::any_of(header.moved, [&](const Moved& moved) {
+           return time_at(stored, kAt, row) <= moved.set_aside_through &&
+                  moved.period.contains(time_at(stored, kFirstOfTable + event_time, row));
+         });
+}
+
+lsm::ScanSpec all_columns_from(Timestamp from, const TableDef& table) {
+  return {.time = {from}, .columns = lsm::consecutive(kFirstOfTable + table.schema.size())};
+}
 
 }  // namespace
 
@@ -71,10 +91,7 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
 }
 
 AsideReader::AsideReader(const TableDef& table, const View& view)
-    : table_columns_(table.schema.size()), event_time_(table.event_time), view_(view) {
-  spec_.time.begin = view.header.cutoff;
-  spec_.columns.resize(kFirstOfTable + table_columns_);
-  std::iota(spec_.columns.begin(), spec_.columns.end(), 0);
+    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.cutoff, table)) {
   cursors_ = view_.aside.scan(spec_);
   std::ranges::reverse(cursors_);
 }
@@ -84,15 +101,6 @@ std::optional<Batch> AsideReader::next_stored() {
     if (std::optional<Batch> stored = cursors_.back()->next()) return stored;
   }
   return std::nullopt;
-}
-
-bool AsideReader::was_moved(const Batch& stored, uint32_t row) const {
-  if (stored.columns[kReason].string(row) != name_of(Outcome::kLate)) return false;
-  const Timestamp at = timestamp(stored.columns[kAt].as<int64_t>()[row]);
-  const Timestamp time = timestamp(stored.columns[kFirstOfTable + event_time_].as<int64_t>()[row]);
-  return std::ranges::any_of(view_.header.moved, [&](const Moved& moved) {
-    return at <= moved.set_aside_through && moved.period.contains(time);
-  });
 }
 
 std::optional<Batch> AsideReader::next() {
@@ -106,7 +114,7 @@ std::optional<Batch> AsideReader::next() {
 
   Rows shown;
   for (uint32_t row = 0; row < stored->rows; ++row) {
-    if (was_moved(*stored, row)) continue;
+    if (was_moved(view_.header, *stored, event_time_, row)) continue;
     const int64_t at = stored->columns[kAt].as<int64_t>()[row];
     int64_t& first = first_arrival_.try_emplace(stored->columns[kDigest].as<Int128>()[row], at).first->second;
     first = std::min(first, at);
@@ -115,6 +123,35 @@ std::optional<Batch> AsideReader::next() {
   Batch arranged{{stored->columns.begin() + kFirstOfTable, stored->columns.end()}, stored->rows};
   for (const Stored column : {kReason, kFeed, kAt, kRaw}) arranged.columns.push_back(stored->columns[column]);
   return arranged.take(shown);
+}
+
+LateRecords read_late_records(const TableDef& table, const View& view, TimeRange period, Timestamp from,
+                              size_t bytes_max) {
+  const std::vector<Type> types = aside_shape(table).types;
+  BatchBuilder found(types);
+  Timestamp until = kEndOfTime;
+  const auto in_order = [&] { return lsm::sorted_by(found.view(), std::array<uint32_t, 1>{kAt}); };
+  for (const auto& cursor : view.aside.scan(all_columns_from(std::max(from, view.header.cutoff), table))) {
+    if (cursor->extent().begin >= until) break;
+    while (const std::optional<Batch> stored = cursor->next()) {
+      found.append(*stored, rows_where(stored->rows, [&](size_t row) {
+        return time_at(*stored, kAt, row) < until && is_late(*stored, row) &&
+               period.contains(time_at(*stored, kFirstOfTable + table.event_time, row)) &&
+               !was_moved(view.header, *stored, table.event_time, row);
+      }));
+      while (found.size() > 1 && found.borrow().memory_bytes() > bytes_max) {
+        const Rows rows = in_order();
+        const Batch all = std::exchange(found, BatchBuilder(types)).view();
+        found.append(all, RowSpan(rows).first(rows.size() / 2));
+        const uint32_t first_left = rows[rows.size() / 2];
+        until = time_at(all, kAt, first_left);
+        cursor->narrow({.column = kAt, .high = all.columns[kAt].take(Rows{first_left})});
+      }
+    }
+  }
+  const Batch late = found.view().take(in_order());
+  return {
+      {{late.columns.begin() + kFirstOfTable, late.columns.end()}, late.rows}, late.columns[kFeed], until};
 }
 
 }  // namespace millrace::partition

@@ -48,9 +48,7 @@ class AsideReader : public lsm::Cursor {
   };
 
   std::optional<Batch> next_stored();
-  bool was_moved(const Batch& stored, uint32_t row) const;
 
-  size_t table_columns_;
   uint32_t event_time_;
   View view_;
   lsm::ScanSpec spec_;
@@ -59,5 +57,17 @@ class AsideReader : public lsm::Cursor {
   bool first_pass_ = true;
   boost::unordered_flat_map<Int128, int64_t, DigestHash> first_arrival_;
 };
+
+// Some of a period's late records, in order of arrival. One that was sent twice is there twice.
+struct LateRecords {
+  Batch records;
+  Column feeds;
+  Timestamp rest_from;  // The aside_at from which there may be more, or kEndOfTime.
+};
+
+// Those that were set aside first from `from` on, up to about `bytes_max`. It takes four times that
+// meanwhile.
+LateRecords read_late_records(const TableDef& table, const View& view, TimeRange period, Timestamp from,
+                              size_t bytes_max);
 
 }  // namespace millrace::partition
