@@ -65,6 +65,23 @@ Beside `bench grid` at 100,000 records a second (3 nodes, `--memory 1GiB`, a sha
 every 15 s. The median of each second's p99 acknowledgement went from 36 to 46 ms, the slowest final from 0.16 to 0.31 s, and the
 largest node from 440 to 791 MiB. An earlier run, at a load average of 200, had 166 and 258 ms, and 0.7 and 1.8 s.
 
+## Subqueries that fail
+
+Subqueries are joins that run before the expression around them, so `CASE WHEN n <> 0 THEN (SELECT 10 / n) END` divided by zero. And an
+aggregate that was grouped once for all keys failed on a bad value under a key that no outer row had.
+
+| option | why not |
+|---|---|
+| Run once only what cannot fail | Nearly all arithmetic can, so `sum(a * b)` would scan the inner table for each outer value |
+| First keep the inner rows whose keys occur | Reads the outer side twice, or holds it |
+| Carry each error as a column | Runs guarded subqueries for rows that skip them, and needs an error for each group of an aggregate |
+
+Instead each join has a guard, built from the `CASE`, `COALESCE`, `AND` and `OR` around it, and a correlated subquery runs only for rows that
+meet it. A join that can run once tries that. If a value makes it fail (classes 21 and 22), the same plan runs on demand, where the error
+recurs only if a row needs it. A scalar that fails becomes an expression that fails, like `1 / 0`. Good data pays nothing, except that such a
+join is not done inside partitions if its right side can fail, since by then rows would have been sent. The terms of a `WHERE` get no guard: pushing
+down already orders them, and a guard that named an outer column would stop the enclosing subquery from running once.
+
 ## The parser
 
 Our assumptions about libpg_query 15-4.0.0, checked against its source, its changelog and the library's symbols:

@@ -65,9 +65,11 @@ Expr convert(Expr value, Type to, const Context& context) {
   if (untyped && value.kind == Expr::Kind::kParameter) {
     return convert(parameter(value.index, Type{to.id}), to, context);
   }
-  const bool zoned = value.type == kTimestamp || to == kTimestamp;
+  const bool reads_date = value.type == kText && is_time(to);
+  const bool zoned = reads_date || value.type == kTimestamp || to == kTimestamp;
   Expr converted = make_call("cast", to, moved(value));
   if (zoned) converted.args.push_back(text(context.zone));
+  if (reads_date) converted.args.push_back(text(context.date_order));
   // A bad literal is an error even if no row needs it.
   return untyped ? evaluate_constant(converted) : fold(std::move(converted));
 }

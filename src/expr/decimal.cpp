@@ -69,7 +69,7 @@ template <class Divide>
 Decimal with_places(const Decimal& value, int places, Divide divide) {
   if (places >= value.scale) return {at_scale(value, places), places};
   const BigInt kept = divide(value.digits, power_of_ten(value.scale - places));
-  return places >= 0 ? Decimal{kept, places} : Decimal{kept * power_of_ten(-places), 0};
+  return places >= 0 ? Decimal{kept, places} : checked({kept * power_of_ten(-places), 0});
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "expr/columns.h"
+#include "expr/resolve.h"
 
 namespace millrace::expr {
 
@@ -29,6 +30,10 @@ Expr parameter(uint32_t index, std::optional<Type> type) {
 Expr literal(std::string_view text) { return {.type = kText, .untyped = true, .value = std::string(text)}; }
 
 Expr null() { return {.type = kText, .untyped = true}; }
+
+Expr failure(Type type, const Error& error) {
+  return make_call("fail with", type, {text(error.code()), text(error.message())});
+}
 
 Expr number(std::string_view digits) {
   int64_t value = 0;

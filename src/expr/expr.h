@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/time.h"
 #include "column/column.h"
 
@@ -72,6 +73,7 @@ struct Context {
   std::string zone = "UTC";
   // Without it now() and its kin are refused, as a view needs.
   std::optional<Timestamp> now;
+  std::string date_order = "MDY";
 };
 
 Expr column(uint32_t index, Type type);
@@ -92,6 +94,8 @@ template <class T>
 Expr constant(Type type, T slot) {
   return {.type = type, .value = std::string(reinterpret_cast<const char*>(&slot), sizeof(T))};
 }
+// An expression that throws `error` if some row reaches it.
+Expr failure(Type type, const Error& error);
 // A constant as a column.
 Column repeat(const Expr& constant, size_t rows = 1);
 

@@ -191,6 +191,7 @@ std::optional<Expr> build_syntax(std::string_view name, Args& args, const Contex
     if (args.size() != 2) no_such_function(name, args);
     return build_comparison(name, std::move(args[0]), std::move(args[1]), context);
   }
+  if (name == "quote_literal" && args.size() == 1) args[0] = cast(std::move(args[0]), kText, context);
   if (name == "||") prepare_concatenation(args, context);
   const auto* syntax = std::ranges::find(kSyntax, name, &Syntax::name);
   if (syntax == std::end(kSyntax)) return std::nullopt;

@@ -1,10 +1,10 @@
 // The session settings that reading and printing values depend on.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <cstdint>
 #include <string_view>
+
+#include "format/zone.h"
 
 namespace millrace::format {
 
@@ -25,9 +25,5 @@ struct Options {
 EpochUnit parse_epoch_unit(std::string_view text);
 // "mdy", "dmy" or "ymd", in any case. Throws kInvalidParameter.
 DateOrder parse_date_order(std::string_view text);
-
-// A zone as PostgreSQL names it, in any case: "Europe/Berlin", "UTC", "CEST", or the POSIX forms "UTC+2" and
-// "+02:00", which count westwards. Throws kInvalidParameter.
-absl::TimeZone find_zone(std::string_view name);
 
 }  // namespace millrace::format

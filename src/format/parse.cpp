@@ -46,6 +46,11 @@ void append_timestamp(std::string_view text, const Options& options, ColumnBuild
   out.add(parse_timestamp(text, options));
 }
 
+template <auto kParse>
+void append_in_date_order(std::string_view text, const Options& options, ColumnBuilder& out) {
+  out.add(kParse(text, options.date_order));
+}
+
 auto choose_parser(Type type) -> void (*)(std::string_view, const Options&, ColumnBuilder&) {
   switch (type.id) {
     case TypeId::kBoolean:
@@ -70,12 +75,12 @@ auto choose_parser(Type type) -> void (*)(std::string_view, const Options&, Colu
     case TypeId::kJsonb:
       return append_normalized<normalize_jsonb>;
     case TypeId::kDate:
-      return append_plain<int32_t, parse_date>;
+      return append_in_date_order<parse_date>;
     case TypeId::kInterval:
       return append_plain<Int128,
                           [](std::string_view text) { return std::bit_cast<Int128>(parse_interval(text)); }>;
     case TypeId::kLocalTimestamp:
-      return append_plain<int64_t, parse_local_timestamp>;
+      return append_in_date_order<parse_local_timestamp>;
     case TypeId::kText:
     case TypeId::kBytes:
       return append_text;

@@ -32,15 +32,15 @@ float parse_real(std::string_view text);
 Int128 parse_uuid(std::string_view text);
 
 // Microseconds since the Unix epoch, from 4713 BC to the year 99999. Takes ISO 8601,
-// RFC 2822, month names, AM and PM, zone names, and numbers if `options` has an epoch unit. Refused are dates
-// whose order is a guess ("03/04/2027"), "infinity", and words that need a clock ("now").
+// RFC 2822, month names, AM and PM, zone names, and numbers if `options` has an epoch unit. Refused are
+// "infinity", words that need a clock ("now"), and "03/04/2027" unless `options` has a date order.
 int64_t parse_timestamp(std::string_view text, const Options& options = {});
 // Only its usual case: YYYY-MM-DD HH:MM:SS[.ffffff][Z|+HH[:MM]], with a T or a space.
 std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::TimeZone& zone);
 // A timestamp without time zone: any zone in the text is ignored.
-int64_t parse_local_timestamp(std::string_view text);
+int64_t parse_local_timestamp(std::string_view text, DateOrder order);
 // Days since the Unix epoch.
-int32_t parse_date(std::string_view text);
+int32_t parse_date(std::string_view text, DateOrder order);
 // "1 day 2 hours", "1.5h", "01:30:00", "1-2", "3 days ago" or "P1DT2H".
 Interval parse_interval(std::string_view text);
 

@@ -1,9 +1,11 @@
 // Intervals from text.
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "format/parse.h"
 #include "format/scan.h"
+#include "format/time_tokens.h"
 
 namespace millrace::format {
 namespace {
@@ -38,13 +40,14 @@ struct Amount {
 
 class IntervalText {
  public:
-  explicit IntervalText(std::string_view text) : original_(text), text_(lower(trim(text))), in_(text_) {
-    if (in_.take('p')) {
-      read_iso();
-    } else {
-      in_.take('@');
-      while (skip_spaces(), !in_.done()) read_piece();
+  explicit IntervalText(std::string_view text) : original_(text) {
+    if (text.starts_with('P') && text.size() > 1) {
+      read_iso(Scanner(text.substr(1)));
+      return;
     }
+    const TimeTokens tokens(trim(text));
+    if (!tokens.valid()) refuse();
+    for (const TimeToken& token : std::views::reverse(tokens.all())) read(token);
     if (units_used_ == 0) refuse();
   }
 
@@ -65,94 +68,121 @@ class IntervalText {
     return static_cast<T>(value);
   }
 
-  void skip_spaces() {
-    in_.take_while([](char c) { return is_space(c) || c == ','; });
-  }
-
-  int64_t read_whole() {
-    const std::string_view digits = in_.take_digits();
+  int64_t read_whole(Scanner& in) const {
+    const std::string_view digits = in.take_digits();
     if (digits.size() > 18) out_of_range();
     return digits_value(digits);
   }
 
-  Amount read_amount(int sign) {
-    if (!is_digit(in_.peek()) && (in_.peek() != '.' || !is_digit(in_.peek(1)))) refuse();
-    const int64_t whole = read_whole();
-    return {sign * whole, in_.take('.') ? sign * fraction_value(in_.take_digits()) : 0};
+  Amount read_amount(Scanner& in, int sign) const {
+    if (!is_digit(in.peek()) && (in.peek() != '.' || !is_digit(in.peek(1)))) refuse();
+    const int64_t whole = read_whole(in);
+    return {sign * whole, in.take('.') ? sign * fraction_value(in.take_digits()) : 0};
   }
 
-  // "1y2m3dt4h5m6s", after the P.
-  void read_iso() {
+  const Unit& unit_named(std::string_view name) const {
+    const Unit* unit = std::ranges::find_if(
+        kUnits, [&](const Unit& each) { return is_among(name.substr(0, 10), each.names); });
+    if (unit == std::end(kUnits)) refuse();
+    return *unit;
+  }
+
+  // "1Y2M3DT4H5M6S", after the P.
+  void read_iso(Scanner in) {
     bool in_time = false;
-    while (!in_.done()) {
-      if (!in_time && in_.take('t')) in_time = true;
-      const Amount amount = read_amount(in_.take_minus() ? -1 : 1);
-      const char letter = in_.peek();
-      if (!std::string_view(in_time ? "hms" : "ymwd").contains(letter)) refuse();
-      in_.take(letter);
-      add(amount, letter == 'm' && !in_time ? "mon" : std::string_view(&letter, 1));
+    for (bool is_first = true; !in.done();) {
+      if (in.take('T')) {
+        in_time = is_first = true;
+        continue;
+      }
+      const Amount amount = read_amount(in, in.take('-') ? -1 : 1);
+      const char letter = in.peek();
+      if (std::exchange(is_first, false) &&
+          (in.done() || std::string_view(in_time ? ":" : "-T").contains(letter))) {
+        throw Error(sqlstate::kUnsupported,
+                    "the alternative ISO 8601 form of an interval, as in \"{}\", is not supported",
+                    excerpt(original_));
+      }
+      if (!std::string_view(in_time ? "HMS" : "YMWD").contains(letter)) refuse();
+      in.take(letter);
+      add(amount, unit_named(letter == 'M' && !in_time ? "mon" : lower({&letter, 1})));
     }
   }
 
-  void read_piece() {
-    if (is_letter(in_.peek())) {
-      if (in_.take_while(is_letter) != "ago") refuse();
-      ago_ = true;
+  // Tokens are read from the last, so that each number finds its unit. One that has none counts seconds at
+  // the end and days before hours. Elsewhere it takes the next number's unit, and so is refused as a repeat.
+  void read(const TimeToken& token) {
+    if (token.kind == TimeToken::Kind::kWord) {
+      ago_ |= token.text == "ago";
+      unit_ = token.text == "ago" ? nullptr : &unit_named(token.text);
       return;
     }
-    const int sign = in_.take_minus() ? -1 : 1;
-    skip_spaces();
-    const Amount amount = read_amount(sign);
-    if (amount.fraction == 0 && in_.take(':')) return read_clock(amount, sign);
-    if (amount.fraction == 0 && is_digit(in_.peek(1)) && in_.take('-')) {
-      const int64_t months = read_whole();
+    Scanner in(token.text);
+    const int sign = in.take_minus() ? -1 : 1;
+    const Amount amount = read_amount(in, sign);
+    if (!token.text.contains('.') && in.take('-')) {
+      const int64_t months = read_whole(in);
       if (months > 11) out_of_range();
-      add(amount, "y");
-      return add({sign * months}, "mon");
+      add(amount, unit_named("y"));
+      unit_ = &unit_named("mon");
+      add_once({sign * months}, *unit_);
+    } else if (amount.fraction == 0 && in.take(':')) {
+      read_clock(in, amount, sign);
+      unit_ = &unit_named("d");
+    } else {
+      if (unit_ == nullptr) refuse();
+      add_once(amount, *unit_);
+      if (unit_->micros == kMicrosPerSecond && amount.fraction != 0) use_up_subseconds();
+      if (unit_->micros == kMicrosPerHour) unit_ = &unit_named("d");
     }
-    skip_spaces();
-    const std::string_view unit = in_.take_while(is_letter);
-    // A bare number counts seconds at the end, and days before a time of day.
-    add(amount, !unit.empty() ? unit : in_.done() ? "s" : "d");
+    if (!in.done()) refuse();
   }
 
   // "1:02", "1:02:03.5", or minutes and seconds as in "1:02.5".
-  void read_clock(Amount first, int sign) {
+  void read_clock(Scanner& in, Amount first, int sign) {
+    const bool lacks_hours = in.rest().contains('.') && !in.rest().contains(':');
     Amount hours = first;
-    Amount minutes = read_amount(sign);
+    Amount minutes = read_amount(in, sign);
     Amount seconds;
-    if (minutes.fraction != 0) {
+    if (lacks_hours) {
       seconds = std::exchange(minutes, std::exchange(hours, {}));
-    } else if (in_.take(':')) {
-      seconds = read_amount(sign);
+    } else if (minutes.fraction != 0) {
+      refuse();
+    } else if (in.take(':')) {
+      seconds = read_amount(in, sign);
     }
     if (std::abs(minutes.whole) > 59 || std::abs(seconds.whole) > 60) out_of_range();
-    add(hours, "h");
-    add(minutes, "m");
-    add(seconds, "s");
+    add_once(hours, unit_named("h"));
+    add_once(minutes, unit_named("m"));
+    add_once(seconds, unit_named("s"));
+    use_up_subseconds();
+  }
+
+  void use_up_subseconds() {
+    for (const std::string_view name : {"ms", "us"}) add_once({}, unit_named(name));
+  }
+
+  void add_once(Amount amount, const Unit& unit) {
+    const unsigned bit = 1U << (&unit - kUnits);
+    if ((units_used_ & bit) != 0) refuse();
+    units_used_ |= bit;
+    add(amount, unit);
   }
 
   // A fraction spills into smaller fields as in PostgreSQL: of years into months only, of a month into 30
   // days.
-  void add(Amount amount, std::string_view unit_name) {
-    const std::string key = fmt::format(" {} ", unit_name.substr(0, 10));
-    const Unit* unit =
-        std::ranges::find_if(kUnits, [&](const Unit& each) { return each.names.contains(key); });
-    const unsigned bit = 1U << (unit - kUnits);
-    if (unit == std::end(kUnits) || (units_used_ & bit) != 0) refuse();
-    units_used_ |= bit;
-
-    months_ += Int128{amount.whole} * unit->months;
-    days_ += Int128{amount.whole} * unit->days;
-    micros_ += Int128{amount.whole} * unit->micros;
-    if (unit->months > 1) {
-      months_ += std::llrint(amount.fraction * static_cast<double>(unit->months));
-    } else if (unit->micros == 0) {
-      const double days = amount.fraction * static_cast<double>(unit->months * 30 + unit->days);
+  void add(Amount amount, const Unit& unit) {
+    months_ += Int128{amount.whole} * unit.months;
+    days_ += Int128{amount.whole} * unit.days;
+    micros_ += Int128{amount.whole} * unit.micros;
+    if (unit.months > 1) {
+      months_ += std::llrint(amount.fraction * static_cast<double>(unit.months));
+    } else if (unit.micros == 0) {
+      const double days = amount.fraction * static_cast<double>(unit.months * 30 + unit.days);
       days_ += static_cast<int64_t>(days);
       add_micros((days - std::trunc(days)) * kMicrosPerDay);
     } else {
-      add_micros(amount.fraction * static_cast<double>(unit->micros));
+      add_micros(amount.fraction * static_cast<double>(unit.micros));
     }
   }
 
@@ -161,8 +191,7 @@ class IntervalText {
   }
 
   std::string_view original_;
-  std::string text_;
-  Scanner in_;
+  const Unit* unit_ = &unit_named("s");  // Of the next number to be read.
   Int128 months_ = 0;
   Int128 days_ = 0;
   Int128 micros_ = 0;

@@ -4,30 +4,23 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include <vector>
 
 #include "format/parse.h"
 #include "format/scan.h"
+#include "format/time_tokens.h"
 
 namespace millrace::format {
 namespace {
 
 constexpr int64_t kYearMin = -4712;
 constexpr int64_t kYearMax = 99'999;
-constexpr size_t kTextBytesMax = 128;
+constexpr int64_t kEpochJulianDay = 2'440'588;
+constexpr absl::CivilDay kEpochDay(1970);
 
-constexpr std::string_view kMonths[] = {"january",   "february", "march",    "april",
-                                        "may",       "june",     "july",     "august",
-                                        "september", "october",  "november", "december"};
-constexpr std::string_view kWeekdays[] = {"sunday",   "monday", "tuesday", "wednesday",
-                                          "thursday", "friday", "saturday"};
-
-// Counted from 1; 0 if `word` is not at least the first three letters of one of the names.
-int position_of(std::string_view word, std::span<const std::string_view> names) {
-  const auto found =
-      std::ranges::find_if(names, [&](std::string_view name) { return name.starts_with(word); });
-  return word.size() < 3 || found == names.end() ? 0 : static_cast<int>(found - names.begin()) + 1;
-}
+// The first and last days that PostgreSQL has.
+constexpr absl::CivilDay kFirstDay = kEpochDay - kEpochJulianDay;
+constexpr absl::CivilDay kLastDate(5'874'897, 12, 31);
+constexpr absl::CivilDay kLastTimestampDay(294'276, 12, 31);
 
 int64_t local_to_utc(int64_t local_seconds, const absl::TimeZone& zone) {
   if (zone == absl::UTCTimeZone()) return local_seconds;
@@ -36,160 +29,310 @@ int64_t local_to_utc(int64_t local_seconds, const absl::TimeZone& zone) {
   return absl::ToUnixSeconds(info.kind == absl::TimeZone::TimeInfo::REPEATED ? info.post : info.pre);
 }
 
-// Any other spelling, piece by piece.
+// Any other spelling, token by token. Each token gives some parts, and no part may be given twice.
 class DateTimeText {
  public:
-  DateTimeText(std::string_view text, std::string_view type)
-      : original_(text), type_(type), text_(lower(trim(text).substr(0, kTextBytesMax))), in_(text_) {
-    if (trim(text).size() > kTextBytesMax) refuse();
-    if (text_ == "epoch") in_ = Scanner("1970-01-01 00:00z");
-    while (true) {
-      in_.take_while([](char c) { return is_space(c) || c == ','; });
-      if (in_.done()) break;
-      read_piece();
+  DateTimeText(std::string_view text, std::string_view type, DateOrder order)
+      : original_(text), type_(type), order_(order), tokens_(trim(text)) {
+    if (!tokens_.valid()) refuse();
+    for (const TimeToken& token : tokens_.all()) read(token);
+    if (label_ != Label::kNone || !has(kDate)) refuse();
+    if (order_ == DateOrder::kNone && (has_short_year_ || (begins_short_ && !has_month_name_))) {
+      throw Error(kInvalidDatetime,
+                  "the date in \"{}\" is ambiguous: write it as YYYY-MM-DD, or give a date order",
+                  excerpt(original_));
+    }
+    if (has(kMeridiem)) {
+      if (time_ >= 13 * kMicrosPerHour) out_of_range();
+      time_ = time_ % (12 * kMicrosPerHour) + (is_afternoon_ ? 12 * kMicrosPerHour : 0);
     }
   }
 
   int64_t days() const {
-    int64_t year = 0;
-    int64_t month = month_name_;
-    int64_t day = 0;
-    if (numbers_.size() != (month_name_ != 0 ? 2 : 3)) refuse();
-    if (numbers_.front().size() > 2) {
-      year = digits_value(numbers_.front());
-      if (month_name_ == 0) month = digits_value(numbers_[1]);
-      day = digits_value(numbers_.back());
-    } else if (month_name_ != 0 && numbers_.back().size() > 2) {
-      year = digits_value(numbers_.back());
-      day = digits_value(numbers_.front());
-    } else {
-      throw Error(kInvalidDatetime, "the date in \"{}\" is ambiguous: write it as YYYY-MM-DD",
-                  excerpt(original_));
+    const absl::CivilDay date = julian_day_ ? kFirstDay + *julian_day_ : calendar_day();
+    if (date < kFirstDay || date > (type_ == "date" ? kLastDate : kLastTimestampDay)) out_of_range();
+    if (date.year() < kYearMin || date.year() > kYearMax) {
+      throw Error(sqlstate::kUnsupported, "a year before 4713 BC or after {}, as in \"{}\", is not supported",
+                  kYearMax, excerpt(original_));
     }
-    if (year == 0) out_of_range();
-    if (before_christ_) year = 1 - year;
-    if (year < kYearMin || year > kYearMax || month > 12 || day > 31) out_of_range();
-    const absl::CivilDay date(year, month, day);
-    if (date.month() != month || date.day() != day) out_of_range();
-    return date - absl::CivilDay(1970);
+    return date - kEpochDay;
   }
 
-  int64_t local_micros() const { return days() * kMicrosPerDay + time_.value_or(0); }
+  int64_t local_micros() const { return days() * kMicrosPerDay + time_ + fraction_; }
 
   int64_t micros(const absl::TimeZone& default_zone) const {
-    const int64_t time = time_.value_or(0);
-    const int64_t local = days() * 86400 + time / kMicrosPerSecond;
+    const int64_t local = days() * 86400 + time_ / kMicrosPerSecond;
     const int64_t utc = offset_ ? local - *offset_ : local_to_utc(local, zone_.value_or(default_zone));
-    return utc * kMicrosPerSecond + time % kMicrosPerSecond;
+    return utc * kMicrosPerSecond + time_ % kMicrosPerSecond + fraction_;
   }
 
  private:
+  using Kind = TimeToken::Kind;
+
+  enum Part : uint8_t {
+    kYear = 1,
+    kMonth = 2,
+    kDay = 4,
+    kDate = kYear | kMonth | kDay,
+    kTime = 8,
+    kZone = 16,
+    kMeridiem = 32,
+    kEra = 64,
+    kWeekday = 128,
+  };
+
+  // What a "T" or "J" has said of the next token.
+  enum class Label : uint8_t { kNone, kTime, kJulianDay };
+
   [[noreturn]] void refuse() const { throw_syntax(type_, original_, kInvalidDatetime); }
   [[noreturn]] void out_of_range() const {
     throw Error(kDatetimeOverflow, "date/time field value out of range: \"{}\"", excerpt(original_));
   }
 
-  bool has_date() const { return numbers_.size() >= (month_name_ != 0 ? 2 : 3); }
-
-  void read_piece() {
-    const char next = in_.peek();
-    if (is_digit(next)) return read_number();
-    if (is_letter(next)) return read_word();
-    if (next == '+' || (next == '-' && (has_date() || time_))) return read_offset();
-    if (has_date() || !(in_.take('-') || in_.take('/') || in_.take('.'))) refuse();
+  bool has(int parts) const { return (given_ & parts) == parts; }
+  void give(int parts) {
+    if ((given_ & parts) != 0) refuse();
+    given_ |= parts;
   }
 
-  void read_number() {
-    const std::string_view digits = in_.take_digits();
-    if (digits.size() <= 2 && in_.take(':')) {
-      const std::string_view minute = in_.take_digits();
-      return set_time(digits, minute, in_.take(':') ? in_.take_digits() : "");
-    }
-    if (has_date()) {
-      if (digits.size() != 4 && digits.size() != 6) refuse();
-      return set_time(digits.substr(0, 2), digits.substr(2, 2), digits.substr(4));
-    }
-    if (digits.size() == 8 && numbers_.empty()) {
-      numbers_ = {digits.substr(0, 4), digits.substr(4, 2), digits.substr(6)};
-    } else {
-      numbers_.push_back(digits);
-    }
-    if (has_date()) in_.take(':');  // As web servers log it: 05/Jan/2027:13:00:00
+  int64_t value_of(std::string_view digits) const {
+    if (digits.empty() || !std::ranges::all_of(digits, is_digit)) refuse();
+    if (digits_value(digits) > INT32_MAX) out_of_range();
+    return digits_value(digits);
   }
 
-  void set_time(std::string_view hour, std::string_view minute, std::string_view second) {
-    if (time_ || minute.empty()) refuse();
-    if (digits_value(hour) > 24 || digits_value(minute) > 59 || digits_value(second) > 60) out_of_range();
-    time_ = (digits_value(hour) * 3600 + digits_value(minute) * 60 + digits_value(second)) * kMicrosPerSecond;
-    if (!second.empty() && in_.take('.'))
-      *time_ += std::llrint(fraction_value(in_.take_digits()) * kMicrosPerSecond);
-    if (*time_ > kMicrosPerDay) out_of_range();
+  // Takes a fraction off the end of a number.
+  std::optional<double> take_fraction(std::string_view& number) const {
+    const size_t point = number.find('.');
+    if (point == std::string_view::npos) return std::nullopt;
+    const std::string_view digits = number.substr(point + 1);
+    if (!std::ranges::all_of(digits, is_digit)) refuse();
+    number = number.substr(0, point);
+    return fraction_value(digits);
   }
 
-  void read_offset() {
-    if (offset_ || zone_) refuse();
-    const bool west = in_.take_minus();
-    const std::string_view digits = in_.take_digits();
-    if (digits.empty()) refuse();
-    int64_t hours = digits_value(digits);
-    int64_t minutes = 0;
-    if (in_.take(':')) {
-      minutes = digits_value(in_.take_digits());
-    } else if (digits.size() > 2) {
-      minutes = hours % 100;
-      hours /= 100;
-    }
-    const int64_t seconds = in_.take(':') ? digits_value(in_.take_digits()) : 0;
-    if (hours > 15 || minutes > 59 || seconds > 59) {
-      throw Error("22009", "time zone displacement out of range: \"{}\"", excerpt(original_));
-    }
-    offset_ = (hours * 3600 + minutes * 60 + seconds) * (west ? -1 : 1);
+  absl::CivilDay calendar_day() const {
+    if (year_ == 0 && (before_christ_ || !has_short_year_)) out_of_range();
+    const int64_t century = !has_short_year_ ? 0 : year_ < 70 ? 2000 : 1900;
+    const int64_t year = before_christ_ ? 1 - year_ : century + year_;
+    if (day_of_year_ != 0) return absl::CivilDay(year) + (day_of_year_ - 1);
+    const absl::CivilDay date(year, month_, day_);
+    if (date.month() != month_ || date.day() != day_) out_of_range();
+    return date;
   }
 
-  void read_word() {
-    const std::string_view word = in_.take_while(is_letter);
-    if (word == "t" && has_date() && !time_ && is_digit(in_.peek())) return;
-    if (word == "am" || word == "pm") return set_meridiem(word == "pm");
-    if (word == "now" || word == "today" || word == "yesterday" || word == "tomorrow" || word == "infinity") {
-      throw Error(sqlstate::kUnsupported, "the date/time value \"{}\" is not supported", word);
+  void read(const TimeToken& token) {
+    const Label label = std::exchange(label_, Label::kNone);
+    if (label == Label::kJulianDay) return read_julian_day(token.text);
+    if (label == Label::kTime && token.kind != Kind::kClock) return read_joined_time(token.text);
+    switch (token.kind) {
+      case Kind::kNumber:
+        return read_number(token.text);
+      case Kind::kClock:
+        return read_clock(token.text);
+      case Kind::kSigned:
+        return read_offset(token.text);
+      case Kind::kWord:
+        return read_word(token.text);
+      case Kind::kCompound:
+        if (!has(kMonth | kDay)) return read_date(token.text);
+        if (is_digit(token.text.front())) return read_joined_time(token.text);
+        return set_zone(find_zone(token.text));
     }
-    if (word == "bc" || word == "ad") {
+  }
+
+  // "2027-01-05", "5/jan/27" or "2027.005". The month's name is placed first, and the numbers around it.
+  void read_date(std::string_view text) {
+    const bool was_named_before = std::exchange(has_month_name_, false);
+    for (const bool names : {true, false}) {
+      for (Scanner in(text); !in.done();) {
+        in.take_while([](char c) { return !is_digit(c) && !is_letter(c); });
+        const bool is_name = is_letter(in.peek());
+        const std::string_view field = in.take_while(is_name ? is_letter : is_digit);
+        if (field.empty() || is_digit(in.peek()) || is_letter(in.peek())) refuse();
+        if (is_name != names) continue;
+        if (is_name && has(kMonth)) refuse();
+        is_name ? set_month_name(month_named(field)) : place_number(field);
+      }
+    }
+    if ((given_ & ~kZone) != kDate) refuse();
+    has_month_name_ |= was_named_before;
+  }
+
+  void read_number(std::string_view text) {
+    if (text.contains('.')) return (given_ & kDate) == 0 ? read_date(text) : read_joined_time(text);
+    if (text.size() < 6 || has(kDate)) return place_number(text);
+    // As in 20270105.
+    give(kDate);
+    set_year(text.substr(0, text.size() - 4));
+    month_ = value_of(text.substr(text.size() - 4, 2));
+    day_ = value_of(text.substr(text.size() - 2));
+  }
+
+  // A number that stands alone is whichever part comes next in the date order.
+  void place_number(std::string_view digits) {
+    const int64_t value = value_of(digits);
+    const int known = given_ & kDate;
+    if (known == kDate) return read_joined_time(digits);
+    if (known == kYear && digits.size() == 3 && value >= 1 && value <= 366) {
+      day_of_year_ = value;
+      return give(kMonth | kDay);
+    }
+    begins_short_ |= known == 0 && digits.size() < 3;
+    const Part part = next_part(digits.size() >= 3);
+    give(part);
+    if (part == kYear) return set_year(digits);
+    (part == kMonth ? month_ : day_) = value;
+    if (known == (kYear | kMonth) && has_month_name_ && has_short_year_ && digits.size() >= 3) {
+      day_ = year_;  // What seemed the year of 5-Jan-2027 was its day.
+      set_year(digits);
+    }
+  }
+
+  Part next_part(bool is_long) const {
+    const bool may_be_year = is_long || order_ == DateOrder::kYmd;
+    switch (given_ & kDate) {
+      case 0:
+        return may_be_year ? kYear : order_ == DateOrder::kDmy ? kDay : kMonth;
+      case kMonth:
+        return may_be_year && has_month_name_ ? kYear : kDay;
+      case kYear | kMonth:
+        return kDay;
+      case kMonth | kDay:
+        return kYear;
+      default:
+        return kMonth;
+    }
+  }
+
+  void set_year(std::string_view digits) {
+    year_ = value_of(digits);
+    has_short_year_ = digits.size() <= 2;
+  }
+
+  void set_month_name(int month) {
+    if (month == 0) refuse();
+    // What seemed the month of "5 Jan" was its day.
+    const bool follows_day =
+        (given_ & (kMonth | kDay)) == kMonth && !has_month_name_ && month_ >= 1 && month_ <= 31;
+    give(follows_day ? kDay : kMonth);
+    if (follows_day) day_ = month_;
+    month_ = month;
+    has_month_name_ = true;
+  }
+
+  // "2461411" or "2461411.5".
+  void read_julian_day(std::string_view text) {
+    const std::optional<double> fraction = take_fraction(text);
+    give(fraction ? kDate | kTime : kDate);
+    julian_day_ = value_of(text);
+    if (fraction) time_ = static_cast<int64_t>(*fraction * kMicrosPerDay);
+  }
+
+  // "1300", "130000.5" or "130000-08".
+  void read_joined_time(std::string_view text) {
+    if (const size_t minus = text.find('-'); minus != std::string_view::npos) {
+      read_offset(text.substr(minus));
+      text = text.substr(0, minus);
+    }
+    const std::optional<double> fraction = take_fraction(text);
+    if (text.size() != 4 && text.size() != 6) refuse();
+    set_time(text.substr(0, 2), text.substr(2, 2), text.size() == 6 ? text.substr(4) : "0", fraction);
+  }
+
+  // "13:00", "13:00:00.5", or minutes and seconds as in "30:00.5".
+  void read_clock(std::string_view text) {
+    const std::optional<double> fraction = take_fraction(text);
+    Scanner in(text);
+    const std::string_view first = in.take_digits();
+    in.take(':');
+    const std::string_view second = in.take_digits();
+    if (in.take(':')) return set_time(first, second, in.rest(), fraction);
+    fraction ? set_time("0", first, second, fraction) : set_time(first, second, "0", fraction);
+  }
+
+  void set_time(std::string_view hour, std::string_view minute, std::string_view second,
+                std::optional<double> fraction) {
+    time_ = (value_of(hour) * 3600 + value_of(minute) * 60 + value_of(second));
+    if (time_ > 86400 || value_of(minute) > 59 || value_of(second) > 60) out_of_range();
+    time_ *= kMicrosPerSecond;
+    fraction_ = std::llrint(fraction.value_or(0) * kMicrosPerSecond);
+    if (time_ + fraction_ > kMicrosPerDay) out_of_range();
+    give(kTime);
+  }
+
+  void read_offset(std::string_view text) {
+    if (text == "-infinity") unsupported_word(text);
+    offset_ = parse_utc_offset(text);
+    if (!offset_) refuse();
+    give(kZone);
+  }
+
+  void read_zone_word(std::string_view word) {
+    const Abbreviation* known = find_abbreviation(word);
+    if (known && known->offset) {
+      offset_ = known->offset;
+      return give(kZone);
+    }
+    const std::optional<absl::TimeZone> zone = try_find_zone(known ? known->zone : word);
+    if (!zone) refuse();
+    set_zone(*zone);
+  }
+
+  void set_zone(const absl::TimeZone& zone) {
+    give(kZone);
+    zone_ = zone;
+  }
+
+  [[noreturn]] static void unsupported_word(std::string_view word) {
+    throw Error(sqlstate::kUnsupported, "the date/time value \"{}\" is not supported", word);
+  }
+
+  void read_word(std::string_view word) {
+    if (word == "t") {
+      if (!has(kDate)) refuse();
+      label_ = Label::kTime;
+    } else if (const int month = month_named(word)) {
+      set_month_name(month);
+    } else if (word == "am" || word == "pm") {
+      give(kMeridiem);
+      is_afternoon_ = word == "pm";
+    } else if (word == "bc" || word == "ad") {
+      give(kEra);
       before_christ_ = word == "bc";
-    } else if (month_name_ == 0 && position_of(word, kMonths) != 0) {
-      month_name_ = position_of(word, kMonths);
-    } else if (position_of(word, kWeekdays) == 0) {
-      read_zone(word);
-    }
-  }
-
-  void set_meridiem(bool afternoon) {
-    if (!time_) refuse();
-    if (*time_ >= 13 * kMicrosPerHour) out_of_range();
-    time_ = *time_ % (12 * kMicrosPerHour) + (afternoon ? 12 * kMicrosPerHour : 0);
-  }
-
-  void read_zone(std::string_view word) {
-    if (offset_ || zone_ || (!has_date() && !time_)) refuse();
-    const std::string_view rest = in_.take_while([](char c) { return !is_space(c); });
-    if (rest.empty()) offset_ = abbreviation_offset(word);
-    if (offset_) return;
-    try {
-      zone_ = find_zone(std::string(word).append(rest));
-    } catch (const Error&) {
-      if (rest.empty()) refuse();
-      throw;
+    } else if (word == "j" || word == "jd" || word == "julian") {
+      label_ = Label::kJulianDay;
+    } else if (word == "epoch") {
+      if (tokens_.all().size() > 1) refuse();
+      give(kDate);
+      julian_day_ = kEpochJulianDay;
+      offset_ = 0;
+    } else if (is_weekday(word)) {
+      give(kWeekday);
+    } else if (is_among(word, " now today yesterday tomorrow infinity allballs dst ")) {
+      unsupported_word(word);
+    } else if (word != "at" && word != "on") {
+      read_zone_word(word);
     }
   }
 
   std::string_view original_;
   std::string_view type_;
-  std::string text_;
-  Scanner in_;
-  std::vector<std::string_view> numbers_;  // The date's, in the order written.
-  int month_name_ = 0;
+  DateOrder order_;
+  TimeTokens tokens_;
+
+  int given_ = 0;  // Parts.
+  Label label_ = Label::kNone;
+  int64_t year_ = 0, month_ = 0, day_ = 0, day_of_year_ = 0;
+  std::optional<int64_t> julian_day_;
+  bool begins_short_ = false;
+  bool has_short_year_ = false;
+  bool has_month_name_ = false;
   bool before_christ_ = false;
-  std::optional<int64_t> time_;  // Microseconds since midnight.
-  std::optional<int> offset_;    // Seconds east of Greenwich.
+  bool is_afternoon_ = false;
+  int64_t time_ = 0;           // Microseconds since midnight,
+  int64_t fraction_ = 0;       // and those that follow the seconds' point.
+  std::optional<int> offset_;  // Seconds east of Greenwich.
   std::optional<absl::TimeZone> zone_;
 };
 
@@ -277,13 +420,15 @@ int64_t parse_timestamp(std::string_view text, const Options& options) {
                   excerpt(text));
     }
   }
-  return DateTimeText(text, "timestamp with time zone").micros(options.zone);
+  return DateTimeText(text, "timestamp with time zone", options.date_order).micros(options.zone);
 }
 
-int64_t parse_local_timestamp(std::string_view text) {
-  return DateTimeText(text, "timestamp").local_micros();
+int64_t parse_local_timestamp(std::string_view text, DateOrder order) {
+  return DateTimeText(text, "timestamp", order).local_micros();
 }
 
-int32_t parse_date(std::string_view text) { return static_cast<int32_t>(DateTimeText(text, "date").days()); }
+int32_t parse_date(std::string_view text, DateOrder order) {
+  return static_cast<int32_t>(DateTimeText(text, "date", order).days());
+}
 
 }  // namespace millrace::format

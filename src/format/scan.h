@@ -17,6 +17,7 @@ inline constexpr int64_t kMicrosPerDay = 24 * kMicrosPerHour;
 
 inline constexpr std::string_view kInvalidDatetime = "22007";
 inline constexpr std::string_view kDatetimeOverflow = "22008";
+inline constexpr std::string_view kZoneOverflow = "22009";
 
 // Abseil has a string_view of its own.
 inline absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
@@ -36,15 +37,13 @@ std::string excerpt(std::string_view text);
 [[noreturn]] void throw_syntax(std::string_view type, std::string_view text,
                                std::string_view code = sqlstate::kInvalidText);
 
-// The offset from UTC, in seconds, of a lower-case abbreviation such as "cest".
-std::optional<int> abbreviation_offset(std::string_view name);
-
 // Takes pieces from the front of a text.
 class Scanner {
  public:
   explicit Scanner(std::string_view text) : rest_(text) {}
 
   bool done() const { return rest_.empty(); }
+  std::string_view rest() const { return rest_; }
   // Zero past the end.
   char peek(size_t ahead = 0) const { return ahead < rest_.size() ? rest_[ahead] : '\0'; }
 

@@ -33,7 +33,8 @@ Task<Binder> make_binder(SessionState& session) {
                     .virtual_tables = &engine.virtual_tables,
                     .user = session.user,
                     .settings = session.settings,
-                    .context = {session.settings.show("TimeZone"), now}}};
+                    .context = {session.settings.show("TimeZone"), now,
+                                date_order_in(session.settings.show("DateStyle"))}}};
 }
 
 Task<std::shared_ptr<Bound>> bind(Runtime& runtime, Binder binder, Statement statement) {

@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <set>
 #include <span>
 
 #include "format/parse.h"
@@ -65,9 +68,19 @@ std::optional<std::string> one_of(std::string_view text, std::initializer_list<s
   return std::ranges::count(allowed, lower(text)) > 0 ? std::optional(lower(text)) : std::nullopt;
 }
 
+// A bare number counts hours eastwards, unlike the same digits in a zone's name.
 std::optional<std::string> zone(std::string_view text) {
-  format::find_zone(text);
-  return lower(text) == "utc" ? "UTC" : std::string(text);
+  std::string name(text);
+  if (double hours = 0; absl::SimpleAtod(name, &hours) && std::abs(hours) < 168) {
+    name = format::fixed_zone_name(static_cast<int64_t>(hours * 3600));
+  } else if (const std::string quoted = lower(text);
+             quoted.starts_with("interval '") && quoted.ends_with('\'')) {
+    const Interval offset = format::parse_interval(text.substr(10, text.size() - 11));
+    if (offset.months != 0 || offset.days != 0) return std::nullopt;
+    name = format::fixed_zone_name(offset.micros / 1'000'000);
+  }
+  format::find_zone(name);
+  return lower(text) == "utc" ? "UTC" : name;
 }
 
 std::optional<std::string> encoding(std::string_view text) {
@@ -75,8 +88,24 @@ std::optional<std::string> encoding(std::string_view text) {
   return one_of(text, {"utf8", "utf-8", "'utf-8'", "unicode"}) ? std::optional("UTF8") : std::nullopt;
 }
 
+// The style can only be ISO, and the order may be left out.
 std::optional<std::string> date_style(std::string_view text) {
-  return lower(text).starts_with("iso") ? std::optional("ISO, MDY") : std::nullopt;
+  std::set<std::string_view> orders;
+  const std::string words = lower(text);
+  for (const absl::string_view part : absl::StrSplit(words, ',')) {
+    const std::string word(absl::StripAsciiWhitespace(part));
+    if (word == "dmy" || word.starts_with("euro")) {
+      orders.insert("DMY");
+    } else if (word == "mdy" || word == "us" || word.starts_with("noneuro")) {
+      orders.insert("MDY");
+    } else if (word == "ymd") {
+      orders.insert("YMD");
+    } else if (word != "iso") {
+      return std::nullopt;
+    }
+  }
+  if (orders.size() > 1) return std::nullopt;
+  return orders.empty() ? "ISO" : fmt::format("ISO, {}", *orders.begin());
 }
 
 std::optional<std::string> isolation(std::string_view text) {
@@ -143,6 +172,7 @@ void Settings::set(std::string_view name, std::string_view value, bool as_defaul
     throw Error(sqlstate::kInvalidParameter, "invalid or unsupported value for parameter \"{}\": \"{}\"",
                 definition.name, value.substr(0, kValueBytesMax));
   }
+  if (definition.check == date_style && checked == "ISO") checked = show(name);  // The order stays.
   (as_default ? defaults_ : values_)[std::string(definition.name)] = std::move(*checked);
 }
 
@@ -177,6 +207,15 @@ std::optional<Duration> Settings::statement_timeout() const {
 std::optional<size_t> Settings::size_in_bytes(std::string_view name) const {
   const int64_t kilobytes = *parse_amount(show(name), kKilobytes);
   return kilobytes > 0 ? std::optional<size_t>(kilobytes << 10) : std::nullopt;
+}
+
+std::string date_order_in(std::string_view date_style) {
+  return std::string(date_style.substr(date_style.find(' ') + 1));
+}
+
+format::Options format_options(std::string_view time_zone, std::string_view date_style) {
+  return {.zone = format::find_zone(time_zone),
+          .date_order = format::parse_date_order(date_order_in(date_style))};
 }
 
 }  // namespace millrace::query

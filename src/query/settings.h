@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "format/options.h"
 
 namespace millrace::query {
 
@@ -33,5 +34,9 @@ class Settings {
   std::map<std::string, std::string> values_;
   std::map<std::string, std::string> defaults_;
 };
+
+// These take the values that SHOW gives. The order is "MDY", "DMY" or "YMD".
+std::string date_order_in(std::string_view date_style);
+format::Options format_options(std::string_view time_zone, std::string_view date_style);
 
 }  // namespace millrace::query

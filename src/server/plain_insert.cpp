@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
+#include "query/settings.h"
 #include "server/pg/types.h"
 
 namespace millrace::server {
@@ -126,11 +127,12 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
   Batch rows;
   try {
     copy = co_await session.execute(query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0));
-    rows = co_await offload(runtime, Priority::kIntake,
-                            [text = std::string(tuples), columns = copy->columns(),
-                             options = format::Options{format::find_zone(session.show("TimeZone"))}] {
-                              return TupleReader(text, columns, options).read();
-                            });
+    rows = co_await offload(
+        runtime, Priority::kIntake,
+        [text = std::string(tuples), columns = copy->columns(),
+         options = query::format_options(session.show("TimeZone"), session.show("DateStyle"))] {
+          return TupleReader(text, columns, options).read();
+        });
   } catch (const Error&) {
     co_return nullptr;
   }

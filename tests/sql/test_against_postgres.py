@@ -174,3 +174,19 @@ def test_random_queries_agree(shared_cluster: Cluster, postgres: Connection, see
         pytest.fail("\n\n".join(sorted(compare.differences, key=len)[:5]), pytrace=False)
     # A large seed has few queries and more work_mem, so it may by chance have no shuffle.
     assert taken["spilled"] and taken["came in pieces"] and (large or taken["shuffled"])
+
+
+def test_every_way_to_write_follows_the_date_style(shared_cluster: Cluster, postgres: Connection) -> None:
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        compare.both("CREATE TABLE dated (d date, ts timestamptz, l timestamp)")
+        compare.both("SET DateStyle = 'ISO, DMY'")
+        row = ("02/03/2026", "4.5.26 13:00", "6-7-26")
+        for connection in (millrace, postgres):
+            with connection.cursor().copy("COPY dated FROM STDIN") as copy:
+                copy.write_row(row)
+            connection.execute("INSERT INTO dated VALUES (%s, %s, %s)", row)
+        for count in (1, 100):  # A long list of values has a reader of its own.
+            compare.both("INSERT INTO dated VALUES " + ", ".join([str(row)] * count))
+        assert len(compare.check("dates", "TABLE dated", "TABLE dated").rows) == 103
+        assert not compare.differences

@@ -1,6 +1,6 @@
 #include "expr/functions/calendar.h"
 
-#include "format/options.h"
+#include "format/zone.h"
 
 namespace millrace::expr {
 namespace {
@@ -8,6 +8,7 @@ namespace {
 // From 4714 BC, as in PostgreSQL, to the year 294235, which leaves room to add any zone's offset.
 constexpr int64_t kMicrosMin = -kEpochJulianDay * kMicrosPerDay;
 constexpr int64_t kMicrosMax = 9'223'000'000'000'000'000;
+constexpr Int128 kPostgresMicrosEnd = Int128{absl::CivilDay(294'277) - kEpochDay} * kMicrosPerDay;
 constexpr int64_t kJulianDayMax = 2'147'483'493;
 
 [[noreturn]] void overflow(std::string_view type) {
@@ -21,7 +22,9 @@ int64_t offset_at(const absl::TimeZone& rules, int64_t seconds) {
 }  // namespace
 
 int64_t checked_micros(Int128 micros) {
-  if (micros < kMicrosMin || micros > kMicrosMax) overflow("timestamp");
+  if (micros < kMicrosMin || micros >= kPostgresMicrosEnd) overflow("timestamp");
+  if (micros > kMicrosMax)
+    throw Error(sqlstate::kUnsupported, "a timestamp after the year 294235 is not supported");
   return static_cast<int64_t>(micros);
 }
 
@@ -76,6 +79,20 @@ Timestamp Zone::instant(LocalTimestamp time) const {
   const absl::Time second = found.kind == absl::TimeZone::TimeInfo::REPEATED ? found.post : found.pre;
   return timestamp(
       checked_micros(Int128{absl::ToUnixMicros(second)} + floor_modulo(micros(time), kMicrosPerSecond)));
+}
+
+SessionZone::SessionZone(std::string_view name)
+    : Zone(name), label_(format::fixed_zone_label(name, rules())) {}
+
+std::string SessionZone::abbreviation(Timestamp time) const {
+  return label_ ? *label_ : rules().At(absl::FromUnixMicros(micros(time))).zone_abbr;
+}
+
+void take_zone_argument(Overload& overload, size_t position) {
+  overload.refine = [position](Expr resolved, const Context&) {
+    resolved.args[position] = call("zone of", {resolved.args[position]});
+    return resolved;
+  };
 }
 
 }  // namespace millrace::expr

@@ -64,7 +64,17 @@ class Zone {
 // As a function's last parameter, the session's zone.
 struct SessionZone : Zone {
   static constexpr bool kFromSession = true;
-  using Zone::Zone;
+  explicit SessionZone(std::string_view name);
+
+  // As to_char prints it.
+  std::string abbreviation(Timestamp time) const;
+
+ private:
+  std::optional<std::string> label_;
 };
+
+// Has a function read the zone at this position as PostgreSQL's do, an abbreviation before a name. The call
+// is stored with the name that the argument stands for.
+void take_zone_argument(Overload& overload, size_t position);
 
 }  // namespace millrace::expr

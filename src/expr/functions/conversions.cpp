@@ -1,4 +1,5 @@
-// The kernels of casts. One to or from timestamptz has the session's zone as a second argument.
+// The kernels of casts. One to or from timestamptz has the session's zone as a second argument, and one
+// from text to a time has the zone and the session's date order.
 #include "expr/functions/calendar.h"
 #include "expr/functions/define.h"
 #include "expr/json.h"
@@ -10,7 +11,10 @@ namespace millrace::expr {
 namespace {
 
 format::Options options_of(const Expr& call) {
-  return call.args.size() > 1 ? format::Options{format::find_zone(*call.args[1].value)} : format::Options{};
+  format::Options options;
+  if (call.args.size() > 1) options.zone = format::find_zone(*call.args[1].value);
+  if (call.args.size() > 2) options.date_order = format::parse_date_order(*call.args[2].value);
+  return options;
 }
 
 // The values as strings of the given type.
@@ -221,6 +225,11 @@ Kernel prepare_cast(const Expr& call) {
 }  // namespace
 
 void add_conversions(Registry& registry) {
+  registry.add_generic("fail with", [](const Expr& call) -> Kernel {
+    return [code = *call.args[0].value, message = *call.args[1].value](Operands, size_t) -> Column {
+      throw Error(code, "{}", message);
+    };
+  });
   registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
     const Type from = call.args[0].type;
     return !widens(from, call.type) && call.type != kText && !(is_fixed(from) && is_float(call.type));

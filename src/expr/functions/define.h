@@ -240,6 +240,15 @@ inline void define_rewrite(Registry& registry, const std::string& name, std::vec
                 }});
 }
 
+// Defines a signature that PostgreSQL has, so that a call of it is refused by name.
+inline void define_refusal(Registry& registry, const std::string& name, std::vector<TypeId> parameters,
+                           const std::string& what) {
+  define_rewrite(registry, name, std::move(parameters),
+                 [what](const std::vector<Expr>&, const Context&) -> Expr {
+                   throw Error(sqlstate::kUnsupported, "{} is not supported", what);
+                 });
+}
+
 // Applies `operation`, which cannot fail, to two operands of slot T with vector instructions.
 template <class T, class Result, class Operation>
 Column vector_binary(Type type, Operands operands, size_t rows, Operation operation) {

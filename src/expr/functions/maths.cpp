@@ -8,9 +8,8 @@
 namespace millrace::expr {
 namespace {
 
-constexpr int kPlacesMax = 2000;
-
-int clamp_places(int32_t places) { return std::clamp(places, -kPlacesMax, kPlacesMax); }
+// Past these, as in PostgreSQL, no numeric has a digit.
+int clamp_places(int32_t places) { return std::clamp(places, -131'073, Decimal::kScaleMax); }
 
 double logarithm_argument(double value) {
   if (value == 0) throw Error(errors::kBadLogarithm, "cannot take logarithm of zero");
@@ -161,6 +160,8 @@ int32_t width_bucket(const T& value, const T& from, const T& to, int32_t count, 
 }
 
 void add_width_buckets(Registry& registry) {
+  define_refusal(registry, "width_bucket", {TypeId::kDouble, TypeId::kText},
+                 "width_bucket with an array of bounds");
   define(registry, "width_bucket", [](double value, double from, double to, int32_t count) {
     if (value != value || !std::isfinite(to - from)) {
       throw Error(errors::kBadWidthBucket, "operand cannot be NaN, and bounds must be finite");
@@ -187,6 +188,15 @@ void add_divisors(Registry& registry) {
   define(registry, "lcm", [](T a, T b) { return checked_narrow<T>(lcm(BigInt(a), BigInt(b))); });
 }
 
+// `on_digits` is gcd or lcm.
+template <class OnDigits>
+void define_numeric_divisor(Registry& registry, const std::string& name, OnDigits on_digits) {
+  define(registry, name, [on_digits](const Decimal& a, const Decimal& b) {
+    const int scale = std::max(a.scale, b.scale);
+    return Decimal{on_digits(a.rounded(scale).digits, b.rounded(scale).digits), scale};
+  });
+}
+
 }  // namespace
 
 void add_maths(Registry& registry) {
@@ -195,6 +205,8 @@ void add_maths(Registry& registry) {
   add_width_buckets(registry);
   add_divisors<int32_t>(registry);
   add_divisors<int64_t>(registry);
+  define_numeric_divisor(registry, "gcd", [](const BigInt& a, const BigInt& b) { return gcd(a, b); });
+  define_numeric_divisor(registry, "lcm", [](const BigInt& a, const BigInt& b) { return lcm(a, b); });
   registry.add_alias("ceiling", "ceil");
   registry.add_alias("pow", "power");
   registry.add_alias("^", "power");

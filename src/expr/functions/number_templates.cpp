@@ -34,19 +34,21 @@ class NumberTemplate {
 
   int places() const { return static_cast<int>(fraction_.size()); }
 
-  // `rounded` has places() places.
-  std::string print(const Decimal& rounded) const {
+  // `rounded` has at most places() places.
+  std::string print(const Decimal& rounded, bool negative) const {
     const std::string text = Decimal{abs(rounded.digits), rounded.scale}.to_string();
     std::string digits = text.substr(0, text.find('.'));
-    std::string fraction = places() == 0 ? "" : text.substr(digits.size() + 1);
+    std::string fraction = rounded.scale == 0 ? "" : text.substr(digits.size() + 1);
     const size_t room = whole_.size() - std::ranges::count(whole_, ',');
+    const bool has_point = rounded.scale > 0 || (places() > 0 && digits.size() > room);
     if (digits.size() > room) {
       digits.assign(room, '#');
       fraction.assign(fraction.size(), '#');
     } else if (unpadded_) {
-      fraction.resize(std::max(fraction.find_last_not_of('0') + 1, fraction_.rfind('0') + 1));
+      const size_t wanted = std::min(fraction_.rfind('0') + 1, fraction.size());
+      fraction.resize(std::max(fraction.find_last_not_of('0') + 1, wanted));
     }
-    if (digits == "0" && places() > 0 && !fraction.empty()) digits.clear();
+    if (digits == "0" && !fraction.empty()) digits.clear();
 
     std::string out;
     const size_t first_zero = whole_.find('0');
@@ -55,9 +57,9 @@ class NumberTemplate {
       out.insert(out.begin(), whole_[at] == ',' ? ',' : digits.empty() ? '0' : digits.back());
       if (whole_[at] != ',' && !digits.empty()) digits.pop_back();
     }
-    if (rounded.sign() < 0) out.insert(0, "-");
+    if (negative) out.insert(0, "-");
     if (!unpadded_) out.insert(0, whole_.size() + 1 - out.size(), ' ');
-    return places() > 0 ? out + "." + fraction : out;
+    return has_point ? out + "." + fraction : out;
   }
 
  private:
@@ -66,24 +68,31 @@ class NumberTemplate {
   std::string fraction_;
 };
 
+// Places are dropped beyond the digits that the type can be trusted with.
+template <class Float>
+std::string print_float(Float value, const NumberTemplate& pattern) {
+  if (!std::isfinite(value))
+    throw Error(sqlstate::kUnsupported, "to_char of NaN or infinity is not supported");
+  const auto whole_digits = static_cast<int>(fmt::formatted_size("{:.0f}", double{std::abs(value)}));
+  const int places = std::clamp(std::numeric_limits<Float>::digits10 - whole_digits, 0, pattern.places());
+  return pattern.print(Decimal::parse(fmt::format("{:.{}f}", double{std::abs(value)}, places)),
+                       std::signbit(value));
+}
+
 }  // namespace
 
 void add_number_templates(Registry& registry) {
   const auto print_number = [](const Decimal& value, const NumberTemplate& pattern) {
-    return pattern.print(value.rounded(pattern.places()));
+    const Decimal rounded = value.rounded(pattern.places());
+    return pattern.print(rounded, rounded.sign() < 0);
   };
   define(registry, "to_char", print_number);
   define(registry, "to_char",
          [=](int32_t value, const NumberTemplate& pattern) { return print_number({value}, pattern); });
   define(registry, "to_char",
          [=](int64_t value, const NumberTemplate& pattern) { return print_number({value}, pattern); });
-  define(registry, "to_char", [](double value, const NumberTemplate& pattern) {
-    // PostgreSQL drops places beyond a double's 15 digits, and spells the rest otherwise.
-    if (!(std::abs(value) < std::pow(10.0, 15 - pattern.places()))) {
-      throw Error(sqlstate::kUnsupported, "to_char of a double precision beyond 15 digits is not supported");
-    }
-    return pattern.print(Decimal::parse(fmt::format("{:.{}f}", value, pattern.places())));
-  });
+  define(registry, "to_char", print_float<float>);
+  define(registry, "to_char", print_float<double>);
 }
 
 }  // namespace millrace::expr

@@ -227,9 +227,24 @@ void add_regex_functions(Registry& registry) {
       if (args.back().is_null()) args[0] = null(kText);
       args.pop_back();
       if (flags.ignore_case) args[1] = ignoring_case(std::move(args[1]));
+      if (flags.global && args.size() == 2)
+        throw Error(sqlstate::kInvalidParameter, "{}() does not support the \"global\" option", name);
       return call(std::string(name) + (flags.global ? " all" : ""), std::move(args));
     });
   }
+}
+
+void refuse_longer_forms(Registry& registry) {
+  using enum TypeId;
+  const auto with_start = [&](const std::string& name, std::vector<TypeId> parameters) {
+    define_refusal(registry, name, std::move(parameters), name + " with a start position");
+  };
+  with_start("regexp_count", {kText, kText, kInteger});
+  with_start("regexp_count", {kText, kText, kInteger, kText});
+  with_start("regexp_replace", {kText, kText, kText, kInteger});
+  with_start("regexp_replace", {kText, kText, kText, kInteger, kInteger});
+  with_start("regexp_replace", {kText, kText, kText, kInteger, kInteger, kText});
+  define_refusal(registry, "substring", {kText, kText, kText}, "substring ... SIMILAR");
 }
 
 }  // namespace
@@ -244,6 +259,7 @@ void add_patterns(Registry& registry) {
   }).can_fail = by_variable;
   define(registry, "like_escape", like_escape);
   add_regex_functions(registry);
+  refuse_longer_forms(registry);
   for (const std::string name : {"~~", "~~*", "~", "~*"}) {
     define_rewrite(registry, "!" + name, {TypeId::kText, TypeId::kText},
                    [name](std::vector<Expr> args, const Context&) {

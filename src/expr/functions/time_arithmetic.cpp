@@ -2,6 +2,7 @@
 #include "expr/functions/calendar.h"
 #include "expr/functions/time_steps.h"
 #include "expr/resolve.h"
+#include "format/scan.h"
 
 namespace millrace::expr {
 namespace {
@@ -127,14 +128,11 @@ Timestamp from_epoch_seconds(double seconds) {
                                   kEpochSeconds * kMicrosPerSecond));
 }
 
-int64_t fixed_length(Interval value, std::string_view what) {
-  if (value.months != 0) throw Error(sqlstate::kUnsupported, "{} cannot contain months or years", what);
-  return checked_interval(0, 0, interval_span(value)).micros;
-}
-
 template <class Time>
 Time date_bin(Interval stride, Time time, Time origin) {
-  const int64_t step = fixed_length(stride, "the stride of date_bin");
+  if (stride.months != 0)
+    throw Error(sqlstate::kUnsupported, "the stride of date_bin cannot contain months or years");
+  const int64_t step = checked_interval(0, 0, interval_span(stride)).micros;
   if (step <= 0) throw Error(errors::kDatetimeOverflow, "stride must be greater than zero");
   const int64_t since = checked_interval(0, 0, Int128{micros(time)} - micros(origin)).micros;
   return Time(Duration(checked_micros(Int128{micros(time)} - floor_modulo(since, step))));
@@ -185,14 +183,42 @@ void add_operators(Registry& registry) {
   });
 }
 
+std::string zone_of(std::string_view text) {
+  const format::Abbreviation* known = format::find_abbreviation(text);
+  return known != nullptr ? known->zone : std::string(text);
+}
+
+// In make_timestamptz alone, a bare offset counts eastwards.
+std::string zone_or_offset_of(std::string_view text) {
+  if (!text.empty() && format::is_digit(text.front()))
+    throw Error(sqlstate::kInvalidParameter, "the numeric time zone \"{}\" needs a sign",
+                format::excerpt(text));
+  try {
+    return format::parse_utc_offset(text).transform(format::fixed_zone_name).value_or(zone_of(text));
+  } catch (const Error&) {
+    throw Error(sqlstate::kInvalidParameter, "numeric time zone \"{}\" out of range", format::excerpt(text));
+  }
+}
+
+int64_t offset_micros(Interval offset) {
+  if (offset.months != 0 || offset.days != 0)
+    throw Error(sqlstate::kInvalidParameter, "a time zone cannot contain months or days");
+  return offset.micros / kMicrosPerSecond * kMicrosPerSecond;
+}
+
 void add_zone_conversions(Registry& registry) {
-  define(registry, "timezone", [](const Zone& zone, Timestamp time) { return zone.local(time); });
-  define(registry, "timezone", [](const Zone& zone, LocalTimestamp time) { return zone.instant(time); });
+  define(registry, "zone of", zone_of);
+  define(registry, "zone or offset of", zone_or_offset_of);
+  take_zone_argument(
+      define(registry, "timezone", [](const Zone& zone, Timestamp time) { return zone.local(time); }), 0);
+  take_zone_argument(
+      define(registry, "timezone", [](const Zone& zone, LocalTimestamp time) { return zone.instant(time); }),
+      0);
   define(registry, "timezone", [](Interval offset, Timestamp time) {
-    return checked_local(Int128{micros(time)} + fixed_length(offset, "a time zone"));
+    return checked_local(Int128{micros(time)} + offset_micros(offset));
   });
   define(registry, "timezone", [](Interval offset, LocalTimestamp time) {
-    return timestamp(checked_micros(Int128{micros(time)} - fixed_length(offset, "a time zone")));
+    return timestamp(checked_micros(Int128{micros(time)} - offset_micros(offset)));
   });
 }
 
@@ -207,7 +233,10 @@ void add_constructors(Registry& registry) {
                return zone.instant(make_timestamp(year, month, day, hour, minute, second));
              })
           .parameters;
-  registry.add("make_timestamptz", {fields, TypeId::kTimestamp});
+  define_rewrite(registry, "make_timestamptz", fields, [](std::vector<Expr> args, const Context&) {
+    args.back() = call("zone or offset of", {args.back()});
+    return make_call("make_timestamptz", kTimestamp, std::move(args));
+  });
   for (const TypeId id : {TypeId::kTimestamp, TypeId::kLocalTimestamp}) {
     define_rewrite(registry, "date", {id}, [](std::vector<Expr> args, const Context& context) {
       return cast(std::move(args[0]), kDate, context);
@@ -226,6 +255,11 @@ void add_time_arithmetic(Registry& registry) {
   define(registry, "age", age);
   define(registry, "age",
          [](Timestamp a, Timestamp b, const SessionZone& zone) { return age(zone.local(a), zone.local(b)); });
+  for (const TypeId id : {TypeId::kTimestamp, TypeId::kLocalTimestamp}) {
+    define_rewrite(registry, "age", {id}, [id](std::vector<Expr> args, const Context& context) {
+      return call("age", moved(cast(call("current_date", {}, context), Type{id}, context), args[0]), context);
+    });
+  }
   define(registry, "justify_hours", justify_hours);
   define(registry, "justify_days", justify_days);
   define(registry, "justify_interval", justify_interval);

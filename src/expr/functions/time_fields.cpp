@@ -241,6 +241,19 @@ int64_t interval_field(Field field, Interval value) {
   }
 }
 
+// These two round at the same steps as PostgreSQL's date_part, so that last digits agree.
+double as_double(Field field, int64_t scaled) {
+  const auto one = static_cast<double>(kPowersOfTen[field.scale()]);
+  const int64_t fraction = field.part == kEpoch ? 0 : scaled % kMicrosPerSecond;
+  return static_cast<double>(scaled - fraction) / one + static_cast<double>(fraction) / one;
+}
+
+double seconds_in(Interval value) {
+  const int years = value.months / 12;
+  return static_cast<double>(value.micros) / 1e6 + 365.25 * 86400 * years +
+         30.0 * 86400 * (value.months % 12) + 86400.0 * value.days;
+}
+
 Expr refine_extract(Expr call, const Context&) {
   if (!call.args[0].is_constant())
     throw Error(sqlstate::kUnsupported, "the field to extract must be a constant");
@@ -258,19 +271,27 @@ void add_time_fields(Registry& registry) {
   define(registry, "date_trunc", [](Field field, Timestamp time, const SessionZone& zone) {
     return truncate_zoned(field, time, zone);
   }).prepare = prepare_truncate_zoned;
-  define(registry, "date_trunc", truncate_zoned).prepare = prepare_truncate_zoned;
+  Overload& in_named_zone = define(registry, "date_trunc", truncate_zoned);
+  in_named_zone.prepare = prepare_truncate_zoned;
+  take_zone_argument(in_named_zone, 2);
 
   define(registry, "extract", date_field).refine = refine_extract;
   define(registry, "extract", local_field).refine = refine_extract;
   define(registry, "extract", zoned_field).refine = refine_extract;
   define(registry, "extract", interval_field).refine = refine_extract;
-  for (const Type type : {kDate, kLocalTimestamp, kTimestamp, kInterval}) {
-    define_rewrite(registry, "date_part", {TypeId::kText, type.id},
-                   [](std::vector<Expr> args, const Context& context) {
-                     if (args[1].type == kDate) args[1] = cast(std::move(args[1]), kLocalTimestamp);
-                     return cast(call("extract", std::move(args), context), kDouble);
-                   });
-  }
+
+  define(registry, "date_part",
+         [](Field field, LocalTimestamp time) { return as_double(field, local_field(field, time)); });
+  define(registry, "date_part", [](Field field, Timestamp time, const SessionZone& zone) {
+    return as_double(field, zoned_field(field, time, zone));
+  });
+  define(registry, "date_part", [](Field field, Interval value) {
+    return field.part == kEpoch ? seconds_in(value) : as_double(field, interval_field(field, value));
+  });
+  define_rewrite(registry, "date_part", {TypeId::kText, TypeId::kDate},
+                 [](std::vector<Expr> args, const Context&) {
+                   return call("date_part", moved(args[0], cast(std::move(args[1]), kLocalTimestamp)));
+                 });
 }
 
 }  // namespace millrace::expr

@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "expr/functions/calendar.h"
+#include "expr/functions/utf8.h"
+#include "format/scan.h"
 
 namespace millrace::expr {
 namespace {
@@ -40,6 +42,7 @@ struct TimeTemplate {
     Text keyword;  // Empty for text that stands for itself.
     std::string written;
     bool unpadded = false;
+    bool quoted = false;
     std::string ordinal;  // "TH" or "th", if the number gets a suffix.
   };
 
@@ -57,6 +60,7 @@ struct TimeTemplate {
         text.remove_prefix(keyword->size());
         if (const Text suffix = text.substr(0, 2); consume(text, "TH")) item.ordinal = suffix;
       } else if (!text.empty()) {
+        item.quoted = text[0] == '"';
         item.written = take_literal(text);
       }
       items.push_back(std::move(item));
@@ -71,7 +75,9 @@ struct TimeTemplate {
         literal += text[text[at] == '\\' && at + 1 < text.size() ? ++at : at];
       ++at;
     } else {
-      literal = text[text.starts_with("\\\"") ? at++ : 0];
+      if (text.starts_with("\\\"")) text.remove_prefix(1);
+      at = utf8::offset(text, 1);
+      literal = text.substr(0, at);
     }
     text.remove_prefix(std::min(at, text.size()));
     return literal;
@@ -85,7 +91,7 @@ struct Moment {
   Date date;
   int64_t time_micros;
   int64_t offset_seconds = 0;
-  const char* zone = "";
+  std::string zone;
 };
 
 struct Number {
@@ -162,135 +168,220 @@ Text ordinal_suffix(int64_t value) {
   return last == 1 ? "st" : last == 2 ? "nd" : last == 3 ? "rd" : "th";
 }
 
-std::optional<std::string> print_time(const Moment& moment, const TimeTemplate& pattern) {
+// `number_of(keyword)` gives the fields that are numbers, and `text_of(item)` the others.
+std::optional<std::string> print(const TimeTemplate& pattern, const auto& number_of, const auto& text_of) {
   if (pattern.items.empty()) return std::nullopt;
   std::string out;
   for (const TimeTemplate::Item& item : pattern.items) {
     if (item.keyword.empty()) {
       out += item.written;
-    } else if (const auto number = numeric_field(item.keyword, moment)) {
+    } else if (const auto number = number_of(item.keyword)) {
       // A fraction's width is negative, and always kept.
       out += fmt::format("{:0{}}", number->value,
                          item.unpadded ? std::max(-number->width, 1) : std::abs(number->width));
       if (!item.ordinal.empty())
         out += item.ordinal == "TH" ? upper(ordinal_suffix(number->value)) : ordinal_suffix(number->value);
     } else {
-      out += text_field(item, moment);
+      out += text_of(item);
     }
   }
   return out;
 }
 
+std::optional<std::string> print_time(const Moment& moment, const TimeTemplate& pattern) {
+  return print(
+      pattern, [&](Text keyword) { return numeric_field(keyword, moment); },
+      [&](const TimeTemplate::Item& item) { return text_field(item, moment); });
+}
+
+std::optional<std::string> print_interval(Interval value, const TimeTemplate& pattern) {
+  if (value.months < 0 || value.days < 0 || value.micros < 0)
+    throw Error(sqlstate::kUnsupported, "to_char of a negative interval is not supported");
+  const auto number_of = [&](Text keyword) -> std::optional<Number> {
+    if (keyword == "YYYY") return Number{value.months / 12, 4};
+    if (keyword == "MM") return Number{value.months % 12, 2};
+    if (keyword == "DD") return Number{value.days, 2};
+    const bool of_clock = keyword == "MI" || keyword == "MS" || keyword == "US" ||
+                          keyword.starts_with("HH") || keyword.starts_with("SS") || keyword.starts_with("FF");
+    return of_clock ? numeric_field(keyword, {{}, value.micros}) : std::nullopt;
+  };
+  return print(pattern, number_of, [](const TimeTemplate::Item& item) -> Text { refuse(item.written); });
+}
+
+bool is_separator(char c) { return absl::ascii_isspace(c) || absl::ascii_ispunct(c); }
+
 // Reads a time by a template. Spaces and separators in either need not match.
 class TimeReader {
  public:
-  TimeReader(Text text, const TimeTemplate& pattern) : rest_(text) {
-    for (size_t i = 0; i < pattern.items.size() && !rest_.empty(); ++i) {
-      const TimeTemplate::Item& item = pattern.items[i];
-      next_is_field_ = i + 1 < pattern.items.size() && !pattern.items[i + 1].keyword.empty();
-      item.keyword.empty() ? skip(item.written) : read(item.keyword);
+  TimeReader(Text text, const TimeTemplate& pattern) : text_(text), rest_(text) {
+    for (std::span items = pattern.items; !items.empty() && !rest_.empty(); items = items.subspan(1)) {
+      const TimeTemplate::Item& item = items.front();
+      if (!item.keyword.empty() || items.size() == pattern.items.size()) skip_spaces();
+      if (item.keyword.empty()) {
+        skip(item);
+        continue;
+      }
+      is_fixed_width_ =
+          !item.unpadded && item.ordinal.empty() && items.size() > 1 && starts_with_digit(items[1]);
+      read(item.keyword);
+      if (!item.ordinal.empty() && !is_name(item.keyword)) skip_characters(2);
+      surplus_ = 0;
+      skip_spaces();
     }
+    check_ranges();
   }
 
-  LocalTimestamp local() const {
-    if (is_pm_ && (hour_ < 1 || hour_ > 12))
-      throw Error(errors::kBadDatetimeFormat, "hour \"{}\" is invalid for the 12-hour clock", hour_);
-    const int64_t hour = is_pm_ ? hour_ % 12 + (*is_pm_ ? 12 : 0) : hour_;
-    const int64_t month = std::max<int64_t>(month_, 1);
-    const absl::CivilDay day(year_, month, std::max<int64_t>(day_, 1));
-    if (day.month() != month || day.year() != year_ || hour > 23 || minute_ > 59 || second_ > 59 ||
-        fraction_ >= kMicrosPerSecond) {
-      throw Error(errors::kDatetimeOverflow, "date/time field value out of range");
-    }
-    return midnight(date_of(day)) +
-           Duration(((hour * 60 + minute_) * 60 + second_) * kMicrosPerSecond + fraction_);
-  }
+  Date date() const { return date_of(day()); }
 
   Timestamp instant(const Zone& zone) const {
-    return offset_sign_ == 0 ? zone.instant(local())
-                             : timestamp(micros(local()) - offset_sign_ * offset_minutes_ * kMicrosPerMinute);
+    const int64_t hour = is_twelve_hour_ ? hour_ % 12 + afternoon_ * 12 : hour_;
+    const LocalTimestamp local =
+        midnight(date()) + Duration(((hour * 60 + minute_) * 60 + second_) * kMicrosPerSecond + fraction());
+    if (offset_sign_ == 0) return zone.instant(local);
+    return timestamp(micros(local) -
+                     offset_sign_ * (offset_hours_ * 60 + offset_minutes_) * kMicrosPerMinute);
   }
 
  private:
+  static bool is_name(Text keyword) {
+    return keyword.starts_with("MON") || keyword == "DAY" || keyword == "DY" || keyword == "AM" ||
+           keyword == "PM";
+  }
+
+  static bool starts_with_digit(const TimeTemplate::Item& item) {
+    if (item.keyword.empty()) return absl::ascii_isdigit(item.written[0]);
+    return !is_name(item.keyword) && item.keyword != "TZH";
+  }
+
   [[noreturn]] void invalid(Text keyword) const {
-    throw Error(errors::kBadDatetimeFormat, "invalid value \"{}\" for \"{}\"", rest_.substr(0, 8), keyword);
+    throw Error(errors::kBadDatetimeFormat, "invalid value \"{}\" for \"{}\"",
+                rest_.substr(0, utf8::offset(rest_, 8)), keyword);
+  }
+  [[noreturn]] static void out_of_range() {
+    throw Error(errors::kDatetimeOverflow, "date/time field value out of range");
   }
 
-  void skip(Text literal) {
-    for (const char c : literal) {
-      if (rest_.empty() || (!absl::ascii_isalnum(c) && absl::ascii_isalnum(rest_[0]))) continue;
-      skipped_minus_ = rest_[0] == '-' && c != '-';
-      rest_.remove_prefix(1);
+  // A field that was not given, or is zero, counts as the first.
+  absl::CivilDay day() const {
+    return absl::CivilDay(year_ < 0 ? year_ + 1 : year_, month_ == 0 ? 1 : month_, day_ == 0 ? 1 : day_);
+  }
+  int64_t fraction() const { return millis_ * 1000 + micros_; }
+
+  void check_ranges() const {
+    if (is_twelve_hour_ && (hour_ < 1 || hour_ > 12))
+      throw Error(errors::kBadDatetimeFormat, "hour \"{}\" is invalid for the 12-hour clock", hour_);
+    if (std::min({hour_, minute_, second_, fraction()}) < 0 || hour_ > 23 || minute_ > 59 || second_ > 59 ||
+        fraction() >= kMicrosPerSecond || (month_ != 0 && day().month() != month_) ||
+        (day_ != 0 && day().day() != day_)) {
+      out_of_range();
     }
+    if (std::min(offset_hours_, offset_minutes_) < 0 || offset_hours_ > 15 || offset_minutes_ > 59)
+      throw Error(format::kZoneOverflow, "time zone displacement out of range");
   }
 
-  int64_t number(Text keyword, size_t width) {
-    const size_t limit = next_is_field_ ? width : 9;
-    int64_t value = 0;
-    for (digits_ = 0; digits_ < limit && digits_ < rest_.size() && absl::ascii_isdigit(rest_[digits_]);
-         ++digits_) {
-      value = value * 10 + (rest_[digits_] - '0');
+  void skip_spaces() {
+    for (; !rest_.empty() && absl::ascii_isspace(rest_[0]); ++surplus_) rest_.remove_prefix(1);
+  }
+
+  void skip_characters(size_t count) { rest_.remove_prefix(utf8::offset(rest_, count)); }
+
+  // A separator passes over one separator, if there is one, and any other character over any one.
+  void skip(const TimeTemplate::Item& literal) {
+    if (!literal.quoted && is_separator(literal.written[0])) {
+      !rest_.empty() && is_separator(rest_[0]) ? skip_characters(1) : void(--surplus_);
+      return;
     }
-    if (digits_ == 0) invalid(keyword);
-    rest_.remove_prefix(digits_);
-    return value;
+    for (size_t left = utf8::length(literal.written); left > 0; --left)
+      surplus_ > 0 ? void(--surplus_) : skip_characters(1);
   }
 
-  // The place of the name that comes next, from 1.
-  int64_t name(Text keyword, std::span<const Text> names, size_t length) {
+  static void set(int64_t& field, int64_t value, Text keyword) {
+    if (field != 0 && field != value)
+      throw Error(errors::kBadDatetimeFormat, "conflicting values for \"{}\" in the template", keyword);
+    field = value;
+  }
+
+  // Returns how many characters the number had.
+  size_t read_number(int64_t& field, Text keyword, size_t width) {
+    const size_t before = rest_.size();
+    format::Scanner in(is_fixed_width_ ? rest_.substr(0, width) : rest_);
+    const bool negative = in.take_minus();
+    const Text digits = in.take_digits();
+    if (digits.empty() || (is_fixed_width_ && (before < width || !in.done()))) invalid(keyword);
+    if (format::digits_value(digits) > INT32_MAX) out_of_range();
+    set(field, format::digits_value(digits) * (negative ? -1 : 1), keyword);
+    rest_.remove_prefix(digits.end() - rest_.begin());
+    return before - rest_.size();
+  }
+
+  void read_fraction(int64_t& field, Text keyword, size_t width) {
+    const size_t digits = read_number(field, keyword, width);
+    if (digits < width) field *= static_cast<int64_t>(kPowersOfTen[width - digits]);
+  }
+
+  // The place of the name that comes next, from 0.
+  int64_t read_name(Text keyword, std::span<const Text> names, size_t length) {
     for (size_t i = 0; i < names.size(); ++i) {
       const std::string wanted = lower(names[i].substr(0, length));
       if (lower(rest_.substr(0, wanted.size())) != wanted) continue;
       rest_.remove_prefix(wanted.size());
-      return static_cast<int64_t>(i) + 1;
+      return static_cast<int64_t>(i);
     }
     invalid(keyword);
   }
 
+  // The nearest to 2020.
+  void complete_year() {
+    year_ += year_ < 70 ? 2000 : year_ < 100 ? 1900 : year_ < 520 ? 2000 : year_ < 1000 ? 1000 : 0;
+  }
+
+  void read_offset_hours(Text keyword) {
+    // A minus that was passed over is the sign, unless the template needs it as a separator.
+    const bool passed_minus = surplus_ > 0 && text_[text_.size() - rest_.size() - 1] == '-';
+    offset_sign_ = consume(rest_, "-") || (!consume(rest_, "+") && passed_minus) ? -1 : 1;
+    skip_spaces();
+    read_number(offset_hours_, keyword, 2);
+  }
+
   void read(Text keyword) {
-    while (rest_.starts_with(' ')) rest_.remove_prefix(1);
     if (keyword == "YYYY") {
-      year_ = number(keyword, 4);
+      read_number(year_, keyword, 4);
     } else if (keyword == "YY") {
-      year_ = number(keyword, 2);
-      year_ += digits_ >= 4 || year_ >= 1000 ? 0
-               : year_ < 70                  ? 2000
-               : year_ < 100                 ? 1900
-               : year_ < 520                 ? 2000
-                                             : 1000;
-    } else if (keyword == "MM" || keyword.starts_with("MON")) {
-      month_ = keyword == "MM" ? number(keyword, 2) : name(keyword, kMonths, keyword == "MON" ? 3 : 9);
+      if (read_number(year_, keyword, 2) < 4) complete_year();
+    } else if (keyword.starts_with("MON")) {
+      set(month_, read_name(keyword, kMonths, keyword == "MON" ? 3 : 9) + 1, keyword);
     } else if (keyword == "DAY" || keyword == "DY") {
-      name(keyword, kWeekdays, keyword == "DY" ? 3 : 9);
-    } else if (keyword == "DD" || keyword == "MI" || keyword == "SS" || keyword.starts_with("HH")) {
-      (keyword == "DD"   ? day_
-       : keyword == "MI" ? minute_
-       : keyword == "SS" ? second_
-                         : hour_) = number(keyword, 2);
-      if (keyword == "HH" || keyword == "HH12") is_pm_ = is_pm_.value_or(false);
+      set(weekday_, read_name(keyword, kWeekdays, keyword == "DY" ? 3 : 9) + 1, keyword);
+    } else if (keyword == "MM" || keyword == "DD") {
+      read_number(keyword == "MM" ? month_ : day_, keyword, 2);
+    } else if (keyword == "MI" || keyword == "SS") {
+      read_number(keyword == "MI" ? minute_ : second_, keyword, 2);
+    } else if (keyword.starts_with("HH")) {
+      read_number(hour_, keyword, 2);
+      is_twelve_hour_ |= keyword != "HH24";
     } else if (keyword == "MS" || keyword == "US") {
-      const int64_t value = number(keyword, keyword == "MS" ? 3 : 6);
-      const size_t places = std::min<size_t>(digits_, keyword == "MS" ? 3 : 6);
-      fraction_ += value * static_cast<int64_t>(kPowersOfTen[6 - places]);
+      keyword == "MS" ? read_fraction(millis_, keyword, 3) : read_fraction(micros_, keyword, 6);
     } else if (keyword == "AM" || keyword == "PM") {
-      is_pm_ = name(keyword, std::array<Text, 2>{"AM", "PM"}, 2) == 2;
+      set(afternoon_, read_name(keyword, std::array<Text, 2>{"AM", "PM"}, 2), keyword);
+      is_twelve_hour_ = true;
     } else if (keyword == "TZH") {
-      offset_sign_ = consume(rest_, "-") || (!consume(rest_, "+") && skipped_minus_) ? -1 : 1;
-      offset_minutes_ += number(keyword, 2) * 60;
-    } else if (keyword == "TZM" && offset_sign_ != 0) {
-      offset_minutes_ += number(keyword, 2);
+      read_offset_hours(keyword);
+    } else if (keyword == "TZM") {
+      if (offset_sign_ == 0) offset_sign_ = 1;
+      read_number(offset_minutes_, keyword, 2);
     } else {
       refuse(keyword);
     }
   }
 
+  Text text_;
   Text rest_;
-  bool next_is_field_ = false;
-  bool skipped_minus_ = false;
-  size_t digits_ = 0;
-  int64_t year_ = 0, month_ = 0, day_ = 0, hour_ = 0, minute_ = 0, second_ = 0, fraction_ = 0;
-  std::optional<bool> is_pm_;
-  int64_t offset_sign_ = 0, offset_minutes_ = 0;
+  bool is_fixed_width_ = false;  // Of the field being read, since a number follows at once.
+  int surplus_ = 0;              // Characters passed over since the last field, less those in the template.
+  bool is_twelve_hour_ = false;
+  int64_t year_ = 0, month_ = 0, day_ = 0, weekday_ = 0;
+  int64_t afternoon_ = 0, hour_ = 0, minute_ = 0, second_ = 0, millis_ = 0, micros_ = 0;
+  int64_t offset_sign_ = 0, offset_hours_ = 0, offset_minutes_ = 0;
 };
 
 }  // namespace
@@ -301,14 +392,15 @@ void add_time_templates(Registry& registry) {
   });
   define(registry, "to_char", [](Timestamp time, const TimeTemplate& pattern, const SessionZone& zone) {
     const LocalTimestamp local = zone.local(time);
-    const auto rules = zone.rules().At(absl::FromUnixMicros(micros(time)));
-    return print_time({date_of(local), time_of_day(local), rules.offset, rules.zone_abbr}, pattern);
+    const int64_t offset_seconds = zone.offset_micros(time) / kMicrosPerSecond;
+    return print_time({date_of(local), time_of_day(local), offset_seconds, zone.abbreviation(time)}, pattern);
   });
+  define(registry, "to_char", print_interval);
   define(registry, "to_timestamp", [](Text text, const TimeTemplate& pattern, const SessionZone& zone) {
     return TimeReader(text, pattern).instant(zone);
   });
   define(registry, "to_date",
-         [](Text text, const TimeTemplate& pattern) { return date_of(TimeReader(text, pattern).local()); });
+         [](Text text, const TimeTemplate& pattern) { return TimeReader(text, pattern).date(); });
 }
 
 }  // namespace millrace::expr

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "expr/columns.h"
+#include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "expr/tests/notation.h"
 
@@ -115,6 +116,14 @@ TEST(Rewrite, SplitsRemapsAndPrints) {
               ElementsAre(5, 6));
   EXPECT_FALSE(can_fail(condition));
   EXPECT_TRUE(can_fail(parse("{1}::int + 1")));
+}
+
+TEST(Expr, AStoredCallKeepsTheMeaningOfItsZone) {
+  const Expr noon = cast(literal("2026-06-15 12:00Z"), kTimestamp);
+  EXPECT_EQ(to_sql(call("timezone", {text("CET"), noon})), "'2026-06-15 13:00:00'");
+  // As 0.2.0 stored the same SQL.
+  const Expr stored = make_call("timezone", kLocalTimestamp, {text("CET"), noon});
+  EXPECT_EQ(to_sql(evaluate_constant(stored)), "'2026-06-15 14:00:00'");
 }
 
 }  // namespace

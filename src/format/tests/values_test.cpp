@@ -62,6 +62,16 @@ TEST(Values, GuessesAndUnsupportedValuesAreRefused) {
   EXPECT_THROW(find_zone("../../../etc/passwd"), Error);
 }
 
+TEST(Values, DatesThatNeedAnOrderFollowIt) {
+  EXPECT_EQ(read_and_print("date", "03/04/05", {.date_order = DateOrder::kMdy}), "2005-03-04");
+  EXPECT_EQ(read_and_print("date", "03/04/05", {.date_order = DateOrder::kDmy}), "2005-04-03");
+  EXPECT_EQ(read_and_print("date", "03/04/05", {.date_order = DateOrder::kYmd}), "2003-04-05");
+  EXPECT_EQ(read_and_print("date", "2027-03-04", {.date_order = DateOrder::kDmy}), "2027-03-04");
+  EXPECT_EQ(read_and_print("date", "12/25/2027", {.date_order = DateOrder::kDmy}), "!22008");
+  for (const std::string_view text : {"25/12/2027", "1-Jul-10", "270105"})
+    EXPECT_EQ(read_and_print("date", text), "!22007") << text;
+}
+
 TEST(Values, NumbersAreTimestampsOnceTheirUnitIsGiven) {
   EXPECT_EQ(parse_timestamp("1799150400.25", {.epoch = EpochUnit::kSeconds}), 1799150400250000);
   EXPECT_EQ(parse_timestamp("1799150400250", {.epoch = EpochUnit::kMillis}), 1799150400250000);

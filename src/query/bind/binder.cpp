@@ -131,7 +131,7 @@ Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignmen
     Expr& value = changed.values[columns[i]];
     const Type type = value.type;
     const Expr given = expr::assign(bind_expr(level, *assignment.val, {"UPDATE"}), type, level.context());
-    value = expr::assign(level.call("case", {chosen, lower(level, plan, given), value}), type);
+    value = expr::assign(lower(level, plan, level.call("case", {chosen, given, value})), type);
   }
   changed.values.push_back(chosen);
   plan.add(std::move(changed));

@@ -29,24 +29,14 @@ Expr bind_parameter(Environment& environment, int32_t number) {
   return expr::parameter(number - 1, types[number - 1]);
 }
 
-// A value of an enclosing query, as the parameter that stands for it in the subquery.
-Expr capture(Level& owner, const Expr& value) {
-  auto found = std::ranges::find(owner.captured, value, &Join::Correlation::value);
-  if (found == owner.captured.end()) {
-    found = owner.captured.insert(found, {owner.binder.next_internal_parameter++, value});
-  }
-  return expr::parameter(found->parameter, value.type);
-}
-
 Expr bind_column(Level& level, const PgQuery__ColumnRef& reference) {
   const Nodes fields = MILLRACE_LIST(reference, fields);
   refuse_if(is(fields.back(), PG_QUERY__NODE__NODE_A_STAR), "a whole row as a value");
   const std::vector<std::string> parts = strings_of(fields);
   const std::string table = parts.size() > 1 ? parts[parts.size() - 2] : "";
   for (Level* owner = &level; owner; owner = owner->outer) {
-    if (const Scope::Name* name = owner->scope.find(table, parts.back())) {
-      return owner == &level ? name->value : capture(*owner, name->value);
-    }
+    if (const Scope::Name* name = owner->scope.find(table, parts.back()))
+      return mention(level, *owner, name->value);
     if (!table.empty() && owner->scope.has_table(table)) {
       throw Error(code::kUndefinedColumn, "column {}.{} does not exist", table, parts.back());
     }
@@ -231,6 +221,17 @@ class ExprBinder {
 void Binder::note_copy(size_t nodes) {
   copied_nodes += nodes;
   if (copied_nodes > kCopiedNodesMax) throw Error(code::kTooComplex, "statement is too complex");
+}
+
+// In a subquery, a parameter stands for it. Some are parameters already.
+Expr mention(const Level& level, Level& owner, const Expr& column) {
+  ++owner.mentions;
+  if (&owner == &level || column.kind == Expr::Kind::kParameter) return column;
+  auto found = std::ranges::find(owner.captured, column, &Join::Correlation::value);
+  if (found == owner.captured.end()) {
+    found = owner.captured.insert(found, {owner.binder.next_internal_parameter++, column});
+  }
+  return expr::parameter(found->parameter, column.type);
 }
 
 Expr bind_expr(Level& level, const Node& node, Clause clause) { return ExprBinder(level, clause).bind(node); }

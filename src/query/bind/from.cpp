@@ -56,11 +56,18 @@ Kind kind_of(const PgQuery__JoinExpr* join) {
   return join->jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT ? Kind::kLeft : Kind::kRight;
 }
 
+bool is_lateral(const Node& item) {
+  return is(&item, PG_QUERY__NODE__NODE_RANGE_FUNCTION) ||
+         (is(&item, PG_QUERY__NODE__NODE_RANGE_SUBSELECT) && item.range_subselect->lateral);
+}
+
 class FromBinder {
  public:
   explicit FromBinder(Level& level) : level_(level) {}
 
-  Relation item(const Node& node) {
+  // `before` has the columns of the items to its left, which a lateral item sees.
+  Relation item(const Node& node, const Scope& before = {}) {
+    level_.scope = is_lateral(node) ? before : Scope();
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return bind_table(level_, *node.range_var);
@@ -73,20 +80,18 @@ class FromBinder {
       }
       case PG_QUERY__NODE__NODE_JOIN_EXPR:
         refuse_if(node.join_expr->alias || node.join_expr->join_using_alias, "an alias for a join");
-        return join(item(*node.join_expr->larg), *node.join_expr->rarg, node.join_expr);
+        return join(item(*node.join_expr->larg, before), *node.join_expr->rarg, node.join_expr, before);
       default:
         unsupported(describe(node));
     }
   }
 
   // `how` is null for a comma.
-  Relation join(Relation left, const Node& right_item, const PgQuery__JoinExpr* how) {
-    const bool lateral =
-        is(&right_item, PG_QUERY__NODE__NODE_RANGE_FUNCTION) ||
-        (is(&right_item, PG_QUERY__NODE__NODE_RANGE_SUBSELECT) && right_item.range_subselect->lateral);
-    level_.scope = lateral ? left.scope : Scope();
-    Relation right = item(right_item);
-    Join join{.kind = kind_of(how), .correlations = std::exchange(level_.captured, {})};
+  Relation join(Relation left, const Node& right_item, const PgQuery__JoinExpr* how,
+                const Scope& before = {}) {
+    Join join{.kind = kind_of(how)};
+    Relation right = right_side(right_item, left.scope, before, join.correlations);
+    if (!join.correlations.empty()) join.timing = Join::Timing::kOnDemand;
     if (!join.correlations.empty() && join.keeps_unmatched_right()) {
       throw Error(code::kInvalidColumnReference, "a LATERAL reference needs an INNER or LEFT join");
     }
@@ -113,6 +118,28 @@ class FromBinder {
   }
 
  private:
+  // The left side's columns are parameters there, however deep in joins of its own they are named.
+  Relation right_side(const Node& node, Scope left, const Scope& before,
+                      std::vector<Join::Correlation>& used) {
+    if (!is_lateral(node) && !is(&node, PG_QUERY__NODE__NODE_JOIN_EXPR)) return item(node);
+    const uint32_t first = level_.binder.next_internal_parameter;
+    std::vector<Expr> values;
+    for (Scope::Name& name : left.names) {
+      const Expr parameter = expr::parameter(level_.binder.next_internal_parameter++, name.value.type);
+      values.push_back(std::exchange(name.value, parameter));
+    }
+    Relation right = item(node, side_by_side(before, left));
+    for_each_expr(right.plan, [&](const Expr& value) {
+      expr::for_each_node(value, [&](const Expr& part) {
+        if (part.kind != Expr::Kind::kParameter || part.index < first || part.index >= first + values.size())
+          return;
+        if (std::ranges::count(used, part.index, &Join::Correlation::parameter) == 0)
+          used.push_back({part.index, values[part.index - first]});
+      });
+    });
+    return right;
+  }
+
   Expr on(const Node& condition, Kind kind) {
     const size_t subqueries = level_.subqueries.size();
     Expr bound = bind_condition(level_, condition, {"JOIN conditions"});

@@ -31,25 +31,20 @@ Expr current_setting(Binder& binder, Nodes args) {
   return expr::text(settings.show(*name->value));
 }
 
+size_t outer_mentions(const Level& level) {
+  return level.outer ? level.outer->mentions + outer_mentions(*level.outer) : 0;
+}
+
 Expr bind_plain_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
                           Clause clause) {
+  const size_t own_before = level.mentions;
+  const size_t outer_before = outer_mentions(level);
+  const expr::AggregateCall aggregate = bind_aggregate(level, call, name, {"the argument of an aggregate"});
+  // PostgreSQL counts such an aggregate as the outer query's.
+  refuse_if(level.mentions == own_before && outer_mentions(level) > outer_before,
+            "an aggregate of only an outer query's columns");
   if (!clause.aggregates)
     throw Error(code::kGrouping, "aggregate functions are not allowed in {}", clause.name);
-  const expr::AggregateCall aggregate = bind_aggregate(level, call, name, {"the argument of an aggregate"});
-
-  // PostgreSQL counts an aggregate of outer columns alone as the outer query's.
-  bool uses_own = false;
-  bool uses_outer = false;
-  for (const Expr& arg : aggregate.args) {
-    expr::for_each_node(arg, [&](const Expr& node) {
-      uses_own |= node.is_column();
-      for (const Level* outer = level.outer; outer && node.kind == Expr::Kind::kParameter;
-           outer = outer->outer) {
-        uses_outer |= std::ranges::count(outer->captured, node.index, &Join::Correlation::parameter) > 0;
-      }
-    });
-  }
-  refuse_if(uses_outer && !uses_own, "an aggregate of only an outer query's columns");
   return expr::plan_aggregate(aggregate, level.states, Level::kFirstState);
 }
 
@@ -92,6 +87,11 @@ expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, 
     refuse_if(aggregate.order.empty(),
               fmt::format("{}() over anything but the records of one stream table", name));
   }
+  // The filter guards subqueries as CASE does.
+  for (Expr& value : call.agg_within_group ? aggregate.order : aggregate.args) {
+    if (aggregate.filter && !uses_only(value, 0, Level::kFirstSubquery))
+      value = level.call("case", {*aggregate.filter, std::move(value)});
+  }
   return aggregate;
 }
 
@@ -105,6 +105,7 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
   }
   if (expr::is_aggregate(name)) return bind_plain_aggregate(level, call, name, clause);
   if (is_window_function(name)) {
+    refuse_if(call.agg_within_group, fmt::format("the hypothetical-set aggregate {}", name));
     throw Error(code::kWrongObjectType, "window function {} requires an OVER clause", name);
   }
   if (call.agg_star || call.agg_distinct || call.agg_filter || call.n_agg_order > 0) {

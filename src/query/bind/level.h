@@ -72,7 +72,9 @@ struct Level {
     std::vector<Expr> tested;
     std::string comparison;
     bool negated = false;
+    // Once it is in the plan: its column, which is right for the rows that meet all of `guards`.
     std::optional<uint32_t> column;
+    std::vector<Expr> guards;
   };
 
   const expr::Context& context() const { return binder.environment.context; }
@@ -92,6 +94,8 @@ struct Level {
   std::vector<Plan::Scalar> scalars;
   // The values of this level that the subquery now being bound has used.
   std::vector<Join::Correlation> captured;
+  // How often its columns have been named, here or in subqueries.
+  size_t mentions = 0;
   // Set once the plan has its Aggregate: the keys as they were bound.
   std::optional<std::vector<Expr>> group_keys;
 };
@@ -111,12 +115,16 @@ void rename_columns(std::vector<std::string>& columns, Nodes aliases);
 Relation name_relation(Plan plan, std::string table, std::vector<std::string> columns,
                        const PgQuery__Alias* alias);
 
+// The value that a column of `owner` has at `level`, which is `owner` or inside it.
+Expr mention(const Level& level, Level& owner, const Expr& column);
 Expr bind_expr(Level& level, const Node& node, Clause clause);
 std::vector<Expr> bind_exprs(Level& level, Nodes nodes, Clause clause);
 Expr bind_condition(Level& level, const Node& node, Clause clause);
 Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause);
 // One that takes no arguments, such as now() or CURRENT_USER.
 Expr bind_keyword_function(const Level& level, const std::string& name);
+// Checks the WINDOW clause, whether or not its windows are used.
+void check_named_windows(Level& level);
 bool is_window_function(std::string_view name);
 Expr bind_window_function(Level& level, const PgQuery__FuncCall& call, const std::string& name);
 expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,

@@ -9,12 +9,17 @@ namespace {
 
 using Kind = Join::Kind;
 
+// Conditions over the plan's columns, which all hold for the rows that reach a part of an expression.
+using Guards = std::vector<Expr>;
+
+Expr lower(Level& level, Plan& plan, const Expr& value, Guards& guards);
+
 void keep_first(Plan& plan, int64_t rows) { plan.add(Limit{.count = expr::constant(expr::kBigint, rows)}); }
 
 // Sets the keys or the condition of the join for `tested` ANY (subquery).
-void add_comparison(Level& level, Plan& plan, const Level::Subquery& subquery, Join& join) {
+void add_comparison(Level& level, Plan& plan, const Level::Subquery& subquery, Join& join, Guards& guards) {
   std::vector<Expr> tested = subquery.tested;
-  for (Expr& value : tested) value = lower(level, plan, value);
+  for (Expr& value : tested) value = guarded(join.guard, lower(level, plan, value, guards));
   std::vector<Expr> candidates;
   for (const Expr& column : join.right->columns()) candidates.push_back(shift_columns(column, plan.width()));
   join.right->add(Distinct{join.right->columns()});
@@ -30,12 +35,17 @@ void add_comparison(Level& level, Plan& plan, const Level::Subquery& subquery, J
   }
 }
 
-uint32_t add_subquery(Level& level, Plan& plan, const Level::Subquery& subquery) {
+uint32_t add_subquery(Level& level, Plan& plan, const Level::Subquery& subquery, Guards& guards) {
   Join join{.kind = subquery.kind, .right = subquery.plan, .right_types = subquery.plan.types};
+  if (join.kind != Kind::kInner) {
+    join.timing = subquery.correlations.empty() ? Join::Timing::kFirstIfAble : Join::Timing::kOnDemand;
+    join.guard = expr::conjunction(guards);
+    level.binder.note_copy(node_count(join.guard));
+  }
   for (const auto& [parameter, value] : subquery.correlations) {
     join.correlations.push_back({parameter, lower(level, plan, value)});
   }
-  if (!subquery.tested.empty()) add_comparison(level, plan, subquery, join);
+  if (!subquery.tested.empty()) add_comparison(level, plan, subquery, join, guards);
   const uint32_t column = plan.width();
   const bool is_bare = subquery.tested.empty() && join.kind != Kind::kInner;
   if (add_decorrelated(plan, join)) return plan.width() - 1;
@@ -65,10 +75,15 @@ Error ungrouped(const Level& level, const Expr& column) {
           name == level.scope.names.end() ? "?" : name->table + "." + name->column};
 }
 
-uint32_t real_column(Level& level, Plan& plan, const Expr& column) {
+uint32_t real_column(Level& level, Plan& plan, const Expr& column, Guards& guards) {
   if (column.index >= Level::kFirstSubquery) {
     Level::Subquery& subquery = level.subqueries[column.index - Level::kFirstSubquery];
-    if (!subquery.column) subquery.column = add_subquery(level, plan, subquery);
+    const bool serves =
+        subquery.column && std::ranges::mismatch(subquery.guards, guards).in1 == subquery.guards.end();
+    if (!serves) {
+      subquery.column = add_subquery(level, plan, subquery, guards);
+      if (subquery.kind != Kind::kInner) subquery.guards = guards;
+    }
     return *subquery.column;
   }
   if (column.index >= Level::kFirstWindow) {
@@ -79,6 +94,50 @@ uint32_t real_column(Level& level, Plan& plan, const Expr& column) {
   if (column.index >= Level::kFirstState) return level.group_keys->size() + column.index - Level::kFirstState;
   if (level.group_keys) throw ungrouped(level, column);
   return column.index;
+}
+
+// The condition under which a call goes on past this argument, if it may stop there.
+std::optional<Expr> goes_on(const Expr& call, size_t position, const Expr& arg) {
+  if (call.is_call("and")) return expr::call("is not false", {arg});
+  if (call.is_call("coalesce")) return expr::call("is null", {arg});
+  const bool is_when = call.is_call("case") && position % 2 == 0 && position + 1 < call.args.size();
+  return is_when || call.is_call("or") ? std::optional(expr::call("is not true", {arg})) : std::nullopt;
+}
+
+bool guards_a_subquery(const Expr& value) {
+  return (value.is_call("and") || value.is_call("or") || value.is_call("case") ||
+          value.is_call("coalesce")) &&
+         !uses_only(value, 0, Level::kFirstSubquery);
+}
+
+// Lowers each argument under the conditions that those before it set.
+Expr lower_in_order(Level& level, Plan& plan, Expr call, Guards& guards) {
+  const size_t outside = guards.size();
+  for (size_t i = 0; i < call.args.size(); ++i) {
+    Expr& arg = call.args[i];
+    if (call.is_call("case") && i % 2 == 1) {
+      Expr not_taken = std::exchange(guards.back(), expr::call("is true", {call.args[i - 1]}));
+      arg = lower(level, plan, arg, guards);
+      guards.back() = std::move(not_taken);
+      continue;
+    }
+    arg = lower(level, plan, arg, guards);
+    if (std::optional<Expr> condition = goes_on(call, i, arg)) guards.push_back(std::move(*condition));
+  }
+  guards.resize(outside);
+  return call;
+}
+
+Expr lower(Level& level, Plan& plan, const Expr& value, Guards& guards) {
+  return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+    if (level.group_keys && !node.is_constant()) {
+      const auto key = std::ranges::find(*level.group_keys, node);
+      if (key != level.group_keys->end()) return expr::column(key - level.group_keys->begin(), node.type);
+    }
+    if (guards_a_subquery(node)) return lower_in_order(level, plan, node, guards);
+    if (!node.is_column()) return std::nullopt;
+    return expr::column(real_column(level, plan, node, guards), node.type);
+  });
 }
 
 Expr bind_scalar(Level& level, Plan plan) {
@@ -115,24 +174,22 @@ Expr bind_subquery(Level& level, const PgQuery__SubLink& link, Clause clause) {
 }
 
 Expr lower(Level& level, Plan& plan, const Expr& value) {
-  return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
-    if (level.group_keys && !node.is_constant()) {
-      const auto key = std::ranges::find(*level.group_keys, node);
-      if (key != level.group_keys->end()) return expr::column(key - level.group_keys->begin(), node.type);
-    }
-    if (!node.is_column()) return std::nullopt;
-    return expr::column(real_column(level, plan, node), node.type);
-  });
+  Guards none;
+  return lower(level, plan, value, none);
 }
 
+// The terms need no guards: each is pushed down ahead of the subqueries of those after it.
 void add_filter(Level& level, Plan& plan, const Expr& condition) {
-  for (const Expr& term : expr::conjuncts(condition)) {
-    if (!term.is_column() || term.index < Level::kFirstSubquery) continue;
-    // Here NULL is as good as false, which lets the join use keys.
-    Kind& kind = level.subqueries[term.index - Level::kFirstSubquery].kind;
-    if (kind == Kind::kAny) kind = Kind::kExists;
+  std::vector<Expr> terms = expr::conjuncts(condition);
+  for (Expr& term : terms) {
+    if (term.is_column() && term.index >= Level::kFirstSubquery) {
+      // Here NULL is as good as false, which lets the join use keys.
+      Kind& kind = level.subqueries[term.index - Level::kFirstSubquery].kind;
+      if (kind == Kind::kAny) kind = Kind::kExists;
+    }
+    term = lower(level, plan, term);
   }
-  plan.add(Filter{lower(level, plan, condition)});
+  plan.add(Filter{expr::conjunction(std::move(terms))});
 }
 
 void add_aggregate(Level& level, Plan& plan, std::vector<Expr> keys) {

@@ -43,6 +43,8 @@ Elements bind_array(Level& level, const Node& node, Type tested, Clause clause) 
   Elements elements;
   if (is(array, PG_QUERY__NODE__NODE_A_ARRAY_EXPR)) {
     elements = bind_exprs(level, MILLRACE_LIST(*array->a_array_expr, elements), clause);
+    if (!type && !std::ranges::all_of(*elements, &Expr::untyped))
+      type = Type{expr::common_type(*elements, "ARRAY").id};
   } else if (is(array, PG_QUERY__NODE__NODE_PARAM_REF)) {
     elements = bind_array_parameter(level, *array, type, tested);
   } else {
@@ -61,11 +63,15 @@ Elements bind_array(Level& level, const Node& node, Type tested, Clause clause) 
 Expr bind_quantified(Level& level, const PgQuery__AExpr& operation, Clause clause) {
   const std::string name = builtin_name(MILLRACE_LIST(operation, name));
   const bool for_all = operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL;
-  const Expr tested = bind_expr(level, *operation.lexpr, clause);
+  Expr tested = bind_expr(level, *operation.lexpr, clause);
   Elements elements = bind_array(level, *operation.rexpr, tested.type, clause);
   if (!elements) return expr::null(expr::kBoolean);
   if (elements->empty()) return expr::boolean(for_all);
   level.binder.note_copy(elements->size());
+  // Unlike the values of IN, the elements do not take the type real from what they are compared with.
+  const Expr& first = elements->front();
+  if (tested.type == expr::kReal && !first.untyped && first.type != expr::kReal)
+    tested = expr::cast(std::move(tested), expr::kDouble);
   if (name == (for_all ? "<>" : "=")) {
     elements->insert(elements->begin(), tested);
     Expr found = level.call("in", std::move(*elements));

@@ -105,6 +105,7 @@ class SelectBinder {
     refuse_if(select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
     bind_with(level_, select_.with_clause, select_.base);
     Plan plan = bind_rows(wanted);
+    check_named_windows(level_);
 
     Sort sort = bind_order();
     const bool plain_distinct = select_.n_distinct_clause > 0 && !select_.distinct_clause[0]->node_case;
@@ -151,7 +152,7 @@ class SelectBinder {
     if (is(target.val, PG_QUERY__NODE__NODE_COLUMN_REF)) {
       const Nodes fields = MILLRACE_LIST(*target.val->column_ref, fields);
       if (is(fields.back(), PG_QUERY__NODE__NODE_A_STAR)) {
-        if (select_.n_from_clause == 0)
+        if (select_.n_from_clause == 0 && fields.size() == 1)
           throw Error(code::kSyntax, "SELECT * with no tables specified is not valid");
         return add_all_columns(fields.size() > 1 ? fields[fields.size() - 2]->string->sval : "");
       }
@@ -161,12 +162,12 @@ class SelectBinder {
   }
 
   void add_all_columns(std::string_view table) {
-    if (!table.empty() && !level_.scope.has_table(table)) {
-      throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
-    }
-    for (const Scope::Name& name : level_.scope.names) {
+    Level* owner = &level_;
+    while (!table.empty() && owner && !owner->scope.has_table(table)) owner = owner->outer;
+    if (!owner) throw Error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", table);
+    for (const Scope::Name& name : owner->scope.names) {
       if (name.is_hidden || (table.empty() ? name.needs_table : name.table != table)) continue;
-      values_.push_back(name.value);
+      values_.push_back(mention(level_, *owner, name.value));
       names_.push_back(name.column);
     }
   }

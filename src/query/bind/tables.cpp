@@ -1,6 +1,7 @@
 // What a FROM clause can name: tables, views, and functions that give rows.
 #include <fmt/ranges.h>
 
+#include "format/zone.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
 #include "query/exec/sources.h"
@@ -136,6 +137,17 @@ std::optional<std::string> text_argument(Binder& binder, const Node* node) {
   return text ? text->value : std::nullopt;
 }
 
+// Other systems take an offset in this place.
+std::string zone_argument(Binder& binder, const Node& node) {
+  Level level{.binder = binder};
+  const std::string zone = text_argument(binder, &node).value_or("");
+  const bool is_interval = bind_expr(level, node, {"an argument"}).type == expr::kInterval;
+  refuse_if(is_interval ||
+                (!format::try_find_zone(zone) && expr::cast(expr::text(zone), expr::kInterval).is_constant()),
+            "an offset for TUMBLE, which takes a time zone,");
+  return zone;
+}
+
 Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
   Binder& binder = level.binder;
   const std::vector<const Node*> args = hops ? arrange(call, "HOP", {"table", "time", "slide", "size"}, 4)
@@ -153,7 +165,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
 
   window::WindowSpec spec{.slide = duration_argument(binder, *args[2])};
   spec.size = hops ? duration_argument(binder, *args[3]) : spec.slide;
-  if (!hops) spec.zone = text_argument(binder, args[3]).value_or("");
+  if (!hops && args[3]) spec.zone = zone_argument(binder, *args[3]);
   rows.plan.add(Hop{time->value, window::Windows(spec).spec()});
 
   std::vector<std::string> columns;

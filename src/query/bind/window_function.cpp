@@ -166,6 +166,15 @@ WindowCall bind_over_frame(Level& level, const PgQuery__FuncCall& call, const st
 
 }  // namespace
 
+void check_named_windows(Level& level) {
+  for (const Node* node : level.named_windows) {
+    const PgQuery__WindowDef& definition = *node->window_def;
+    if (&named_window(level, definition.name) != &definition)
+      throw Error(code::kWindowing, "window \"{}\" is already defined", definition.name);
+    bind_frame(level, bind_keys(level, definition), definition);
+  }
+}
+
 bool is_window_function(std::string_view name) { return signatures().contains(name); }
 
 Expr bind_window_function(Level& level, const PgQuery__FuncCall& call, const std::string& name) {

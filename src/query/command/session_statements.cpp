@@ -8,13 +8,14 @@ namespace millrace::query {
 namespace {
 
 std::string setting_value(const PgQuery__VariableSetStmt& set) {
+  if (is(set.args[0], PG_QUERY__NODE__NODE_TYPE_CAST)) {  // Only SET TIME ZONE INTERVAL has one.
+    const std::string offset = literal_text(*set.args[0]->type_cast->arg);
+    refuse_if(set.args[0]->type_cast->type_name->n_typmods > 0 && !offset.contains(':'),
+              "a time zone as an interval with its unit outside the quotes");
+    return fmt::format("INTERVAL '{}'", offset);
+  }
   std::vector<std::string> words;
   for (const Node* arg : MILLRACE_LIST(set, args)) words.push_back(literal_text(*arg));
-  const bool is_number = is(set.args[0], PG_QUERY__NODE__NODE_A_CONST) &&
-                         set.args[0]->a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL;
-  // A number of hours counts eastwards, and the same digits in a zone's name count westwards.
-  if (is_number && std::string_view(set.name) == "timezone")
-    return fmt::format("UTC{:+}", -int64_t{set.args[0]->a_const->ival->ival});
   return fmt::format("{}", fmt::join(words, ", "));
 }
 

@@ -10,20 +10,31 @@
 namespace millrace::query {
 namespace {
 
+// Equal values can give different answers: a month and 30 days do, added to a date.
+Expr as_written(const Expr& value) {
+  const bool has_zeros = value.type == expr::kDouble || value.type == expr::kReal;
+  return has_spellings(value) || has_zeros ? expr::cast(value, expr::kText) : value;
+}
+
 class CorrelatedJoin : public Stream {
  public:
   CorrelatedJoin(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types, Join join)
       : run_(run),
         input_(std::move(input)),
         types_(std::move(types)),
-        correlations_(std::exchange(join.correlations, {})),
+        correlations_(join.correlations),
         right_(std::move(join.right)),
         holding_(run.memory) {
+    // The last value says whether the row needs an answer.
     std::vector<Expr> values;
-    values.reserve(correlations_.size());
+    values.reserve(correlations_.size() + 1);
     for (const Join::Correlation& correlation : correlations_) values.push_back(correlation.value);
+    values.push_back(join.guard);
     outer_values_ = expr::Projection(values);
-    value_types_ = types_of_values(values);
+    for (uint32_t i = 0; i < values.size(); ++i) values[i] = as_written(expr::column(i, values[i].type));
+    tuple_of_values_ = expr::Projection(values);
+    tuple_types_ = types_of_values(values);
+    join.settle();
     plan_join(std::move(join));
     forget();
   }
@@ -60,7 +71,7 @@ class CorrelatedJoin : public Stream {
   }
 
   void forget() {
-    tuples_.emplace(value_types_);
+    tuples_.emplace(tuple_types_);
     results_.clear();
     holding_.set(0);
   }
@@ -68,8 +79,11 @@ class CorrelatedJoin : public Stream {
   Task<> start(Batch left) {
     if (holding_.bytes() > run_.memory->limit_bytes() / 4) forget();
     Rows numbers;
-    tuples_->assign(outer_values_.evaluate(left), numbers);
-    while (results_.size() < tuples_->size()) results_.push_back(co_await run_right(results_.size()));
+    const Batch values = outer_values_.evaluate(left);
+    tuples_->assign(tuple_of_values_.evaluate(values), numbers);
+    for (size_t row = 0; row < values.rows; ++row) {
+      if (numbers[row] == results_.size()) results_.push_back(co_await run_right(values.slice(row, row + 1)));
+    }
 
     Join& join = std::get<Join>(ops_.front());
     BatchBuilder right(join.right_types);
@@ -85,16 +99,17 @@ class CorrelatedJoin : public Stream {
     joined_ = open_pipeline(run_, open_rows(std::move(left)), types_, ops_);
   }
 
-  Task<Batch> run_right(size_t number) {
+  Task<Batch> run_right(Batch values) {
+    if (expr::constant(values.columns.back()) != expr::boolean(true))
+      co_return BatchBuilder(right_->types).view();
     // A subplan over little data never waits, and thousands in a row would hold up the event loop.
     const Future<> turn(run_.engine.runtime());
     run_.engine.runtime().post([turn] { turn.set(); });
     co_await turn;
 
     Plan plan = *right_;
-    const Batch tuples = tuples_->keys();
     for (size_t i = 0; i < correlations_.size(); ++i) {
-      substitute(plan, correlations_[i].parameter, expr::constant(tuples.columns[i], number));
+      substitute(plan, correlations_[i].parameter, expr::constant(values.columns[i]));
     }
     co_return co_await collect(run_, std::move(plan), holding_);
   }
@@ -105,7 +120,8 @@ class CorrelatedJoin : public Stream {
   std::vector<Join::Correlation> correlations_;
   Subplan right_;
   expr::Projection outer_values_;
-  std::vector<Type> value_types_;
+  expr::Projection tuple_of_values_;
+  std::vector<Type> tuple_types_;
   std::vector<Op> ops_;
 
   std::optional<expr::GroupTable> tuples_;

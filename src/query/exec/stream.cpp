@@ -1,6 +1,7 @@
 #include "query/exec/stream.h"
 
 #include "column/builder.h"
+#include "expr/rewrite.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/pipeline.h"
@@ -50,6 +51,21 @@ Task<> take_right_side(Run& run, std::unique_ptr<Stream> rows, Join& join, Holdi
   } else {
     co_await take_large_side(run, *rows, std::exchange(*taken, BatchBuilder(join.right_types)).view(), join);
   }
+}
+
+// Whether some value caused the error, so that it matters only if that value is needed.
+bool is_data_error(const Error& error) {
+  return error.code().starts_with("21") || error.code().starts_with("22");
+}
+
+// Whether the right side can fail over an answer that no row asks for.
+bool may_fail_needlessly(const Join& join, Plan& right) {
+  if (join.timing != Join::Timing::kFirstIfAble ||
+      (join.correlations.empty() && join.guard == expr::boolean(true)))
+    return false;
+  bool fails = !right.scalars.empty();
+  for_each_expr(right, [&](const Expr& value) { fails |= expr::can_fail(value); });
+  return fails;
 }
 
 class PipelineStream : public Stream {
@@ -105,23 +121,48 @@ class PlanStream : public Stream {
     while (!plan_.scalars.empty()) {
       Plan::Scalar scalar = std::move(plan_.scalars.front());
       plan_.scalars.erase(plan_.scalars.begin());
-      const Type type = scalar.plan->types.front();
-      const Batch rows = co_await collect(run_, std::move(*scalar.plan), holding_);
+      const Expr value = co_await value_of(std::move(*scalar.plan));
+      substitute(plan_, scalar.parameter, value);
+    }
+  }
+
+  // An error in its data waits for a row that reaches the subquery.
+  Task<Expr> value_of(Plan subquery) {
+    const Type type = subquery.types.front();
+    try {
+      const Batch rows = co_await collect(run_, std::move(subquery), holding_);
       if (rows.rows > 1) throw too_many_rows();
-      substitute(plan_, scalar.parameter,
-                 rows.rows == 0 ? expr::null(type) : expr::constant(rows.columns[0]));
+      co_return rows.rows == 0 ? expr::null(type) : expr::constant(rows.columns[0]);
+    } catch (const Error& error) {
+      if (!is_data_error(error)) throw;
+      co_return expr::failure(type, error);
     }
   }
 
   Task<> collect_right_sides() {
     for (size_t i = 0; i < plan_.ops.size(); ++i) {
       auto* join = std::get_if<Join>(&plan_.ops[i]);
-      if (!join || !join->correlations.empty()) continue;
-      auto right = std::make_unique<PlanStream>(run_, std::move(*std::exchange(join->right, {})));
-      co_await right->prepare();
-      std::optional<Fragment> partner = partner_for(plan_, i, right->plan_);
-      co_await take_right_side(run_, std::move(right), *join, holding_, std::move(partner));
+      if (!join || join->timing == Join::Timing::kOnDemand) continue;
+      try {
+        co_await run_first(*join, i);
+      } catch (const Error& error) {
+        if (join->timing == Join::Timing::kFirst || !is_data_error(error)) throw;
+        join->timing = Join::Timing::kOnDemand;
+        join->right_pages = {};
+      }
     }
+  }
+
+  Task<> run_first(Join& join, size_t position) {
+    Plan whole = join.timing == Join::Timing::kFirst ? std::move(*join.right) : uncorrelated_right(join);
+    // A partner is read too late to change course.
+    const bool takes_partner = !may_fail_needlessly(join, whole);
+    auto right = std::make_unique<PlanStream>(run_, std::move(whole));
+    co_await right->prepare();
+    std::optional<Fragment> partner;
+    if (takes_partner) partner = partner_for(plan_, position, right->plan_);
+    co_await take_right_side(run_, std::move(right), join, holding_, std::move(partner));
+    join.settle();
   }
 
   Task<std::unique_ptr<Stream>> connect() {
@@ -135,7 +176,7 @@ class PlanStream : public Stream {
     };
     for (Op& op : plan_.ops) {
       const auto* join = std::get_if<Join>(&op);
-      if (!join || join->correlations.empty()) {
+      if (!join || join->timing != Join::Timing::kOnDemand) {
         line.push_back(std::move(op));
         continue;
       }

@@ -30,8 +30,8 @@ Expr on_join(const Join& join, uint32_t width, const Expr& term) {
 
 // A subquery cut at its last filter.
 struct Cut {
-  Plan rows;                     // Up to the filter, without its correlated terms.
-  std::vector<Expr> correlated;  // Those terms.
+  Plan rows;                     // Up to and including the filter.
+  std::vector<Expr> correlated;  // Its correlated terms.
   std::vector<Op> after;
 };
 
@@ -43,14 +43,16 @@ std::optional<Cut> cut_at_last_filter(const Join& join) {
   Cut cut{Plan(whole.source, whole.source_columns), {}, {last.base(), whole.ops.end()}};
   cut.rows.scalars = whole.scalars;
   for (auto op = whole.ops.begin(); op != last.base() - 1; ++op) cut.rows.add(*op);
-  for (Expr& term : expr::conjuncts(std::get<Filter>(*last).condition)) {
-    if (is_correlated(join, term)) {
-      cut.correlated.push_back(std::move(term));
-    } else {
-      cut.rows.add(Filter{std::move(term)});
-    }
-  }
   if (is_correlated(join, cut.rows)) return std::nullopt;
+  // If it comes to running on demand, other keys' rows should be gone before any term can fail on them.
+  std::vector<Expr> safe;
+  std::vector<Expr> fallible;
+  for (Expr& term : expr::conjuncts(std::get<Filter>(*last).condition)) {
+    if (is_correlated(join, term)) cut.correlated.push_back(term);
+    (expr::can_fail(term) ? fallible : safe).push_back(std::move(term));
+  }
+  cut.rows.add(Filter{expr::conjunction(std::move(safe))});
+  cut.rows.add(Filter{expr::conjunction(std::move(fallible))});
   return cut;
 }
 
@@ -69,20 +71,21 @@ std::optional<std::pair<Expr, Expr>> as_equality(const Join& join, const Expr& t
 // Groups the cut's rows by the inner sides of its equalities, and joins them on the outer sides.
 std::optional<Join> join_on_groups(const Join& join, uint32_t width, Cut cut,
                                    std::vector<expr::State> states) {
-  Join grouped;
+  Join grouped{.correlations = join.correlations, .timing = Join::Timing::kFirstIfAble, .guard = join.guard};
   Aggregate aggregate{.states = std::move(states)};
   for (const Expr& term : cut.correlated) {
     const std::optional<std::pair<Expr, Expr>> sides = as_equality(join, term);
     if (!sides) return std::nullopt;
-    grouped.left_keys.push_back(on_join(join, width, sides->second));
+    grouped.left_keys.push_back(guarded(join.guard, on_join(join, width, sides->second)));
     grouped.right_keys.push_back(expr::column(width + aggregate.keys.size(), sides->first.type));
     aggregate.keys.push_back(sides->first);
   }
   if (aggregate.keys.empty()) return std::nullopt;
   cut.rows.add(std::move(aggregate));
-  if (is_correlated(join, cut.rows)) return std::nullopt;
   grouped.right_types = cut.rows.types;
   grouped.right = std::move(cut.rows);
+  Plan whole = uncorrelated_right(grouped);
+  if (is_correlated(join, whole)) return std::nullopt;
   return grouped;
 }
 
@@ -112,7 +115,7 @@ bool add_aggregate_subquery(Plan& plan, const Join& join, const Cut& cut) {
                         node.type);
   });
   for (const auto& [parameter, outer] : join.correlations) value = substitute(value, parameter, outer);
-  extended.values.push_back(std::move(value));
+  extended.values.push_back(guarded(join.guard, std::move(value)));
   plan.add(std::move(extended));
   return true;
 }
@@ -135,6 +138,18 @@ bool add_decorrelated(Plan& plan, const Join& join) {
   if (!cut) return false;
   if (join.kind == Join::Kind::kExists) return add_exists(plan, join, *cut);
   return join.kind == Join::Kind::kSingle && add_aggregate_subquery(plan, join, *cut);
+}
+
+Plan uncorrelated_right(const Join& join) {
+  Plan right = *join.right;
+  for (Op& op : right.ops) {
+    auto* filter = std::get_if<Filter>(&op);
+    if (!filter || !is_correlated(join, filter->condition)) continue;
+    std::vector<Expr> terms = expr::conjuncts(filter->condition);
+    std::erase_if(terms, [&](const Expr& term) { return is_correlated(join, term); });
+    filter->condition = expr::conjunction(std::move(terms));
+  }
+  return right;
 }
 
 }  // namespace millrace::query

@@ -157,10 +157,11 @@ class Explainer {
     constexpr std::array kKinds{"Join",     "Left join", "Right join", "Full join",
                                 "Subquery", "Exists",    "Any",        "In"};
     const size_t width = names_.size();
+    const bool on_demand = join.timing == Join::Timing::kOnDemand;
     line("{}{}{}:", kKinds[static_cast<size_t>(join.kind)],
          join.partner.empty() ? "" : ", inside each partition unless the other side is small",
-         join.correlations.empty() ? "" : ", run for each outer value");
-    const Names right = nested(*join.right);
+         on_demand ? ", run for each outer value" : "");
+    const Names right = nested(on_demand ? *join.right : uncorrelated_right(join));
     names_.insert(names_.end(), right.begin(), right.end());
     if (!join.left_keys.empty()) line("  Keys: ({}) = ({})", sql(join.left_keys), sql(join.right_keys));
     if (join.condition != expr::boolean(true)) line("  Condition: {}", sql({join.condition}));

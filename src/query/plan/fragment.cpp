@@ -23,7 +23,8 @@ TimeRange take_scan_time(Plan& plan, const TableScan& scan) {
 
 bool works_row_by_row(const Op& op) {
   if (const auto* join = std::get_if<Join>(&op)) {
-    return join->correlations.empty() && !join->keeps_unmatched_right() && join->right_pages.pages.empty();
+    return join->timing != Join::Timing::kOnDemand && !join->keeps_unmatched_right() &&
+           join->right_pages.pages.empty();
   }
   return std::holds_alternative<Filter>(op) || std::holds_alternative<Project>(op) ||
          std::holds_alternative<Hop>(op);

@@ -64,6 +64,7 @@ void for_each_expr(Op& op, const ExprVisitor& visit) {
                    each(join.left_keys);
                    each(join.right_keys);
                    visit(join.condition);
+                   visit(join.guard);
                    std::ranges::for_each(join.correlations, visit, &Join::Correlation::value);
                  },
              },

@@ -148,10 +148,19 @@ struct Join {
     kIn,      // SQL's IN over the one key.
   };
 
-  // A value of the input row that `right` uses as a parameter, so that it is run for each.
+  // A value of the input row that `right` uses as a parameter.
   struct Correlation {
     uint32_t parameter;
     Expr value;
+  };
+
+  // When `right` is run.
+  enum class Timing : uint8_t {
+    kFirst,     // Once, before the input.
+    kOnDemand,  // For each distinct value of the correlations, among the rows that meet `guard`.
+    // As kFirst, without its correlated conditions, for which the keys stand in. But that computes answers
+    // which no row may ask for, so if some value makes it fail, it is run on demand instead.
+    kFirstIfAble,
   };
 
   // These stay on their node.
@@ -169,11 +178,22 @@ struct Join {
   std::vector<Expr> right_keys;
   Expr condition = expr::boolean(true);
   std::vector<Correlation> correlations;
+  Timing timing = Timing::kFirst;
+  // True for the input rows whose CASE, COALESCE, AND or OR reaches the subquery. Others may get any answer.
+  Expr guard = expr::boolean(true);
 
   // Just before it runs, one of these takes the place of `right`.
   Batch right_rows;  // If they are few.
   Bytes partner;     // An encoded Fragment, each partition of which is joined with the same of the input.
   RightPages right_pages;  // Otherwise.
+
+  // Makes it a plain join, once the rows of its right side have been seen to.
+  void settle() {
+    right = {};
+    correlations.clear();
+    timing = Timing::kFirst;
+    guard = expr::boolean(true);
+  }
 
   bool adds_mark() const { return kind >= Kind::kExists; }
   bool keeps_unmatched_left() const { return kind != Kind::kInner && kind != Kind::kRight; }

@@ -27,6 +27,8 @@ std::optional<expr::State::Kind> combining_kind(const expr::State& state);
 // Adds a correlated subquery to `plan` as an ordinary join, if it has a form that allows that. Its value is
 // then the plan's last column.
 bool add_decorrelated(Plan& plan, const Join& join);
+// The right side of a join that is not run on demand: without the conditions for which its keys stand in.
+Plan uncorrelated_right(const Join& join);
 
 inline void optimize(Plan& plan) {
   push_down_filters(plan);

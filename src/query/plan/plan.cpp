@@ -61,6 +61,16 @@ size_t node_count(const Expr& value) {
   return count;
 }
 
+bool has_spellings(const Expr& value) {
+  return value.type == expr::kNumeric || value.type == expr::kInterval || value.type == expr::kJsonb;
+}
+
+Expr guarded(const Expr& guard, Expr value) {
+  if (!expr::can_fail(value)) return value;
+  const Type type = value.type;
+  return expr::assign(expr::call("case", {guard, std::move(value)}), type);
+}
+
 Expr shift_columns(const Expr& value, int64_t distance) {
   return expr::remap_columns(value, [&](uint32_t index) { return static_cast<uint32_t>(index + distance); });
 }

@@ -90,6 +90,11 @@ void substitute(Plan& plan, uint32_t parameter, const Expr& replacement);
 // Whether all columns that `value` uses are in [begin, end).
 bool uses_only(const Expr& value, uint32_t begin, uint32_t end);
 size_t node_count(const Expr& value);
+// Whether values of its type can be equal and yet be written differently, as 1.0 and 1.00 are.
+bool has_spellings(const Expr& value);
+
+// `value` where `guard` is true, and never an error elsewhere.
+Expr guarded(const Expr& guard, Expr value);
 
 // Adds `distance` to the number of every column.
 Expr shift_columns(const Expr& value, int64_t distance);

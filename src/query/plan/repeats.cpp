@@ -5,13 +5,8 @@
 namespace millrace::query {
 namespace {
 
-// Of equal values such as 1.0 and 1.00, a Distinct keeps the first to arrive, and an aggregate's result must
-// not depend on that.
-bool has_spellings(const Expr& value) {
-  return value.type == expr::kNumeric || value.type == expr::kInterval || value.type == expr::kJsonb;
-}
-
-// The one value whose repeats the states drop, if the aggregate can be rewritten.
+// The one value whose repeats the states drop, if the aggregate can be rewritten. Of equal values such as 1.0
+// and 1.00, a Distinct keeps the first to arrive, and an aggregate's result must not depend on that.
 std::optional<Expr> distinct_input(const Aggregate& aggregate) {
   std::optional<Expr> input;
   for (const expr::State& state : aggregate.states) {

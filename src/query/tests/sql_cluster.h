@@ -6,6 +6,7 @@
 #include "catalog/client.h"
 #include "format/print.h"
 #include "node/node.h"
+#include "query/settings.h"
 #include "sim/world.h"
 
 namespace millrace::query {
@@ -29,7 +30,7 @@ inline Task<Lines> outcome_of(Session& session, std::string sql) {
   Lines lines;
   try {
     const std::unique_ptr<Execution> execution = co_await session.execute(parse_one(sql));
-    const format::Options options{format::find_zone(session.show("TimeZone"))};
+    const format::Options options = format_options(session.show("TimeZone"), session.show("DateStyle"));
     while (const std::optional<Batch> batch = co_await execution->next()) print_rows(*batch, options, lines);
     if (lines.empty()) lines.push_back(execution->tag());
   } catch (const Error& error) {

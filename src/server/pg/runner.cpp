@@ -1,5 +1,6 @@
 #include "server/pg/runner.h"
 
+#include "query/settings.h"
 #include "server/encode_rows.h"
 #include "server/record_stream.h"
 
@@ -31,11 +32,7 @@ void Runner::send_warnings() {
 }
 
 format::Options Runner::format_options() {
-  if (std::string name = session_.show("TimeZone"); name != zone_name_) {
-    options_.zone = format::find_zone(name);
-    zone_name_ = std::move(name);
-  }
-  return options_;
+  return query::format_options(session_.show("TimeZone"), session_.show("DateStyle"));
 }
 
 Task<> Runner::run(Portal& portal, size_t rows_max) {

@@ -66,8 +66,6 @@ class Runner {
   query::Session& session_;
   Signal wake_;
   bool cancelled_ = false;
-  std::string zone_name_;
-  format::Options options_;
 };
 
 }  // namespace millrace::server::pg

@@ -72,12 +72,14 @@ SELECT * FROM tumble(t.*, ts, size => '1 s');
 > ERROR 42601: a name is expected, not star
 SELECT count(*) FROM tumble("table" => 't', "time" => 'ts', size => '1 day', zone => 'Mars');
 > ERROR 22023: time zone "Mars" not recognized
-SELECT lag(id, NULL, 0) OVER w, ntile(0) OVER () FROM t WINDOW w AS (), v AS (v);
+SELECT lag(id, NULL, 0) OVER w, ntile(0) OVER () FROM t WINDOW w AS ();
 > ERROR 22014: argument of ntile must be greater than zero
+SELECT id FROM t WINDOW v AS (v);
+> ERROR 42704: window "v" does not exist
 SELECT (SELECT max(t.id) FROM u) FROM t;
 > ERROR 0A000: an aggregate of only an outer query's columns is not supported
 SELECT id, (SELECT count(*) FROM u WHERE a = max(t.id)) FROM t GROUP BY id;
-> ERROR 42803: aggregate functions are not allowed in WHERE
+> ERROR 0A000: an aggregate of only an outer query's columns is not supported
 SELECT id, (VALUES (id + 1)), EXISTS (SELECT id UNION SELECT a FROM u) FROM t ORDER BY (SELECT - id);
 > 2 | 3 | t
 > 1 | 2 | t
@@ -117,7 +119,7 @@ CREATE MATERIALIZED VIEW v (stop) WITH (revise_every = 2) AS SELECT window_end F
 CALL seal(t, through => now());
 > ERROR 42703: column "t" does not exist
 SET TIME ZONE INTERVAL '1' HOUR;
-> ERROR 0A000: a type cast as a value here is not supported
+> ERROR 0A000: a time zone as an interval with its unit outside the quotes is not supported
 SET TIME ZONE -3;
 > SET
 SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE, NOT DEFERRABLE;

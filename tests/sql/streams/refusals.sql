@@ -44,3 +44,34 @@ SET DateStyle = 'German';
 > ERROR 22023: invalid or unsupported value for parameter "DateStyle": "German"
 SET millrace.on_eror = 'aside';
 > ERROR 42704: unrecognized configuration parameter "millrace.on_eror"
+
+-- Such an aggregate is the outer query's.
+SELECT (SELECT count(*) FILTER (WHERE r.volts < 207)) FROM (VALUES (230), (198)) r(volts);
+> ERROR 0A000: an aggregate of only an outer query's columns is not supported
+SELECT (SELECT sum((SELECT r.volts))) FROM (VALUES (230)) r(volts);
+> ERROR 0A000: an aggregate of only an outer query's columns is not supported
+SELECT (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY r.volts)) FROM (VALUES (230)) r(volts);
+> ERROR 0A000: an aggregate of only an outer query's columns is not supported
+SELECT FROM t r HAVING EXISTS (SELECT FROM t WHERE id = max(r.id));
+> ERROR 0A000: an aggregate of only an outer query's columns is not supported
+
+SELECT rank(2) WITHIN GROUP (ORDER BY id) FROM t;
+> ERROR 0A000: the hypothetical-set aggregate rank is not supported
+SELECT regexp_count('a', 'a', 1);
+> ERROR 0A000: regexp_count with a start position is not supported
+SELECT regexp_replace('a', 'a', 'b', 1, 1);
+> ERROR 0A000: regexp_replace with a start position is not supported
+SELECT substring('a' SIMILAR 'a' ESCAPE '#');
+> ERROR 0A000: substring ... SIMILAR is not supported
+SELECT INTERVAL 'P0002-10-15';
+> ERROR 0A000: the alternative ISO 8601 form of an interval, as in "P0002-10-15", is not supported
+SELECT date '5874897-12-31';
+> ERROR 0A000: a year before 4713 BC or after 99999, as in "5874897-12-31", is not supported
+SELECT timestamp '4714-11-24 BC';
+> ERROR 0A000: a year before 4713 BC or after 99999, as in "4714-11-24 BC", is not supported
+SET TIME ZONE 'PST8PDT,M3.2.0,M11.1.0';
+> ERROR 0A000: a POSIX time zone with summer time, as in "pst8pdt,m3.2.0,m11.1.0", is not supported: name a place instead
+SELECT * FROM TUMBLE(t, ts, INTERVAL '1 day', INTERVAL '6 hours');
+> ERROR 0A000: an offset for TUMBLE, which takes a time zone, is not supported
+SELECT * FROM TUMBLE(t, ts, '1 day', '6 hours');
+> ERROR 0A000: an offset for TUMBLE, which takes a time zone, is not supported
