@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} are not back at work. `millrace status` says why."
 
+      - alert: MillraceReplicasDiverged
+        expr: millrace_replicas_diverged > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds saved records that the cluster has lost. Keep its disk, and see `millrace recover`."
+
       - alert: MillraceWatermarkBehind
         expr: millrace_watermark_lag_seconds > 120
         for: 2m

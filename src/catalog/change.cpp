@@ -54,7 +54,7 @@ void forget_grants(State& state, uint32_t relation) {
 
 void apply_change(State& state, CreateTable create) {
   invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
-  create.table.created_at = state.version;
+  create.table.first_lineages = state.lineages();
   add_relation(state, state.tables, std::move(create.table));
 }
 
@@ -203,36 +203,40 @@ void apply_change(State& state, const RemoveNode& remove) {
   state.nodes.erase(existing_node(state, remove.node));
 }
 
-// Calls `edit(replicas, history, placement)` for each of the groups.
+// Calls `edit(partition, replicas, history, placement)` for each of the groups.
 void edit_groups(State& state, partition::TableId id, const Placements& placements, auto edit) {
-  if (id == kKeepers) return edit(state.keepers, state.keeper_history, placements.at(0));
+  if (id == kKeepers) return edit(0, state.keepers, state.keeper_history, placements.at(0));
   TableDef table = existing_table(state.tables, id);
   for (const auto& [partition, placement] : placements) {
     Replicas& replicas = partition == partition::kClock ? table.clock : table.partitions.at(partition);
-    edit(replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
+    edit(partition, replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
   }
   ++table.version;
   put(state.tables, std::move(table));
 }
 
 void apply_change(State& state, const Relocate& relocate) {
-  edit_groups(state, relocate.table, relocate.placements,
-              [&](Replicas& replicas, Relocation& history, const Replicas& placement) {
-                history.leaving.insert(history.leaving.end(), replicas.begin(), replicas.end());
-                for (const Address& node : placement) {
-                  existing_node(state, node);
-                  // A node that still has its copy is no newcomer.
-                  if (std::erase(history.leaving, node) == 0) history.placed_at[node] = state.version;
-                }
-                replicas = placement;
-              });
+  edit_groups(
+      state, relocate.table, relocate.placements,
+      [&](partition::PartitionId, Replicas& replicas, Relocation& history, const Replicas& placement) {
+        history.leaving.insert(history.leaving.end(), replicas.begin(), replicas.end());
+        for (const Address& node : placement) {
+          existing_node(state, node);
+          // A node that still has its copy is no newcomer.
+          if (std::erase(history.leaving, node) == 0) history.newcomer = node;
+        }
+        replicas = placement;
+      });
 }
 
 void apply_change(State& state, const Release& release) {
   edit_groups(state, release.table, release.placements,
-              [](const Replicas& replicas, Relocation& history, const Replicas& placement) {
+              [&](partition::PartitionId partition, const Replicas& replicas, Relocation& history,
+                  const Replicas& placement) {
                 if (replicas != placement) return;
-                for (const Address& node : std::exchange(history.leaving, {})) history.placed_at.erase(node);
+                history.leaving.clear();
+                const auto floor = release.floors.find(partition);
+                if (floor != release.floors.end()) history.floor = std::max(history.floor, floor->second);
               });
 }
 

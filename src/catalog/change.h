@@ -112,6 +112,8 @@ struct Relocate {
 struct Release {
   partition::TableId table;
   Placements placements;
+  Since<2> since_2;
+  std::map<partition::PartitionId, consensus::EntryId> floors;
 };
 
 // Users that exist already stay as they are.

@@ -51,6 +51,7 @@ State first_state(const std::vector<Inquire::Reply>& founders, const std::option
     state.nodes.push_back(founder.node);
   }
   state.keeper_history.founders = state.keepers = place_groups(state.nodes, 1, 0).front();
+  state.first_lineages = state.lineages();
   return admin ? or_throw(changed(state, CreateUser{*admin})) : state;
 }
 

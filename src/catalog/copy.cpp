@@ -13,7 +13,7 @@ constexpr Duration kSaveDelay = 500ms;
 
 bool may_be_saved_later(const State& before, const State& after) {
   return before.tables == after.tables && before.users == after.users && before.nodes == after.nodes &&
-         before.keepers == after.keepers && before.keeper_history.leaving == after.keeper_history.leaving;
+         before.keepers == after.keepers && before.keeper_history == after.keeper_history;
 }
 
 }  // namespace

@@ -25,8 +25,13 @@ Keeper::Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announc
       copy_(copy),
       announcer_(announcer),
       applied_(rpc.runtime()),
-      group_(groups, kGroup, essential(partition::group_options(state.keeper_history, 1, rpc.self())), kPath,
-             *this) {}
+      group_(groups, kGroup, essential(partition::group_options(state.keeper_history, state.first_lineages)),
+             kPath, *this) {}
+
+bool Keeper::must_hold(consensus::Host& groups, const State& state, const Address& self) {
+  groups.raise_floor(kGroup, state.keeper_history.floor);
+  return state.is_keeper(self) || (state.cluster != 0 && groups.must_keep(kGroup));
+}
 
 void Keeper::erase(consensus::Host& groups) {
   Disk& disk = groups.runtime().disk();
@@ -34,7 +39,6 @@ void Keeper::erase(consensus::Host& groups) {
     disk.remove(kPath);
     disk.sync_directory("");
   }
-  if (std::ranges::count(groups.groups(), kGroup) == 0) return;
   groups.drop(kGroup);
 }
 

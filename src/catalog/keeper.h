@@ -12,9 +12,10 @@ class Keeper : private consensus::SmallMachine {
  public:
   static constexpr consensus::GroupId kGroup{kKeepers, 0};
 
-  // `state` places a replica on this node.
   Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, const State& state);
 
+  // As partition::must_hold().
+  static bool must_hold(consensus::Host& groups, const State& state, const Address& self);
   // Deletes what a former keeper has stored.
   static void erase(consensus::Host& groups);
 

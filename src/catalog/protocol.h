@@ -68,6 +68,13 @@ struct Sizes {
   std::map<consensus::GroupId, uint64_t> bytes;
 };
 
+// From a node to the catalog's leader: see consensus::Host::groups_needing_floors().
+struct FloorsDue {
+  static constexpr std::string_view kName = "catalog.floors_due";
+
+  std::vector<consensus::GroupId> groups;
+};
+
 // The parts of the state that clients may see.
 struct Describe {
   static constexpr std::string_view kName = "catalog.describe";
@@ -90,10 +97,10 @@ struct Administer {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// Whether a group's leader, knowing the catalog's `version`, confirms exactly these members.
+// A floor, if a group's leader, knowing the catalog's `version`, confirms exactly these members.
 struct CheckMembers {
   static constexpr std::string_view kName = "catalog.check_members";
-  using Reply = bool;
+  using Reply = std::optional<consensus::EntryId>;
 
   uint64_t version = 0;
   consensus::GroupId group;

@@ -48,6 +48,8 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
       announcer_(rpc, [this](const Announcement& announcement) { hear(announcement); }),
       run_(runtime_.random()) {
   options_.self.address = rpc.self();
+  options_.self.lineage = groups.lineage();
+  first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});
 }
 
@@ -63,6 +65,9 @@ void ReplicatedService::start(Observer observer) {
   serve<Found>();
   handlers_.push_back(rpc_.listen<Sizes>([this](const Address& /*from*/, const Sizes& sizes) {
     if (steward_) steward_->hear_sizes(sizes.bytes);
+  }));
+  handlers_.push_back(rpc_.listen<FloorsDue>([this](const Address& /*from*/, const FloorsDue& due) {
+    if (steward_) steward_->hear_floors_due(due.groups);
   }));
   tasks_.spawn(keep_in_touch());
 }
@@ -82,7 +87,7 @@ void ReplicatedService::publish(StatePtr state) {
   state_ = state;
   if (state->cluster != 0) rpc_.set_cluster(state->cluster);
   try {
-    if (state->is_keeper(rpc_.self())) {
+    if (Keeper::must_hold(groups_, *state, rpc_.self())) {
       if (!keeper_) keeper_ = std::make_unique<Keeper>(rpc_, groups_, copy_, announcer_, *state);
       keeper_->group().set_voters(state->keepers);
     } else if (keeper_ || has_synced_) {  // It may have stopped being one while it was down.
@@ -102,6 +107,10 @@ void ReplicatedService::report_sizes(GroupBytes bytes) {
   if (!leader_.empty() && !bytes.empty()) rpc_.send(leader_, Sizes{std::move(bytes)});
 }
 
+bool ReplicatedService::has_moves_ahead() const {
+  return keeper_ && keeper_->group().leading() && (!steward_ || steward_->has_moves_ahead());
+}
+
 void ReplicatedService::hear(const Announcement& announcement) {
   if (copy_.newest()->cluster == 0) return;
   leader_ = announcement.leader;
@@ -119,6 +128,8 @@ Task<> ReplicatedService::keep_in_touch() {
       continue;
     }
     co_await announce_self();
+    if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
+      rpc_.send(leader_, due);
     const Duration interval = heartbeat_interval(*state_);
     co_await sleep(runtime_, interval - Duration(runtime_.random() % (interval / 4).count()));
   }
@@ -172,7 +183,7 @@ Task<> ReplicatedService::run_syncs() {
     const Result<> result = co_await consult(std::nullopt, kSyncPatience);
     if (result) in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
     if (result && !std::exchange(has_synced_, true)) {
-      groups_.set_horizon(state_->version);
+      if (state_->version != first_version_) doubted_until_ = runtime_.now() + consensus::kAnswerLifetime;
       publish(state_);
     }
     for (const auto& waiter : waiters) waiter.set(result);
@@ -275,13 +286,11 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
   co_return {};
 }
 
-Task<bool> ReplicatedService::answer(CheckMembers request) {
+Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   consensus::Group* group = groups_.find(request.group);
-  if (!group || state_->version < request.version || !co_await group->read_index()) co_return false;
+  if (!group || state_->version < request.version || !co_await group->read_index()) co_return std::nullopt;
   group = groups_.find(request.group);
-  if (!group) co_return false;
-  const consensus::Membership members = group->members();
-  co_return members.learners.empty() && std::ranges::is_permutation(members.voters, request.members);
+  co_return group ? group->floor_with(request.members) : std::nullopt;
 }
 
 bool ReplicatedService::is_empty() const {
@@ -300,7 +309,7 @@ Task<std::monostate> ReplicatedService::answer(Found request) {
                   rpc_.self());
     }
     spdlog::info("founding a cluster of {} nodes", request.state->nodes.size());
-    groups_.found();
+    first_version_ = request.state->version;
     copy_.advance(request.state);
   }
   while (state_->cluster == 0) co_await changes_.wait();

@@ -38,6 +38,10 @@ class ReplicatedService final : public Service {
 
   // Whether state() has been confirmed by the catalog's leader at some time since this process began.
   bool has_synced() const { return has_synced_; }
+  // Whether answers may still count that this node gave by an older catalog, and so without its floors.
+  bool is_doubted() const { return !has_synced_ || runtime_.now() < doubted_until_; }
+  // Whether this node leads the catalog, and may yet move a replica.
+  bool has_moves_ahead() const;
   // Null unless this node keeps a replica of the catalog.
   consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
 
@@ -55,7 +59,7 @@ class ReplicatedService final : public Service {
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> answer(Describe request);
   Task<std::monostate> answer(Administer request);
-  Task<bool> answer(CheckMembers request);
+  Task<CheckMembers::Reply> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);
   Task<std::monostate> answer(Found request);
   template <class Request>
@@ -81,6 +85,8 @@ class ReplicatedService final : public Service {
   Instant in_touch_until_;
   Address leader_;  // A guess.
   size_t guesses_ = 0;
+  uint64_t first_version_ = 0;  // That this process began with.
+  Instant doubted_until_;
   bool has_synced_ = false;
   bool is_down_ = false;
   bool was_member_ = false;

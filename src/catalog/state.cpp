@@ -14,6 +14,14 @@ const NodeDef* State::find_node(const Address& address) const {
   return found == nodes.end() ? nullptr : &*found;
 }
 
+consensus::Lineages State::lineages() const {
+  consensus::Lineages known;
+  for (const NodeDef& node : nodes) {
+    if (node.lineage != consensus::kNoLineage) known[node.address] = node.lineage;
+  }
+  return known;
+}
+
 bool State::has_relation(std::string_view name) const {
   return tables.contains(name) || reference_tables.contains(name) || views.contains(name) ||
          table_of_aside(name);

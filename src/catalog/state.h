@@ -28,6 +28,8 @@ struct NodeDef {
   NodeState state = NodeState::kActive;
   Address sql;
   Address http;
+  Since<2> since_2;
+  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced.
 
   bool operator==(const NodeDef&) const = default;
 };
@@ -104,8 +106,12 @@ struct State {
   ByName<ViewDef> views;
   ByName<SourceDef> sources;
   ByName<User> users;
+  Since<2> since_2;
+  consensus::Lineages first_lineages;  // Of the nodes, when the cluster was formed. Empty before 0.3.0.
 
   const NodeDef* find_node(const Address& address) const;
+  // Of the nodes that have announced one.
+  consensus::Lineages lineages() const;
   bool has_relation(std::string_view name) const;
   // The stream table whose records set aside have this name, if any.
   partition::TablePtr table_of_aside(std::string_view name) const;

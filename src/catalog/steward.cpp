@@ -38,10 +38,7 @@ Transfers running_transfers(const State& state) {
     for (const auto& [partition, history] : table->relocations) {
       if (history.leaving.empty() || partition == partition::kClock) continue;
       const Replicas& replicas = table->replicas(partition);
-      const auto placed_at = [&](const Address& node) {
-        return history.placed_at.contains(node) ? history.placed_at.at(node) : 0;
-      };
-      const Address& newcomer = *std::ranges::max_element(replicas, {}, placed_at);
+      const Address& newcomer = history.newcomer;
       if (is_stalled(state, replicas, history.leaving)) continue;
       ++transfers.by_node[newcomer];
       ++transfers.by_node[replicas.front() == newcomer ? history.leaving.front() : replicas.front()];
@@ -69,6 +66,15 @@ void Steward::hear_sizes(const GroupBytes& bytes) {
   for (const auto& [group, size] : bytes) bytes_[group] = size;
 }
 
+void Steward::hear_floors_due(const std::vector<consensus::GroupId>& groups) {
+  floors_due_.insert(groups.begin(), groups.end());
+}
+
+bool Steward::has_moves_ahead() const {
+  const auto state = catalog_.state();
+  return state->version != settled_at_ && (!moving_groups(*state).empty() || !next_moves(*state).empty());
+}
+
 bool Steward::knows_all_sizes(const State& state) const {
   return std::ranges::all_of(std::views::values(state.tables), [&](const partition::TablePtr& table) {
     return std::ranges::all_of(table->partition_ids(), [&](partition::PartitionId partition) {
@@ -92,21 +98,25 @@ std::vector<NodeDef> Steward::nodes_in_touch() const {
 }
 
 Task<> Steward::run() {
-  uint64_t settled_at = 0;
   Instant weigh_at;
   for (bool busy = false;;) {
     co_await sleep(rpc_.runtime(),
                    busy ? kBusyRound + 1ms * std::ssize(catalog_.state()->nodes) : kIdleRound);
     co_await judge_nodes();
     const auto state = catalog_.state();
-    if (state->version == settled_at && rpc_.runtime().now() < weigh_at) continue;
+    if (state->version == settled_at_ && floors_due_.empty() && rpc_.runtime().now() < weigh_at) continue;
     weigh_at = rpc_.runtime().now() + kWeighEvery;
     std::erase_if(bytes_, [&](const auto& known) { return !find(state->tables, known.first.table); });
 
-    const auto moving = moving_groups(*state);
+    auto moving = moving_groups(*state);
+    for (const auto [id, partition] : std::exchange(floors_due_, {})) {
+      const partition::TablePtr table = find(state->tables, id);
+      if (table || id == kKeepers)
+        moving[id][partition] = table ? table->replicas(partition) : state->keepers;
+    }
     for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
-    busy = co_await start_moves(catalog_.state()) || !moving.empty();
-    if (!busy) settled_at = state->version;
+    busy = co_await start_moves() || !moving.empty();
+    settled_at_ = busy ? 0 : state->version;
   }
 }
 
@@ -128,7 +138,10 @@ Task<> Steward::judge_nodes() {
 Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placements moving) {
   Release release{table};
   const auto check = [&](partition::PartitionId partition, Replicas replicas) -> Task<> {
-    if (co_await has_moved({table, partition}, version, replicas)) release.placements[partition] = replicas;
+    const auto floor = co_await floor_after_move({table, partition}, version, replicas);
+    if (!floor) co_return;
+    release.placements[partition] = replicas;
+    release.floors[partition] = *floor;
   };
   std::vector<Task<>> checks;
   for (const auto& [partition, replicas] : moving) checks.push_back(check(partition, replicas));
@@ -138,29 +151,36 @@ Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placeme
   std::ignore = co_await catalog_.change(std::move(release));
 }
 
-Task<bool> Steward::has_moved(consensus::GroupId group, uint64_t version, Replicas replicas) {
+Task<std::optional<consensus::EntryId>> Steward::floor_after_move(consensus::GroupId group, uint64_t version,
+                                                                  Replicas replicas) {
   for (const Address& node : replicas) {
-    if ((co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s)).value_or(false))
-      co_return true;
+    const Result<CheckMembers::Reply> floor =
+        co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s);
+    if (floor && *floor) co_return *floor;
   }
-  co_return false;
+  co_return std::nullopt;
+}
+
+std::vector<Relocate> Steward::next_moves(const State& state) const {
+  auto moving = moving_groups(state);
+  const bool is_still = moving.empty();
+  const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
+    return Relocate{table, plan_moves(state.nodes, groups, moving[table], transfers)};
+  };
+  Transfers none;
+  Transfers transfers = running_transfers(state);
+  std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
+  for (const auto& [name, table] : state.tables)
+    plans.push_back(plan(table->id, table->partitions, transfers));
+  std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });
+  if (plans.empty() && is_still && knows_all_sizes(state))
+    plans = even_out_bytes(state, bytes_, slack_bytes_);
+  return plans;
 }
 
 // Returns whether there was anything to start.
-Task<bool> Steward::start_moves(std::shared_ptr<const State> state) {
-  auto moving = moving_groups(*state);
-  const bool is_still = moving.empty();
-  const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
-    return Relocate{table, plan_moves(state->nodes, groups, moving[table], transfers)};
-  };
-  Transfers none;
-  Transfers transfers = running_transfers(*state);
-  std::vector<Relocate> plans = {plan(kKeepers, {state->keepers}, none)};
-  for (const auto& [name, table] : state->tables)
-    plans.push_back(plan(table->id, table->partitions, transfers));
-  std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });
-  if (plans.empty() && is_still && knows_all_sizes(*state))
-    plans = even_out_bytes(*state, bytes_, slack_bytes_);
+Task<bool> Steward::start_moves() {
+  std::vector<Relocate> plans = next_moves(*catalog_.state());
   for (auto& [table, moves] : plans) {
     // The clock lives with the first partition, so that it needs no majority that the table does not.
     if (table != kKeepers && moves.contains(0)) moves[partition::kClock] = moves[0];

@@ -1,6 +1,8 @@
 // The work of the catalog's leader: noticing lost nodes, and moving replicas to where they belong.
 #pragma once
 
+#include <set>
+
 #include "catalog/service.h"
 #include "catalog/weights.h"
 
@@ -16,6 +18,9 @@ class Steward {
 
   void hear_from(const Address& node);
   void hear_sizes(const GroupBytes& bytes);
+  void hear_floors_due(const std::vector<consensus::GroupId>& groups);
+  // Whether any replica is moving, or is about to.
+  bool has_moves_ahead() const;
   // The nodes, with those that are overdue taken as lost.
   std::vector<NodeDef> nodes_in_touch() const;
 
@@ -23,8 +28,10 @@ class Steward {
   Task<> run();
   Task<> judge_nodes();
   Task<> finish_moves(partition::TableId table, uint64_t version, Placements moving);
-  Task<bool> has_moved(consensus::GroupId group, uint64_t version, partition::Replicas replicas);
-  Task<bool> start_moves(std::shared_ptr<const State> state);
+  Task<std::optional<consensus::EntryId>> floor_after_move(consensus::GroupId group, uint64_t version,
+                                                           partition::Replicas replicas);
+  std::vector<Relocate> next_moves(const State& state) const;
+  Task<bool> start_moves();
   bool knows_all_sizes(const State& state) const;
   Duration silence(const Address& node) const;
 
@@ -35,6 +42,8 @@ class Steward {
   Instant started_at_;
   std::map<Address, Instant> heard_at_;
   GroupBytes bytes_;
+  std::set<consensus::GroupId> floors_due_;
+  uint64_t settled_at_ = 0;  // A version of the catalog in which there was nothing to move.
   TaskScope tasks_;
 };
 

@@ -115,10 +115,10 @@ size_t threads_for(const Options& options) {
 
   kafka::Service subscriptions(node.catalog, node.groups, node.feeds, node.queries, vault);
   const TlsContext tls = tls_for_users(options, authority, self);
-  const server::Server server(
-      runtime.io(),
-      {runtime, node.catalog, node.feeds, node.windows, node.queries, [&] { return node.ready(); }},
-      {options.sql, options.http, tls});
+  const server::Server server(runtime.io(),
+                              {runtime, node.catalog, node.feeds, node.windows, node.queries,
+                               [&] { return node.ready(); }, [&] { return node.replicas_unable_to_vote(); }},
+                              {options.sql, options.http, tls});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);
   if (!node.ready())

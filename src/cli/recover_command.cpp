@@ -26,33 +26,41 @@ struct Options {
   bool accept_loss = false;
 };
 
-// A group that has no leader, and voters that neither this command nor any surviving replica can reach.
+// A group that cannot go on, or not with all its replicas, unless something is given up.
 struct Stuck {
   GroupId group;
   std::string name;
-  std::vector<Address> survivors;
-  std::vector<Address> gone;
+  std::vector<Address> diverged;   // They hold entries that the leader lacks.
+  std::vector<Address> survivors;  // Empty unless the group cannot elect a leader.
+  std::vector<Address> gone;       // Neither this command nor any survivor can reach them.
   bool has_trusted_survivor = false;
 };
 
 std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey& survey) {
-  if (group.leader) return std::nullopt;
   Stuck stuck{group.id, group.name};
-  std::set<Address> gone;
-  std::set<Address> heard;
-  for (const auto& [node, report] : survey.nodes) {
-    heard.insert(node);
-    const auto found = report.replicas.find(group.id);
-    if (found == report.replicas.end()) continue;
-    const GroupStatus& status = found->second;
-    stuck.survivors.push_back(node);
-    stuck.has_trusted_survivor |= status.role != GroupStatus::Role::kRecovering;
-    for (const Address& voter : status.members.voters) {
-      (std::ranges::count(status.missing, voter) > 0 ? gone : heard).insert(voter);
+  std::set<Address> silent;
+  bool some_are_heard = false;
+  bool all_behind_floor = true;
+  for (const Address& node : std::views::keys(survey.nodes)) {
+    const GroupStatus* status = survey.status_on(node, group.id);
+    if (status == nullptr) continue;
+    (status->standing == GroupStatus::Standing::kDiverged ? stuck.diverged : stuck.survivors).push_back(node);
+    stuck.has_trusted_survivor |= status->role != GroupStatus::Role::kRecovering && !status->behind_floor;
+    all_behind_floor &= status->behind_floor;
+    for (const auto* others : {&status->members.voters, &group.holders}) {
+      for (const Address& other : *others) {
+        if (survey.nodes.contains(other)) continue;
+        silent.insert(other);
+        some_are_heard |=
+            others == &status->members.voters && std::ranges::count(status->missing, other) == 0;
+      }
     }
   }
-  std::ranges::set_difference(gone, heard, std::back_inserter(stuck.gone));
-  return stuck.gone.empty() ? std::nullopt : std::optional(stuck);
+  const bool waits =
+      !group.leader && stuck.diverged.empty() && !some_are_heard && (!silent.empty() || all_behind_floor);
+  if (!waits) stuck.survivors.clear();
+  stuck.gone.assign(silent.begin(), silent.end());
+  return stuck.survivors.empty() && stuck.diverged.empty() ? std::nullopt : std::optional(stuck);
 }
 
 // The groups that are still stuck after `patience`.
@@ -69,18 +77,26 @@ Task<std::vector<Stuck>> find_stuck(Client& client, Duration patience) {
 }
 
 void describe(const Stuck& stuck) {
+  if (!stuck.diverged.empty()) {
+    return fmt::print(
+        "{} has gone on without saved writes that are kept on {}.\n  Will be lost: those writes.\n",
+        stuck.name, fmt::join(stuck.diverged, " and "));
+  }
   const std::string risk = stuck.has_trusted_survivor
                                ? "writes that the survivors had not yet received"
                                : "all writes that are missing from the survivors' old or empty disks";
-  fmt::print("{} waits for {}; {} can carry on.\n  May be lost: {}.\n", stuck.name,
-             fmt::join(stuck.gone, " and "), fmt::join(stuck.survivors, " and "), risk);
+  fmt::print(
+      "{} waits for {}; {} can carry on.\n  May be lost: {}.\n", stuck.name,
+      stuck.gone.empty() ? "a disk that has its writes" : fmt::format("{}", fmt::join(stuck.gone, " and ")),
+      fmt::join(stuck.survivors, " and "), risk);
   if (stuck.survivors.size() == 1)
     fmt::print("  Until other nodes join it, new writes will be on one disk only.\n");
 }
 
 Task<> let_carry_on(Client& client, const Stuck& group) {
-  for (const Address& node : group.survivors) {
-    or_throw(co_await client.rpc.call(node, consensus::AcceptLoss{group.group, group.gone}, kCallTimeout));
+  for (const Address& node : group.diverged.empty() ? group.survivors : group.diverged) {
+    or_throw(
+        co_await client.rpc.call(node, consensus::AcceptLoss{group.group, group.survivors}, kCallTimeout));
   }
 }
 
@@ -98,7 +114,7 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
     std::set<partition::PartitionId> partitions;
     std::set<Address> survivors;
     for (const Stuck& group : stuck) {
-      if (group.group.table != table->id) continue;
+      if (group.group.table != table->id || group.survivors.empty()) continue;
       survivors.insert(group.survivors.begin(), group.survivors.end());
       if (is_partition(group.group, state)) partitions.insert(group.group.index);
     }

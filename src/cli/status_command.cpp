@@ -54,6 +54,9 @@ void print_health(const node::Survey& survey) {
     }
   }
   for (const auto& [trouble, groups] : troubles) fmt::print("{}: {}\n", trouble, list_briefly(groups));
+  if (const std::vector<Address> nodes = survey.rejoining_nodes(); !nodes.empty())
+    fmt::print("Catching up with the catalog: {}\n", list_briefly(nodes));
+  if (survey.has_moves_ahead()) fmt::print("Replicas are still being spread over the nodes.\n");
 }
 
 std::string describe(const partition::ClockReading& reading) {
@@ -83,12 +86,8 @@ Task<std::string> describe_clock(partition::Router& router, const node::Survey& 
 }
 
 Task<int> status(Client& client, Duration wait) {
-  const Instant deadline = client.runtime.now() + wait;
-  node::Survey survey = co_await node::survey(client.rpc, client.seeds, std::max<Duration>(wait, 2s));
-  while (!survey.is_settled() && client.runtime.now() < deadline) {
-    co_await sleep(client.runtime, 100ms);
-    survey = co_await node::survey(client.rpc, client.seeds);
-  }
+  const node::Survey survey = co_await (wait > 0s ? node::await_health(client.rpc, client.seeds, wait)
+                                                  : node::survey(client.rpc, client.seeds, 2s));
 
   print_nodes(survey);
   partition::Router router(client.rpc,

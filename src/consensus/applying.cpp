@@ -70,7 +70,15 @@ void Replica::rebuild(std::string why) {
 
 void Replica::on_diverged() {
   count("raft_divergences_total");
-  rebuild("it holds commands that the group has lost");
+  spdlog::error(
+      "group {}.{} has stopped here: this replica holds saved entries that its leader lacks. They are kept "
+      "until "
+      "`millrace recover --accept-loss` is run",
+      id_.table, id_.index);
+}
+
+void Replica::discard_if_diverged() {
+  if (raft_.discard_if_diverged()) rebuild("the loss of what it alone held has been accepted");
 }
 
 // The leader is the most likely to be recent enough. After a failure the others take turns.
@@ -91,7 +99,7 @@ Task<> Replica::restore_machine() {
   for (size_t failures = 0;; ++failures) {
     try {
       ReceivedSnapshot snapshot = co_await services_.snapshots.fetch(
-          id_, snapshot_source(failures), [this] { return log_.base(); }, machine_);
+          id_, snapshot_source(failures), [this] { return Snapshots::Need{log_.base(), term()}; }, machine_);
       const LogIndex index = snapshot.index;
       installing_ = true;
       co_await machine_.install(std::move(snapshot));
@@ -114,12 +122,13 @@ Task<> Replica::restore_machine() {
   wake();
 }
 
-std::optional<Snapshots::Taken> Replica::take_snapshot(const Base& base) {
-  if (restoring_ || needs_snapshot())
+std::optional<Snapshots::Taken> Replica::take_snapshot(const Snapshots::Need& need) {
+  const Base& base = need.base;
+  if (restoring_ || needs_snapshot() || diverged())
     throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
   // A base is committed. Those that await a snapshot count toward no majority, so if they are most of the
-  // group, this replica can learn that in no other way.
-  if (base.last.index > log_.commit() && log_.holds(base.last)) {
+  // group, this replica can learn that in no other way. In an earlier term, its leader might not know.
+  if (need.term <= term() && base.last.index > log_.commit() && log_.holds(base.last)) {
     log_.commit_through(base.last.index);
     wake();
   }

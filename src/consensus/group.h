@@ -11,8 +11,18 @@ namespace millrace::consensus {
 
 struct GroupStatus {
   enum class Role : uint8_t { kLeader, kFollower, kRecovering };
+  // What the group makes of this replica, as far as it knows.
+  enum class Standing : uint8_t {
+    kRecognised,
+    kUnrecognised,  // A voter whose disk may be old or empty. It counts only together with all the others.
+    kJoining,
+    kLeaving,
+    kDiverged,  // It holds committed entries that its leader lacks, and has stopped.
+  };
 
   Role role = Role::kFollower;
+  Standing standing = Standing::kJoining;
+  Lineage lineage = kNoLineage;
   Term term = 0;
   std::optional<Address> leader;
   Membership members;
@@ -20,7 +30,10 @@ struct GroupStatus {
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
   std::string waiting;           // Why this replica is not at work, for people. Empty if it is.
-  std::vector<Address> missing;  // The voters that it cannot hear.
+  std::vector<Address> missing;  // The voters, present or wanted, that it cannot hear.
+  bool has_majority = false;
+  bool behind_floor = false;  // Its log is older than the group's last move.
+  bool needs_floor = false;
 };
 
 // Use it only on the loop, until Host::close() or Host::drop().
@@ -36,7 +49,7 @@ class Group {
   // A hint for routing.
   virtual std::optional<Address> leader() const = 0;
   virtual Term term() const = 0;
-  // Whether a majority of the voters, as far as this node can tell, is up and within reach.
+  // Whether a quorum of the voters, as far as this node can tell, is up and within reach.
   virtual bool has_majority() const = 0;
 
   // The index that the next proposal gets.
@@ -66,6 +79,9 @@ class Group {
   virtual void set_voters(std::vector<Address> voters) = 0;
   // The newest membership that this replica knows to be committed.
   virtual Membership members() const = 0;
+  // Only while leading(). The last committed entry, if members() are then `voters` and nobody else. The
+  // catalog keeps it as the group's floor: see Host::raise_floor().
+  virtual std::optional<EntryId> floor_with(const std::vector<Address>& voters) const = 0;
   // Hands leadership to a voter that is keeping up, and returns whether it tried. The preferred leader takes
   // it back after a while, so lasting moves go through set_voters().
   virtual bool transfer_leadership(const Address& to) = 0;
@@ -74,9 +90,11 @@ class Group {
   // a peer is installed. It is not stored: a machine that finds damage as it opens reports it after open().
   virtual void rebuild(std::string why) = 0;
 
-  // Stops waiting for replicas that are gone for good, though saved commands may have been only on them. If
-  // the rest are no majority, they become the whole group. Call it on every surviving replica.
-  virtual void accept_loss(std::vector<Address> gone) = 0;
+  // Gives up all replicas but the `survivors`, though saved commands may have been only on them. Call it on
+  // every survivor. It does nothing while the group has a leader.
+  virtual void carry_on_with(std::vector<Address> survivors) = 0;
+  // If the replica has diverged, it gives up what it holds and is rebuilt from its peers.
+  virtual void discard_if_diverged() = 0;
 };
 
 }  // namespace millrace::consensus

@@ -37,11 +37,11 @@ class Host::Impl {
     tasks_.spawn(keep_ticking());
   }
 
-  Group& open(GroupId id, GroupOptions options, StateMachine& machine) {
+  Group& open(GroupId id, const GroupOptions& options, StateMachine& machine) {
     invariant(find(id) == nullptr, "a group is opened once");
     invariant(!options.first_members.empty(), "a group has members");
-    placed_at_[id] = options.placed_at;
-    auto replica = std::make_unique<Replica>(services_, id, std::move(options), machine);
+    log.group(id).raise_floor(options.floor);
+    auto replica = std::make_unique<Replica>(services_, id, options, machine);
     return *replicas_.emplace(id, std::move(replica)).first->second;
   }
 
@@ -54,23 +54,30 @@ class Host::Impl {
     tasks_.spawn(snapshots_.discard(id));
   }
 
-  // Dropping is forgetting too: opened again from a stale catalog, the replica must not pass for new.
   void drop(GroupId id) {
     close(id);
-    const auto placed_at = placed_at_.extract(id);
-    if (placed_at && log.horizon() && placed_at.mapped() > *log.horizon())
-      log.set_horizon(placed_at.mapped());
-    log.drop(id);
+    const GroupLog* stored = find_log(id);
+    if (stored == nullptr) return;
+    const EntryId floor = stored->ballot().floor;
+    floor != EntryId{} && stored->last() <= floor ? log.clear(id) : log.forget(id);
+  }
+
+  void raise_floor(GroupId id, EntryId floor) {
+    const GroupLog* stored = find_log(id);
+    if (stored == nullptr || floor <= stored->ballot().floor) return;
+    log.group(id).raise_floor(floor);
+    log.note_change(id, *stored);
+    wake(id);
+  }
+
+  const GroupLog* find_log(GroupId id) const {
+    const auto found = log.groups().find(id);
+    return found == log.groups().end() ? nullptr : &found->second;
   }
 
   Replica* find(GroupId id) const {
     const auto found = replicas_.find(id);
     return found == replicas_.end() ? nullptr : found->second.get();
-  }
-
-  void set_horizon(uint64_t catalog_version) {
-    log.set_horizon(catalog_version);
-    for (const auto& [id, replica] : replicas_) replica->on_horizon();
   }
 
   Runtime& runtime;
@@ -96,15 +103,18 @@ class Host::Impl {
     for_each_replica([&](Replica& replica) { replica.on_peer_event(peer, event); });
   }
 
-  std::optional<Snapshots::Taken> take_snapshot(GroupId id, const Base& base) {
+  std::optional<Snapshots::Taken> take_snapshot(GroupId id, const Snapshots::Need& need) {
     Replica* replica = find(id);
     if (replica == nullptr)
       throw Error(sqlstate::kUnavailable, "{} has no such replica", services_.rpc.self());
-    return replica->take_snapshot(base);
+    return replica->take_snapshot(need);
   }
 
   Task<AcceptLoss::Reply> accept_loss(Caller /*caller*/, AcceptLoss request) {
-    if (Replica* replica = find(request.group)) replica->accept_loss(request.gone);
+    Replica* replica = find(request.group);
+    if (replica == nullptr) co_return {};
+    replica->discard_if_diverged();
+    if (!request.survivors.empty()) replica->carry_on_with(std::move(request.survivors));
     co_return {};
   }
 
@@ -212,14 +222,13 @@ class Host::Impl {
     }
     GroupLog& closed = log.group(id);
     closed.truncate_from(index);
-    closed.set_ballot({closed.ballot().term, closed.ballot().vote, Standing::kRecovering});
+    closed.set_lapse(runtime.random());
   }
 
   Peers peers_;
   Snapshots snapshots_;
   Services services_;
   boost::container::flat_map<GroupId, std::unique_ptr<Replica>> replicas_;
-  std::map<GroupId, uint64_t> placed_at_;
   std::vector<GroupId> woken_;
   Instant oldest_since_;
   bool short_of_room_ = false;
@@ -239,28 +248,46 @@ Runtime& Host::runtime() const { return impl_->runtime; }
 
 const HostOptions& Host::options() const { return impl_->options; }
 
-void Host::found() { impl_->set_horizon(0); }
+Lineage Host::lineage() const { return impl_->log.lineage(); }
 
-bool Host::needs_horizon() const { return !impl_->log.horizon(); }
-
-// A catalog that can be read exists, so its own group, placed at version 1, is not new.
-void Host::set_horizon(uint64_t catalog_version) {
-  if (needs_horizon()) impl_->set_horizon(std::max<uint64_t>(catalog_version, 1));
-}
-
-Group& Host::open(GroupId id, GroupOptions options, StateMachine& machine) {
-  return impl_->open(id, std::move(options), machine);
+Group& Host::open(GroupId id, const GroupOptions& options, StateMachine& machine) {
+  return impl_->open(id, options, machine);
 }
 
 void Host::close(GroupId id) { impl_->close(id); }
 
 void Host::drop(GroupId id) { impl_->drop(id); }
 
+void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
+  std::vector<GroupId> gone;
+  for (const auto& [id, log] : impl_->log.groups()) {
+    if (find(id) == nullptr && is_gone(id)) gone.push_back(id);
+  }
+  for (const GroupId id : gone) impl_->log.forget(id);
+}
+
+void Host::raise_floor(GroupId id, EntryId floor) { impl_->raise_floor(id, floor); }
+
+bool Host::must_keep(GroupId id) const {
+  const Replica* replica = impl_->find(id);
+  const GroupLog* log = impl_->find_log(id);
+  return (replica != nullptr && replica->diverged()) || (log != nullptr && log->last() > log->ballot().floor);
+}
+
+std::vector<GroupId> Host::groups_needing_floors() const {
+  std::vector<GroupId> ids = groups();
+  std::erase_if(ids, [&](GroupId id) { return find(id) == nullptr || !impl_->find(id)->needs_floor(); });
+  return ids;
+}
+
 Group* Host::find(GroupId id) const { return impl_->find(id); }
 
 std::vector<GroupId> Host::groups() const {
   std::vector<GroupId> ids;
-  for (const auto& [id, log] : impl_->log.groups()) ids.push_back(id);
+  for (const auto& [id, log] : impl_->log.groups()) {
+    const bool is_dropped = find(id) == nullptr && log.last_index() == 0 && log.ballot().floor != EntryId{};
+    if (!is_dropped) ids.push_back(id);
+  }
   return ids;
 }
 

@@ -1,11 +1,7 @@
 // All of a node's Raft groups. They share one log, one message to each peer per turn, and one heartbeat.
 //
-// A group that is not on this disk is either new, and should elect at once, or was lost with an older disk,
-// and must not vote on what it has forgotten. The host tells which by catalog versions:
-//   - open() is given the version that placed the replica on this node;
-//   - the host keeps a horizon, the newest version that any forgotten past of this node can have seen.
-// A replica placed after the horizon is new. Any other recovers from its peers first, which is always safe.
-// The horizon comes from found() or set_horizon(), and lasts for as long as the witness vouches for the disk.
+// A disk may come back old or empty, so a voter is a node and a lineage, and a replica that leaves a group
+// leaves a floor behind. docs/replication.md has the rule.
 #pragma once
 
 #include <memory>
@@ -30,12 +26,16 @@ struct HostOptions {
 };
 
 struct GroupOptions {
-  // The voters, preferred leader first. It counts only while the replica's log is empty, and must be the same
-  // on all the founders of a group. A node that joins an existing group is not in it: see
-  // Group::set_voters().
+  // The voters that the group began with, preferred leader first. They count only while the replica's log is
+  // empty, and must be the same on every node. For later ones, see Group::set_voters().
   std::vector<Address> first_members;
-  // The catalog version that placed this replica here, at least 1. The catalog's own founders pass 1.
-  uint64_t placed_at = 1;
+  // Their lineages when the group was made, also the same on every node. Unless most are still right, the
+  // first election needs them all.
+  Lineages first_lineages;
+  EntryId floor;  // See Host::raise_floor().
+  // The group has moved under a release that kept no floors. Until it has one, an empty replica does not
+  // vote.
+  bool moved_without_floor = false;
   // Followers hear of each commit at once, at the cost of a message, rather than within 100 ms.
   bool prompt_commits = false;
   // It takes commands even when the log is full. For a group whose commands are rare, and may be what makes
@@ -53,24 +53,31 @@ class Host {
   Runtime& runtime() const;
   const HostOptions& options() const;
 
-  // Declares that this node has no past, because its cluster is being formed. Call it before any open().
-  void found();
-  // True after a start on an empty disk, an old disk, or without a witness, until set_horizon() or found().
-  bool needs_horizon() const;
-  // `catalog_version` must come from a linearizable read of the catalog that began after this host was made.
-  // Groups may be opened before it. It is ignored unless needs_horizon().
-  void set_horizon(uint64_t catalog_version);
+  // It lasts for as long as the witness vouches for the disk.
+  Lineage lineage() const;
 
   // Starts a replica, which replays its log after machine.durable_index(). The machine must outlive it.
-  Group& open(GroupId id, GroupOptions options, StateMachine& machine);
+  Group& open(GroupId id, const GroupOptions& options, StateMachine& machine);
   // Stops a replica and keeps its log. Its reads fail. Not from inside a call to its machine.
   void close(GroupId id);
-  // As close(), and forgets its log. The group need not be open.
+  // As close(), and forgets its entries. The group need not be open. If it has a floor that covers them, that
+  // stays, with its term and vote.
   void drop(GroupId id);
+  // Forgets all of the groups that are not open and no longer exist.
+  void forget_if(const std::function<bool(GroupId)>& is_gone);
+
+  // Notes an entry that was committed after the group's last removal. The node will neither stand with a log
+  // behind it nor vote for one. Does nothing unless the node holds the group, or has.
+  void raise_floor(GroupId id, EntryId floor);
+  // Whether the replica must stay even if the catalog has let it go: it has entries past the floor, and so
+  // may have been made a voter again, or it has diverged.
+  bool must_keep(GroupId id) const;
+  // Those with a removal, or an unwanted replica here, that is later than their floor.
+  std::vector<GroupId> groups_needing_floors() const;
 
   // Null unless it is open.
   Group* find(GroupId id) const;
-  // Every group in the log, open or not. One that is never opened should be dropped.
+  // Every group in the log that has not been dropped, open or not. One that is never opened should be.
   std::vector<GroupId> groups() const;
 
  private:

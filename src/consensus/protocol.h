@@ -6,13 +6,13 @@
 
 namespace millrace::consensus {
 
-// Group::accept_loss(), if the node has the group open.
+// Group::discard_if_diverged() and then, unless there are no `survivors`, Group::carry_on_with().
 struct AcceptLoss {
   static constexpr std::string_view kName = "consensus.accept_loss";
   using Reply = std::monostate;
 
   GroupId group;
-  std::vector<Address> gone;
+  std::vector<Address> survivors;
 
   Permission permission() const { return {Right::kAdmin}; }
 };

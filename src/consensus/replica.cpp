@@ -16,31 +16,32 @@ constexpr Duration kWriteDelayWhenFit = 2s;
 constexpr size_t kOutboxMax = 1024;
 constexpr Duration kUnreadableRetry = 200ms;
 
+Raft::Options raft_options(const GroupOptions& options, Lineage node_lineage) {
+  Membership founders{.voters = options.first_members, .lineages = options.first_lineages};
+  if (!options.first_lineages.empty()) founders.last_removal = EntryId{};
+  return {node_lineage, std::move(founders), options.moved_without_floor, options.prompt_commits};
+}
+
 }  // namespace
 
-Replica::Replica(const Services& services, GroupId id, GroupOptions options, StateMachine& machine)
+Replica::Replica(const Services& services, GroupId id, const GroupOptions& options, StateMachine& machine)
     : services_(services),
       runtime_(services.rpc.runtime()),
       id_(id),
-      placed_at_(options.placed_at),
       essential_(options.essential),
       machine_(machine),
       log_(services.log.group(id)),
       applied_(machine.durable_index()),
       origin_(runtime_.random()),
-      raft_(*this, log_, std::move(options.first_members), options.prompt_commits),
+      raft_(*this, log_, raft_options(options, services.log.lineage())),
       changed_(runtime_) {
-  on_horizon();
+  note_recognition();
+  wake();
 }
 
 Replica::~Replica() {
   for (const Read& read : reads_) read.confirmed.set(false);
   changed_.notify();
-}
-
-void Replica::on_horizon() {
-  if (services_.log.horizon() && placed_at_ > *services_.log.horizon()) raft_.vouch_if_blank();
-  wake();
 }
 
 LogIndex Replica::propose(Bytes command) {
@@ -74,6 +75,20 @@ Membership Replica::members() const {
   return committed.voters.empty() ? raft_.members() : committed;
 }
 
+std::optional<EntryId> Replica::floor_with(const std::vector<Address>& voters) const {
+  const Membership& committed = log_.members_at(log_.commit());
+  if (!leading() || !committed.learners.empty() || !std::ranges::is_permutation(committed.voters, voters))
+    return {};
+  return log_.id_at(log_.commit());
+}
+
+bool Replica::needs_floor() const {
+  const EntryId floor = log_.ballot().floor;
+  if (leading() && raft_.members().last_removal.value_or(EntryId{0, 1}) > floor) return true;
+  const std::vector<Address>& wanted = raft_.wanted_voters();
+  return !wanted.empty() && std::ranges::count(wanted, self()) == 0 && log_.last() > floor;
+}
+
 bool Replica::transfer_leadership(const Address& to) {
   if (!leading() || !raft_.members().votes(to) || !raft_.leadership()->ready_since(to)) return false;
   successor_ = to;
@@ -81,9 +96,9 @@ bool Replica::transfer_leadership(const Address& to) {
   return true;
 }
 
-void Replica::accept_loss(std::vector<Address> gone) {
-  spdlog::warn("group {}.{} no longer waits for {}", id_.table, id_.index, fmt::join(gone, ", "));
-  raft_.accept_loss(gone);
+void Replica::carry_on_with(std::vector<Address> survivors) {
+  spdlog::warn("group {}.{} gives up all replicas but {}", id_.table, id_.index, fmt::join(survivors, ", "));
+  raft_.carry_on_with(std::move(survivors));
   wake();
 }
 
@@ -204,9 +219,11 @@ void Replica::arm_election_timer() {
 
 void Replica::announce_changes() {
   const LogIndex membership = log_.last_membership_index();
-  const Outlook outlook{term(), raft_.leader().has_value(), leading(), outlook_.has_majority,
-                        membership <= log_.commit() ? membership : 0};
-  if (std::exchange(outlook_, outlook) != outlook) changed_.notify();
+  const Outlook outlook{term(),     raft_.leader().has_value(), leading(), outlook_.has_majority,
+                        membership, membership <= log_.commit()};
+  if (std::exchange(outlook_, outlook) == outlook) return;
+  note_recognition();
+  changed_.notify();
 }
 
 void Replica::load_for(const Address& follower, LogIndex first, LogIndex last) {
@@ -233,45 +250,6 @@ void Replica::on_unreadable(LogIndex index) {
     raft_.lose_from(index);
   }
   after_event();
-}
-
-std::string Replica::why_waiting() const {
-  if (const std::vector<Address> awaited = raft_.awaited_reports(); !awaited.empty()) {
-    return fmt::format("its disk may be old or empty, and it must hear from {} before it votes",
-                       fmt::join(awaited, " and "));
-  }
-  if (raft_.recovering())
-    return "its disk may be old or empty, and it is catching up before it stands for election";
-  if (!has_state()) {
-    return fmt::format("it is fetching a snapshot, because {}{}{}",
-                       damage_.empty() ? "it is far behind" : damage_,
-                       snapshot_failure_.empty() ? "" : "; the last try failed: ", snapshot_failure_);
-  }
-  if (!has_majority()) return "it cannot reach a majority";
-  if (!raft_.leader()) return "an election is under way";
-  if (room() != Room::kEnough) return "its disk is full, or cannot store what is in the log";
-  if (fitness() == Fitness::kUnfit) return "its disk is not answering";
-  if (fitness() == Fitness::kBehind) return "it is replaying its log";
-  return {};
-}
-
-GroupStatus Replica::status() const {
-  GroupStatus status{.term = term(),
-                     .leader = leader(),
-                     .members = raft_.members(),
-                     .last_index = log_.last_index(),
-                     .commit_index = log_.commit(),
-                     .applied_index = applied_,
-                     .waiting = why_waiting()};
-  if (leading()) {
-    status.role = GroupStatus::Role::kLeader;
-  } else if (raft_.recovering() || !has_state()) {
-    status.role = GroupStatus::Role::kRecovering;
-  }
-  for (const Address& voter : status.members.voters) {
-    if (voter != self() && !hears(voter)) status.missing.push_back(voter);
-  }
-  return status;
 }
 
 }  // namespace millrace::consensus

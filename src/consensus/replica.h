@@ -28,7 +28,7 @@ struct Services {
 
 class Replica final : public Group, private Surroundings {
  public:
-  Replica(const Services& services, GroupId id, GroupOptions options, StateMachine& machine);
+  Replica(const Services& services, GroupId id, const GroupOptions& options, StateMachine& machine);
   ~Replica() override;
 
   bool leading() const override { return leading_term_ != 0; }
@@ -44,9 +44,11 @@ class Replica final : public Group, private Surroundings {
   GroupStatus status() const override;
   void set_voters(std::vector<Address> voters) override { raft_.set_voters(std::move(voters)); }
   Membership members() const override;
+  std::optional<EntryId> floor_with(const std::vector<Address>& voters) const override;
   bool transfer_leadership(const Address& to) override;
   void rebuild(std::string why) override;
-  void accept_loss(std::vector<Address> gone) override;
+  void carry_on_with(std::vector<Address> survivors) override;
+  void discard_if_diverged() override;
 
   // These may call the machine.
   void on_message(const Address& from, Message message);
@@ -55,13 +57,14 @@ class Replica final : public Group, private Surroundings {
   void tick();
   void flush();
 
-  void on_horizon();
+  bool diverged() const { return raft_.diverged(); }
+  bool needs_floor() const;
 
   // Tries to compact the log through `index`, whatever followers lack if `forced`, and asks the machine to
   // persist if `urged`.
   enum class Release : uint8_t { kDone, kLater, kMustCopy };
   Release release_through(LogIndex index, bool urged, bool forced);
-  std::optional<Snapshots::Taken> take_snapshot(const Base& base);
+  std::optional<Snapshots::Taken> take_snapshot(const Snapshots::Need& need);
 
  private:
   struct Read {
@@ -76,7 +79,8 @@ class Replica final : public Group, private Surroundings {
     bool has_leader = false;
     bool leading = false;
     bool has_majority = false;
-    LogIndex committed_membership = 0;
+    LogIndex membership = 0;
+    bool membership_committed = false;
 
     bool operator==(const Outlook&) const = default;
   };
@@ -102,8 +106,12 @@ class Replica final : public Group, private Surroundings {
   void evict();
   void arm_election_timer();
   void announce_changes();
-  std::string why_waiting() const;
   Task<> load_and_send(Address follower, LogIndex first, LogIndex last);
+
+  // status.cpp
+  GroupStatus::Standing standing() const;
+  void note_recognition();
+  std::string why_waiting(const std::vector<Address>& missing) const;
 
   // applying.cpp
   bool needs_snapshot() const { return !damage_.empty() || applied_ < log_.base().last_command; }
@@ -121,7 +129,6 @@ class Replica final : public Group, private Surroundings {
   const Services& services_;
   Runtime& runtime_;
   GroupId id_;
-  uint64_t placed_at_;
   bool essential_;
   StateMachine& machine_;
   GroupLog& log_;
@@ -142,6 +149,8 @@ class Replica final : public Group, private Surroundings {
   std::optional<Address> successor_;
   std::deque<Read> reads_;
   Outlook outlook_;
+  // When all that it answered while it was not recognised will have expired.
+  Instant doubted_until_;
   Signal changed_;
   Timer election_timer_;
   std::optional<Instant> election_timer_at_;

@@ -12,7 +12,8 @@ constexpr Duration kSaveDelay = 10s;
 
 }  // namespace
 
-SmallGroup::SmallGroup(Host& host, GroupId id, GroupOptions options, std::string path, SmallMachine& machine)
+SmallGroup::SmallGroup(Host& host, GroupId id, const GroupOptions& options, std::string path,
+                       SmallMachine& machine)
     : host_(host), id_(id), path_(std::move(path)), machine_(machine), written_(host.runtime()) {
   try {
     if (const auto document = recover_document(host.runtime().disk(), path_, kFormatVersion)) {
@@ -26,7 +27,7 @@ SmallGroup::SmallGroup(Host& host, GroupId id, GroupOptions options, std::string
   }
   applied_ = durable_.index;
   if (applied_ > 0) machine_.load(durable_.state);
-  group_ = &host.open(id, std::move(options), *this);
+  group_ = &host.open(id, options, *this);
   tasks_.spawn(keep_file_young());
 }
 

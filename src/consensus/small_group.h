@@ -27,7 +27,7 @@ class SmallMachine {
 class SmallGroup : private StateMachine {
  public:
   // Calls machine.load() before it returns, if there is a saved state.
-  SmallGroup(Host& host, GroupId id, GroupOptions options, std::string path, SmallMachine& machine);
+  SmallGroup(Host& host, GroupId id, const GroupOptions& options, std::string path, SmallMachine& machine);
   ~SmallGroup() override;
 
   Group& group() const { return *group_; }

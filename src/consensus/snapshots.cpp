@@ -34,7 +34,7 @@ struct Snapshots::OfferRequest {
   using Reply = Offer;
 
   GroupId group;
-  Base base;
+  Need need;
 };
 
 struct Snapshots::ChunkRequest {
@@ -80,7 +80,7 @@ void Snapshots::tick() {
 Task<Snapshots::Offer> Snapshots::make_offer(Caller caller, OfferRequest request) {
   const Instant deadline = runtime_.now() + kPersistWait;
   std::optional<Taken> taken;
-  while (!(taken = source_(request.group, request.base))) {
+  while (!(taken = source_(request.group, request.need))) {
     if (runtime_.now() > deadline) throw Error(sqlstate::kUnavailable, "{} has no snapshot yet", rpc_.self());
     co_await sleep(runtime_, kPersistPoll);
   }
@@ -104,11 +104,11 @@ Task<Bytes> Snapshots::read_chunk(Caller caller, ChunkRequest request) {
                              });
 }
 
-Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<Base()> base,
+Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::function<Need()> need,
                                         const StateMachine& machine) {
   std::optional<Turn> turn;
   for (;;) {
-    Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group, base()}, kCallTimeout));
+    Offer offer = or_throw(co_await rpc_.call(peer, OfferRequest{group, need()}, kCallTimeout));
     // A snapshot without files, such as the catalog's, does not queue behind large ones.
     if (!turn && !offer.files.empty()) {
       const bool waits = fetching_ >= kFetchesMax;
@@ -117,7 +117,8 @@ Task<ReceivedSnapshot> Snapshots::fetch(GroupId group, Address peer, std::functi
       if (waits) continue;
     }
     co_await fetch_files(group, peer, offer, machine);
-    if (auto received = complete(group, offer, machine); received && offer.index >= base().last_command) {
+    if (auto received = complete(group, offer, machine);
+        received && offer.index >= need().base.last_command) {
       staged_.erase(group);
       co_return std::move(*received);
     }

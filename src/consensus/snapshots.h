@@ -17,9 +17,13 @@ class Snapshots {
     Snapshot snapshot;
     uint64_t origin = 0;
   };
-  // Empty if the replica has nothing durable yet for a log that starts at `base`. Throws if waiting will not
-  // help.
-  using Source = std::function<std::optional<Taken>(GroupId group, const Base& base)>;
+  // Of the replica that asks: where its log starts, and its term.
+  struct Need {
+    Base base;
+    Term term = 0;
+  };
+  // Empty if the replica has nothing durable yet for such a log. Throws if waiting will not help.
+  using Source = std::function<std::optional<Taken>(GroupId group, const Need& need)>;
 
   struct Limits {
     uint64_t bytes_per_second = 0;
@@ -28,10 +32,10 @@ class Snapshots {
 
   Snapshots(Rpc& rpc, Limits limits, Source source);
 
-  // Fetches from `peer` until it holds a snapshot that a log can follow from what `base` returns by then.
+  // Fetches from `peer` until it holds a snapshot that a log can follow from what `need` returns by then.
   // Each round fetches only the files that are new since the last, so it converges while the peer flushes and
   // merges. Throws Error.
-  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<Base()> base,
+  Task<ReceivedSnapshot> fetch(GroupId group, Address peer, std::function<Need()> need,
                                const StateMachine& machine);
   // Removes what fetch() left on disk.
   Task<> discard(GroupId group);

@@ -11,6 +11,8 @@ struct Inspect {
     uint64_t catalog_version = 0;
     uint64_t memory_bytes = 0;  // Counted against its budget.
     uint64_t free_disk_bytes = 0;
+    bool doubted = false;          // What it answered by an older catalog may still count.
+    bool has_moves_ahead = false;  // From the catalog's leader.
     std::map<consensus::GroupId, consensus::GroupStatus> replicas;
   };
 

@@ -50,14 +50,35 @@ void Storage::follow(const catalog::State& state) {
   for (const auto& [id, table] : tables_) partitions.update(table);
   for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
 
+  if (ready() && !first_groups_) first_groups_ = groups.groups();
+  if (first_groups_)
+    std::erase_if(*first_groups_, [&](consensus::GroupId id) { return groups.find(id) == nullptr; });
+
   // Only a catalog that is known to be current can say that a replica on the disk is no longer wanted.
   if (catalog.has_synced() && !std::exchange(strays_dropped_, true)) partitions.drop_strays();
+}
+
+// An empty replica cannot tell whether it has lost its disk or is new, but one that is placed here later is
+// new.
+size_t Storage::replicas_unable_to_vote() const {
+  using Standing = consensus::GroupStatus::Standing;
+  return std::ranges::count_if(groups.groups(), [&](consensus::GroupId id) {
+    const consensus::Group* group = groups.find(id);
+    if (group == nullptr) return false;
+    const consensus::GroupStatus status = group->status();
+    if (status.standing == Standing::kLeaving) return false;
+    if (status.standing == Standing::kRecognised)
+      return status.role == consensus::GroupStatus::Role::kRecovering;
+    return status.standing == Standing::kDiverged || std::ranges::binary_search(*first_groups_, id);
+  });
 }
 
 Inspect::Reply Storage::inspect() const {
   Inspect::Reply reply{.catalog_version = catalog.state()->version,
                        .memory_bytes = rpc.runtime().memory().used_bytes(),
-                       .free_disk_bytes = rpc.runtime().disk().free_bytes()};
+                       .free_disk_bytes = rpc.runtime().disk().free_bytes(),
+                       .doubted = catalog.is_doubted(),
+                       .has_moves_ahead = catalog.has_moves_ahead()};
   for (const consensus::GroupId id : groups.groups()) {
     if (const consensus::Group* group = groups.find(id)) reply.replicas[id] = group->status();
   }

@@ -31,6 +31,8 @@ class Storage {
 
   // Whether the node belongs to a cluster.
   bool ready() const { return catalog.state()->cluster != 0; }
+  // While there are any, stopping another node may stop their groups.
+  size_t replicas_unable_to_vote() const;
 
   Rpc rpc;
   consensus::Host groups;
@@ -48,6 +50,8 @@ class Storage {
   catalog::Gate gate_;
   feed::Relay relay_{router};
   std::map<partition::TableId, partition::TablePtr> tables_;
+  std::optional<std::vector<consensus::GroupId>>
+      first_groups_;  // Those that the process began with, in order.
   bool strays_dropped_ = false;
   std::shared_ptr<void> serving_;
   std::shared_ptr<void> serving_pauses_;

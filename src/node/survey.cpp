@@ -9,37 +9,44 @@ namespace {
 using Role = consensus::GroupStatus::Role;
 
 constexpr Duration kInspectTimeout = 3s;
+constexpr Duration kPollInterval = 100ms;
 // A replica that is further behind than this is still catching up.
 constexpr consensus::LogIndex kLagEntriesMax = 256;
 
-const consensus::GroupStatus* status_on(const Survey& survey, const Address& node, consensus::GroupId id) {
-  const auto report = survey.nodes.find(node);
-  if (report == survey.nodes.end()) return nullptr;
-  const auto status = report->second.replicas.find(id);
-  return status == report->second.replicas.end() ? nullptr : &status->second;
+// Why a replica is not at work. Empty if it is.
+std::string absence(const Address& node, const consensus::GroupStatus& status,
+                    const consensus::GroupStatus* leader) {
+  if (!status.waiting.empty()) return status.waiting;
+  if (status.role == Role::kRecovering) return "recovering";
+  if (leader == nullptr) return {};
+  // A replica on an old machine thinks that it is recognised, until it hears otherwise.
+  const bool is_level = leader->members.recognises(node, status.lineage) && status.term == leader->term &&
+                        status.members == leader->members &&
+                        status.applied_index + kLagEntriesMax >= leader->commit_index;
+  return is_level ? "" : "catching up";
 }
 
 GroupHealth examine(const Survey& survey, consensus::GroupId id, std::string name,
                     const partition::Replicas& replicas, const partition::Replicas& leaving) {
-  GroupHealth health{id, std::move(name), !leaving.empty()};
+  GroupHealth health{.id = id, .name = std::move(name), .moving = !leaving.empty(), .holders = replicas};
+  health.holders.insert(health.holders.end(), leaving.begin(), leaving.end());
   const consensus::GroupStatus* leader = nullptr;
-  partition::Replicas holders = replicas;
-  holders.insert(holders.end(), leaving.begin(), leaving.end());
-  for (const Address& node : holders) {
-    const consensus::GroupStatus* status = status_on(survey, node, id);
-    if (!status || status->role != Role::kLeader || (leader && leader->term > status->term)) continue;
-    if (2 * status->missing.size() >= status->members.voters.size()) continue;
+  for (const Address& node : health.holders) {
+    const consensus::GroupStatus* status = survey.status_on(node, id);
+    if (!status || status->role != Role::kLeader || !status->has_majority ||
+        (leader && leader->term > status->term))
+      continue;
     leader = status;
     health.leader = node;
   }
+  health.moving |=
+      leader && (leader->members.voters.size() != replicas.size() || !leader->members.learners.empty());
   for (const Address& node : replicas) {
-    const consensus::GroupStatus* status = status_on(survey, node, id);
+    const consensus::GroupStatus* status = survey.status_on(node, id);
     if (!status) {
       health.absent[node] = survey.nodes.contains(node) ? "starting" : "down";
-    } else if (status->role == Role::kRecovering || !status->waiting.empty()) {
-      health.absent[node] = status->waiting.empty() ? "recovering" : status->waiting;
-    } else if (leader && status->applied_index + kLagEntriesMax < leader->commit_index) {
-      health.absent[node] = "catching up";
+    } else if (std::string why = absence(node, *status, leader); !why.empty()) {
+      health.absent[node] = std::move(why);
     }
   }
   return health;
@@ -57,11 +64,65 @@ void examine_table(Survey& survey, const partition::TableDef& table) {
   }
 }
 
+// Any node may have these, even one that the catalog has let go.
+void note_strays(Survey& survey) {
+  std::map<consensus::GroupId, GroupHealth*> groups;
+  for (GroupHealth& group : survey.groups) groups[group.id] = &group;
+  for (const auto& [node, report] : survey.nodes) {
+    for (const auto& [id, status] : report.replicas) {
+      const auto group = groups.find(id);
+      if (group == groups.end()) continue;
+      group->second->moving |= status.needs_floor;
+      if (status.standing == consensus::GroupStatus::Standing::kDiverged)
+        group->second->absent[node] = status.waiting;
+    }
+  }
+}
+
+// `earlier` is settled.
+void note_laggards(Survey& survey, const Survey& earlier) {
+  std::map<consensus::GroupId, consensus::LogIndex> committed;
+  for (const GroupHealth& group : earlier.groups)
+    committed[group.id] = earlier.status_on(*group.leader, group.id)->commit_index;
+  for (GroupHealth& group : survey.groups) {
+    for (const Address& node : group.holders) {
+      const consensus::GroupStatus* status = survey.status_on(node, group.id);
+      if (status && status->applied_index < committed[group.id])
+        group.absent.try_emplace(node, "catching up");
+    }
+  }
+}
+
 }  // namespace
 
+const consensus::GroupStatus* Survey::status_on(const Address& node, consensus::GroupId id) const {
+  const auto report = nodes.find(node);
+  if (report == nodes.end()) return nullptr;
+  const auto status = report->second.replicas.find(id);
+  return status == report->second.replicas.end() ? nullptr : &status->second;
+}
+
+std::vector<Address> Survey::rejoining_nodes() const {
+  std::vector<Address> rejoining;
+  for (const catalog::NodeDef& node : state.nodes) {
+    const auto report = nodes.find(node.address);
+    if (report == nodes.end()) continue;
+    if (report->second.doubted || report->second.catalog_version < state.version ||
+        node.state == catalog::NodeState::kLost)
+      rejoining.push_back(node.address);
+  }
+  return rejoining;
+}
+
+bool Survey::has_moves_ahead() const {
+  return std::ranges::any_of(std::views::values(nodes), &Inspect::Reply::has_moves_ahead);
+}
+
 bool Survey::is_settled() const {
-  return std::ranges::all_of(
-      groups, [](const GroupHealth& group) { return group.leader && group.absent.empty() && !group.moving; });
+  const auto is_whole = [](const GroupHealth& group) {
+    return group.leader && group.absent.empty() && !group.moving;
+  };
+  return std::ranges::all_of(groups, is_whole) && rejoining_nodes().empty() && !has_moves_ahead();
 }
 
 Task<Survey> survey(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
@@ -79,7 +140,24 @@ Task<Survey> survey(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
   survey.groups.push_back(
       examine(survey, {catalog::kKeepers, 0}, "the catalog", state.keepers, state.keeper_history.leaving));
   for (const auto& [name, table] : state.tables) examine_table(survey, *table);
+  note_strays(survey);
   co_return survey;
+}
+
+Task<Survey> await_health(Rpc& rpc, std::vector<Address> seeds, Duration limit) {
+  Runtime& runtime = rpc.runtime();
+  const Instant deadline = runtime.now() + limit;
+  std::optional<Survey> first_settled;
+  for (;; co_await sleep(runtime, kPollInterval)) {
+    Survey now = co_await survey(rpc, seeds, std::max<Duration>(deadline - runtime.now(), 2s));
+    if (!now.is_settled()) {
+      first_settled.reset();
+    } else {
+      if (!first_settled) first_settled = now;
+      note_laggards(now, *first_settled);
+    }
+    if (now.is_settled() || runtime.now() >= deadline) co_return now;
+  }
 }
 
 }  // namespace millrace::node

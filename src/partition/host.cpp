@@ -67,6 +67,7 @@ void Host::follow_views(TableId table, ViewDemands views) { find(table)->follow_
 
 void Host::drop(TableId table) {
   if (const auto hosted = tables_.extract(table)) hosted.mapped()->destroy();
+  groups_.forget_if([&](consensus::GroupId id) { return id.table == table; });
   sweeper_.sweep(table);
 }
 
@@ -75,6 +76,7 @@ void Host::drop_strays() {
   for (const consensus::GroupId id : groups_.groups()) {
     if (id.table != 0 && groups_.find(id) == nullptr) groups_.drop(id);
   }
+  groups_.forget_if([&](consensus::GroupId id) { return id.table != 0 && !tables_.contains(id.table); });
 }
 
 Task<WriteRows::Reply> Host::write(WriteRows request) {

@@ -6,6 +6,7 @@
 #include "column/bit_pack.h"
 #include "lsm/keys.h"
 #include "partition/clock/client.h"
+#include "partition/placement.h"
 
 namespace millrace::partition {
 namespace {
@@ -53,12 +54,13 @@ void HostedTable::update(TablePtr table) {
   context_.table = table;
   const Address& self = router_.rpc().self();
   for (const PartitionId id : table->partition_ids()) {
+    const bool held = must_hold(groups_, *table, id, self);
     const auto replica = replicas_.find(id);
     if (replica == replicas_.end()) {
-      if (!table->is_held_by(self, id)) continue;
+      if (!held) continue;
       clock();
       replicas_[id] = std::make_shared<Replica>(context_, groups_, id, self);
-    } else if (table->is_held_by(self, id)) {
+    } else if (held) {
       replica->second->follow_table();
     } else {
       replica->second->destroy();
@@ -66,13 +68,13 @@ void HostedTable::update(TablePtr table) {
     }
   }
 
-  if (!table->is_held_by(self, kClock)) {
+  if (!must_hold(groups_, *table, kClock, self)) {
     if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
   } else if (clock_replica_) {
     clock_replica_->follow_table(table);
   } else {
     clock();
-    clock_replica_ = std::make_shared<ClockReplica>(groups_, table, self);
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, table);
   }
 }
 

@@ -2,19 +2,29 @@
 
 namespace millrace::partition {
 
-consensus::GroupOptions group_options(const TableDef& table, PartitionId partition, const Address& self) {
-  const auto relocation = table.relocations.find(partition);
-  if (relocation == table.relocations.end()) return {table.replicas(partition), table.created_at};
-  return group_options(relocation->second, table.created_at, self);
+consensus::GroupOptions group_options(const TableDef& table, PartitionId partition) {
+  const auto moved = table.relocations.find(partition);
+  return group_options(
+      moved == table.relocations.end() ? Relocation{table.replicas(partition)} : moved->second,
+      table.first_lineages);
 }
 
-consensus::GroupOptions group_options(const Relocation& moved, uint64_t created_at, const Address& self) {
-  const auto placed = moved.placed_at.find(self);
-  if (placed == moved.placed_at.end()) return {moved.founders, created_at};
-  // A founder that left and has come back is a newcomer like any other.
-  Replicas others = moved.founders;
-  std::erase(others, self);
-  return {others, placed->second};
+consensus::GroupOptions group_options(const Relocation& moved, const consensus::Lineages& first_lineages) {
+  consensus::GroupOptions options{.first_members = moved.founders,
+                                  .floor = moved.floor,
+                                  .moved_without_floor = first_lineages.empty() && !moved.newcomer.empty()};
+  for (const Address& founder : moved.founders) {
+    if (const auto found = first_lineages.find(founder); found != first_lineages.end())
+      options.first_lineages.insert(*found);
+  }
+  return options;
+}
+
+bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self) {
+  const consensus::GroupId id = group_id(table.id, partition);
+  const auto moved = table.relocations.find(partition);
+  if (moved != table.relocations.end()) groups.raise_floor(id, moved->second.floor);
+  return table.is_held_by(self, partition) || groups.must_keep(id);
 }
 
 std::string directory_of(TableId table) { return fmt::format("{}/{}", kTablesDirectory, table); }

@@ -7,9 +7,11 @@
 namespace millrace::partition {
 
 inline consensus::GroupId group_id(TableId table, PartitionId partition) { return {table, partition}; }
-consensus::GroupOptions group_options(const TableDef& table, PartitionId partition, const Address& self);
-// For a group that was founded at catalog version `created_at`.
-consensus::GroupOptions group_options(const Relocation& moved, uint64_t created_at, const Address& self);
+consensus::GroupOptions group_options(const TableDef& table, PartitionId partition);
+consensus::GroupOptions group_options(const Relocation& moved, const consensus::Lineages& first_lineages);
+
+// Passes the group's floor on to `groups`, and returns whether this node should have a replica of it open.
+bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self);
 
 inline constexpr const char* kTablesDirectory = "tables";
 

@@ -16,7 +16,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
                if (group_ != nullptr) group_->rebuild(damage.message());
              }),
       changed_(context.runtime) {
-  group_ = &groups_.open(id_, group_options(*context.table, partition, self), *this);
+  group_ = &groups_.open(id_, group_options(*context.table, partition), *this);
   store_.mirror(context.courier, [this, self] {
     const std::optional<Address> leader = group_->leader();
     return leader == self ? std::nullopt : leader;

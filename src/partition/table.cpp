@@ -7,6 +7,18 @@
 
 namespace millrace::partition {
 
+Relocation Relocation::decode(Reader& in) {
+  using millrace::decode;
+  if (in.layout() >= 2)
+    return {decode<Replicas>(in), decode<Address>(in), decode<Replicas>(in), decode<consensus::EntryId>(in)};
+  Relocation old{decode<Replicas>(in)};
+  const auto placed_at = decode<std::map<Address, uint64_t>>(in);
+  const auto last = std::ranges::max_element(placed_at, {}, [](const auto& placed) { return placed.second; });
+  if (last != placed_at.end()) old.newcomer = last->first;
+  old.leaving = decode<Replicas>(in);
+  return old;
+}
+
 std::vector<PartitionId> TableDef::partition_ids() const {
   std::vector<PartitionId> ids(partitions.size());
   std::iota(ids.begin(), ids.end(), 0);

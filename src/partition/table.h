@@ -5,8 +5,10 @@
 #include <memory>
 
 #include "base/network.h"
+#include "base/retired.h"
 #include "base/time.h"
 #include "column/column.h"
+#include "consensus/types.h"
 
 namespace millrace::partition {
 
@@ -36,14 +38,18 @@ struct TableOptions {
   bool operator==(const TableOptions&) const = default;
 };
 
-// What is remembered of a group whose replicas are no longer those that it began with.
+// What is remembered of a group that has moved.
 struct Relocation {
   Replicas founders;
-  // For each replica that came later, the catalog version that placed it.
-  std::map<Address, uint64_t> placed_at;
+  Address newcomer;  // The replica that was placed last.
   // Former replicas that keep their copy, because the group has not yet confirmed that it can do without
   // them.
   Replicas leaving;
+  // An entry that was committed when the group last had just the replicas that it should.
+  consensus::EntryId floor;
+
+  static Relocation decode(Reader& in);
+  bool operator==(const Relocation&) const = default;
 };
 
 struct TableDef {
@@ -59,11 +65,12 @@ struct TableDef {
 
   std::vector<Replicas> partitions;
   Replicas clock;
-  uint64_t created_at = 1;  // The catalog version that placed the first replicas.
+  Retired<uint64_t, 2> created_at;
   std::map<PartitionId, Relocation> relocations;
 
   Since<2> since_2;
   Epoch epoch = 0;
+  consensus::Lineages first_lineages;  // Of the nodes, when the table was made. Empty before 0.3.0.
 
   const Replicas& replicas(PartitionId partition) const {
     return partition == kClock ? clock : partitions[partition];

@@ -34,6 +34,8 @@ struct Services {
   query::Service& queries;
   // Until this is true, requests are told to try again.
   std::function<bool()> ready;
+  // While there are any, /health fails, and nothing else does.
+  std::function<size_t()> replicas_unable_to_vote = [] { return size_t{0}; };
 };
 
 struct Options {

@@ -5,7 +5,7 @@
 namespace millrace::consensus {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = kLayout;
 // A buffer that one large frame has grown past this is not kept.
 constexpr size_t kKeptBufferBytesMax = 16 << 20;
 

@@ -17,9 +17,13 @@ struct FrameRange {
 };
 
 struct NodeRecord {
-  uint64_t lineage = 0;  // Drawn anew whenever the witness does not vouch for the disk.
-  std::optional<uint64_t> horizon;
+  Lineage lineage = kNoLineage;  // Drawn anew whenever the witness does not vouch for the disk.
+  Retired<std::optional<uint64_t>, 2> horizon;
   std::vector<FrameRange> lost_frames;  // Damage that has been dealt with.
+  Since<2> since_2;
+  uint32_t forgotten_before = 0;  // Groups of the tables before this may have been here, and left no record.
+
+  void note_forgotten(GroupId group) { forgotten_before = std::max(forgotten_before, group.table + 1); }
 };
 
 struct StateRecord {
@@ -45,7 +49,7 @@ using Record = std::variant<NodeRecord, StateRecord, EntryRecord, DropRecord>;
 
 struct FrameHeader {
   uint32_t checksum = 0;  // Of the rest of the header.
-  uint32_t version = 0;
+  uint32_t version = 0;   // Also the layout of its records.
   uint64_t salt =
       0;  // The segment's, so that what is left from a recycled file's earlier use does not count.
   uint64_t sequence = 0;
@@ -98,7 +102,7 @@ inline const std::string kLogDirectory = "log";
 inline const std::string kSpareSuffix = ".spare";  // Of a released segment.
 
 struct Witness {
-  uint64_t lineage = 0;
+  Lineage lineage = kNoLineage;
   uint64_t sequence = 0;  // Of the last frame synced.
 
   static std::optional<Witness> read(Disk& disk);

@@ -13,7 +13,7 @@ struct FoundEntry {
 };
 
 struct FoundGroup {
-  Ballot ballot{.standing = Standing::kRecovering};
+  Ballot ballot;
   Base base;
   std::map<LogIndex, FoundEntry> entries;
 };
@@ -27,9 +27,8 @@ GroupLog assemble(FoundGroup& found) {
     log.commit_through(std::min(next.commit, index));
   }
   const bool broken = log.last_index() - found.base.last.index < found.entries.size();
-  if (broken || log.last().term > found.ballot.term) {
-    log.set_ballot({std::max(found.ballot.term, log.last().term), found.ballot.vote, Standing::kRecovering});
-  }
+  if (broken) log.set_lapse(found.ballot.lapse + 1);
+  if (log.last().term > found.ballot.term) log.set_term(log.last().term);
   return log;
 }
 
@@ -76,7 +75,7 @@ class Replay {
     contents_.last_frame_offset = offset;
     oldest_sequence_ = frame.header.oldest_sequence;
 
-    for (Reader in(frame.body); in.remaining() > 0;) {
+    for (Reader in(frame.body, frame.header.version); in.remaining() > 0;) {
       auto record = decode<Record>(in);
       record_end_ = offset + sizeof(FrameHeader) + frame.body.size() - in.remaining();
       std::visit([&](auto& held) { take(held); }, record);
@@ -84,7 +83,11 @@ class Replay {
   }
 
   void take(NodeRecord& record) { contents_.node = std::move(record); }
-  void take(DropRecord& record) { groups_.erase(record.group); }
+
+  void take(DropRecord& record) {
+    groups_.erase(record.group);
+    contents_.node.note_forgotten(record.group);
+  }
 
   void take(StateRecord& record) {
     FoundGroup& group = groups_[record.group];

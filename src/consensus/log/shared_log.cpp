@@ -52,7 +52,7 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
   groups_ = std::move(contents.groups);
   segments_ = std::move(contents.segments);
   sequence_ = contents.last_sequence;
-  check_witness(contents);
+  if (!witness_vouches_for(contents)) node_.lineage = runtime_.random() | 1;
 
   // The last segment may end in a torn frame, so it is never continued.
   for (Segment& segment : segments_) segment.started_at = runtime.now();
@@ -73,33 +73,43 @@ void SharedLog::end_segment_older_than(Duration age) {
   write();
 }
 
-void SharedLog::check_witness(const LogContents& contents) {
+bool SharedLog::witness_vouches_for(const LogContents& contents) {
   const std::optional<Witness> witness = Witness::read(runtime_.disk());
   if (contents.damaged) {
     ++runtime_.metrics()["log_damaged_total"];
   } else if (!witness) {
-    if (!groups_.empty()) spdlog::info("the machine has rebooted, so replicas check with their peers first");
+    if (!groups_.empty())
+      spdlog::info(
+          "there is no witness, as after a reboot, so replicas must be recognised by their peers again");
     ++runtime_.metrics()["log_starts_without_witness_total"];
   } else if (witness->lineage != node_.lineage || witness->sequence > sequence_) {
     if (sequence_ > 0) spdlog::warn("the log lacks writes that it had synced: the disk is old, or damaged");
     ++runtime_.metrics()["log_starts_behind_witness_total"];
   } else {
-    return;
+    return true;
   }
-  node_.lineage = runtime_.random() | 1;
-  node_.horizon.reset();
-  for (auto& [id, log] : groups_)
-    log.set_ballot({log.ballot().term, log.ballot().vote, Standing::kRecovering});
+  return false;
 }
 
-void SharedLog::set_horizon(uint64_t catalog_version) {
-  node_.horizon = catalog_version;
-  checkpoint_due_ = true;
+// Opened again from a stale catalog, a group that was forgotten must not pass for a founder that never was.
+GroupLog& SharedLog::group(GroupId id) {
+  const auto [found, added] = groups_.try_emplace(id);
+  if (added && id.table < node_.forgotten_before) found->second.set_lapse(runtime_.random());
+  return found->second;
+}
+
+void SharedLog::clear(GroupId id) {
+  GroupLog& log = groups_.at(id);
+  if (log.last_index() > 0) log.reset({});
+  if (!log.has_unwritten()) return;
+  for (Segment& segment : segments_) segment.last_indexes.erase(id);
+  note_change(id, log);
   write();
 }
 
-void SharedLog::drop(GroupId id) {
+void SharedLog::forget(GroupId id) {
   if (groups_.erase(id) == 0) return;
+  node_.note_forgotten(id);
   changed_.erase(id);
   for (Segment& segment : segments_) segment.last_indexes.erase(id);
   dropped_.push_back(id);

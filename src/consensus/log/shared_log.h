@@ -12,18 +12,18 @@ namespace millrace::consensus {
 
 class SharedLog {
  public:
-  // Replays the log and starts a segment, blocking. Unless the witness vouches for the disk, every group is
-  // marked as recovering and the horizon is forgotten. `on_synced` is called for each group that a write has
-  // advanced.
+  // Replays the log and starts a segment, blocking. Unless the witness vouches for the disk, the node takes a
+  // new lineage. `on_synced` is called for each group that a write has advanced.
   SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<void(GroupId)> on_synced);
 
-  const std::optional<uint64_t>& horizon() const { return node_.horizon; }
-  void set_horizon(uint64_t catalog_version);
+  Lineage lineage() const { return node_.lineage; }
 
-  // Made blank if it is new. The reference lasts until drop().
-  GroupLog& group(GroupId id) { return groups_[id]; }
+  // Made blank if it is new. The reference lasts until forget().
+  GroupLog& group(GroupId id);
   const std::map<GroupId, GroupLog>& groups() const { return groups_; }
-  void drop(GroupId id);
+  // Forgets a group's entries, and keeps its ballot.
+  void clear(GroupId id);
+  void forget(GroupId id);
 
   // Notes that a group has something unwritten. write() then starts a write, now or soon.
   void note_change(GroupId id, const GroupLog& log);
@@ -66,7 +66,7 @@ class SharedLog {
   struct WriteJob;
 
   void start_segment();
-  void check_witness(const LogContents& contents);
+  bool witness_vouches_for(const LogContents& contents);
   Task<> run_write();
   WriteJob prepare_write();
   void add_states();

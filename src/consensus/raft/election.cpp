@@ -13,13 +13,16 @@ constexpr Duration kTrialInterval = 100ms;
 constexpr Duration kElectionPatience = 150ms;
 constexpr unsigned kDoublingsMax = 4;
 constexpr Duration kUnfitDelay = 1s;
+// Replicas that are given up may have used terms that no survivor knows of. If one were used again, their
+// entries would pass for the new leader's.
+constexpr Term kTermsSkippedAtLoss = Term{1} << 20;
 
 Duration up_to(Duration limit, uint64_t random) { return Duration(random % limit.count()); }
 
 }  // namespace
 
 void Raft::adopt_term(Term term) {
-  log_.set_ballot({.term = term, .standing = log_.ballot().standing});
+  log_.set_term(term);
   matched_ = acknowledged_ = 0;
   stamp_ = {};
   lose_leader();
@@ -33,10 +36,16 @@ void Raft::lose_leader() {
   stand_soon();
 }
 
-bool Raft::may_stand() const { return !recovery_ && members().votes(world_.self()); }
+bool Raft::meets_floor(EntryId candidate) const {
+  if (forced_members_) return true;
+  const EntryId floor = log_.ballot().floor;
+  if (options_.moved_without_floor && floor == EntryId{}) return log_.last_index() > 0;
+  return candidate >= floor;
+}
 
-bool Raft::may_support(EntryId candidate) const {
-  return informed() && candidate >= log_.last() && (!recovery_ || candidate >= *recovery_->floor());
+// Even a learner may stand: it can hold the best log, and be a voter in all the others.
+bool Raft::may_stand() const {
+  return !diverged_ && !is_behind_floor() && (log_.last_index() > 0 || members().votes(world_.self()));
 }
 
 void Raft::stand_soon() {
@@ -45,7 +54,7 @@ void Raft::stand_soon() {
     if (voter == world_.self()) break;
     if (world_.hears(voter)) delay += kStagger;
   }
-  if (world_.fitness() == Fitness::kUnfit) delay += kUnfitDelay;
+  if (world_.fitness() == Fitness::kUnfit || !members().votes(world_.self())) delay += kUnfitDelay;
   const Instant soon = world_.now() + delay;
   stand_at_ = stand_at_ == Instant{} ? soon : std::min(stand_at_, soon);
 }
@@ -60,16 +69,17 @@ void Raft::stand(Candidacy candidacy) {
   if (!has_majority()) return;
   if (candidacy == Candidacy::kReal) {
     world_.count("raft_elections_total");
-    adopt_term(term() + 1);
-    log_.set_ballot({term(), world_.self(), log_.ballot().standing});
+    adopt_term(term() + (forced_members_ ? kTermsSkippedAtLoss + world_.random() % kTermsSkippedAtLoss : 1));
+    log_.set_vote(world_.self());
     wait_until_ = world_.now() + election_patience();
   }
   candidacy_ = candidacy;
   supporters_.clear();
+  stood_at_ = world_.now();
   for (const Address& voter : members().voters) {
     if (voter != world_.self()) world_.send(voter, VoteRequest{log_.last(), candidacy == Candidacy::kTrial});
   }
-  tally(world_.self());
+  tally(world_.self(), lineage());
 }
 
 void Raft::handle(const Address& from, VoteRequest& request) {
@@ -78,7 +88,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
-  if (!may_support(request.last)) {
+  if (diverged_ || request.last < log_.last() || !meets_floor(request.last)) {
     stand_soon();
     return;
   }
@@ -87,37 +97,50 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (candidacy_ == Candidacy::kTrial && request.last == log_.last() && world_.self() < from) return;
     if (candidacy_ == Candidacy::kTrial) candidacy_ = Candidacy::kNone;
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
-    world_.send(from, VoteGrant{term() + 1, true});
+    world_.send(from, VoteGrant{term() + 1, true, lineage()});
     return;
   }
-  if (!log_.ballot().vote.empty() && log_.ballot().vote != from) return;
-  log_.set_ballot({term(), from, log_.ballot().standing});
+  // Not even to the same node twice: it may have won this term already, and forgotten.
+  if (!log_.ballot().vote.empty()) return;
+  log_.set_vote(from);
   candidacy_ = Candidacy::kNone;
   wait_until_ = world_.now() + election_patience();
-  world_.send(from, VoteGrant{term(), false});
+  world_.send(from, VoteGrant{term(), false, lineage()});
 }
 
 void Raft::handle(const Address& from, VoteGrant& grant) {
   const bool trial = candidacy_ == Candidacy::kTrial;
-  if (candidacy_ != Candidacy::kNone && grant.trial == trial && grant.for_term == term() + (trial ? 1 : 0)) {
-    tally(from);
-  }
+  if (candidacy_ == Candidacy::kNone || grant.trial != trial || grant.for_term != term() + (trial ? 1 : 0))
+    return;
+  // A late vote is as good as if it had come at once, but must not be added to another of a different age.
+  if (world_.now() - stood_at_ > kAnswerLifetime) supporters_ = {{world_.self(), lineage()}};
+  tally(from, grant.lineage);
 }
 
-void Raft::tally(const Address& voter) {
-  if (members().votes(voter)) supporters_.insert(voter);
-  if (supporters_.size() < majority_of(members().voters.size())) return;
-  if (candidacy_ == Candidacy::kTrial) {
-    stand(Candidacy::kReal);
-    return;
+void Raft::tally(const Address& voter, Lineage lineage) {
+  supporters_[voter] = lineage;
+  Quorum quorum;
+  for (const Address& node : members().voters) {
+    const auto vote = supporters_.find(node);
+    quorum.add(vote == supporters_.end() ? Quorum::Answer{}
+                                         : Quorum::Answer{1, members().recognises(node, vote->second)});
   }
+  if (quorum.value() == 0) return;
+  candidacy_ == Candidacy::kTrial ? stand(Candidacy::kReal) : win();
+}
+
+void Raft::win() {
   world_.count("raft_elections_won_total");
+  if (forced_members_) {
+    forced_members_->last_removal = {term(), std::max(world_.applied(), log_.last_index()) + 1};
+    forced_members_->last_loss = term();
+  }
   if (world_.applied() > log_.last_index()) {
     // Only after an accepted loss: the machine has commands that no log has. Followers get them by snapshot.
-    world_.count("raft_divergences_total");
+    world_.count("raft_logs_outrun_total");
     log_.reset({{term(), world_.applied()}, world_.applied(), members()});
   }
-  leadership_.emplace(world_, log_, Membership(members()));
+  leadership_.emplace(world_, log_, Membership(members()), lineage());
   leader_ = world_.self();
   majority_at_ = world_.now();
   candidacy_ = Candidacy::kNone;

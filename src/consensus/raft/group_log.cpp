@@ -15,8 +15,24 @@ GroupLog::GroupLog(Ballot ballot, Base base) : ballot_(std::move(ballot)) {
   state_changed_ = was_reset_ = false;
 }
 
-void GroupLog::set_ballot(Ballot ballot) {
-  ballot_ = std::move(ballot);
+void GroupLog::set_term(Term term) {
+  ballot_.term = term;
+  set_vote({});
+}
+
+void GroupLog::set_vote(Address candidate) {
+  ballot_.vote = std::move(candidate);
+  state_changed_ = true;
+}
+
+void GroupLog::raise_floor(EntryId floor) {
+  if (floor <= ballot_.floor) return;
+  ballot_.floor = floor;
+  state_changed_ = true;
+}
+
+void GroupLog::set_lapse(uint64_t lapse) {
+  ballot_.lapse = lapse;
   state_changed_ = true;
 }
 
@@ -66,7 +82,7 @@ LogIndex GroupLog::last_membership_index() const {
 
 void GroupLog::push(Entry entry, Place place) {
   if (entry.kind == Entry::Kind::kMembership) {
-    memberships_[last_index() + 1] = from_bytes<Membership>(entry.data);
+    memberships_[last_index() + 1] = from_stored<Membership>(entry.data);
   }
   slots_.push_back({std::move(entry), place, bytes_through(last_index()) + place.size + kEntryOverheadBytes});
 }

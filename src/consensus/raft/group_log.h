@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/retired.h"
 #include "consensus/types.h"
 
 namespace millrace::consensus {
@@ -17,17 +18,14 @@ struct Entry {
   Bytes data;
 };
 
-// How far a replica's memory can be believed.
-enum class Standing : uint8_t {
-  kBlank,       // It has no record of the group, which may be new.
-  kRecovering,  // It may have forgotten votes or entries.
-  kTrusted,
-};
-
+// What a node remembers of a group even after it has left it.
 struct Ballot {
   Term term = 0;
-  Address vote;  // Empty until it is cast. A spent vote is one for oneself.
-  Standing standing = Standing::kBlank;
+  Address vote;  // Empty until it is cast.
+  Retired<uint8_t, 2> standing;
+  Since<2> since_2;
+  EntryId floor;       // No log behind this is stood with, or voted for.
+  uint64_t lapse = 0;  // Added to the node's lineage. Drawn anew when this replica alone forgets entries.
 };
 
 // Stands for the committed entries that the log no longer holds.
@@ -55,7 +53,11 @@ class GroupLog {
   GroupLog(Ballot ballot, Base base);
 
   const Ballot& ballot() const { return ballot_; }
-  void set_ballot(Ballot ballot);
+  // Starts a term, with its vote not yet cast.
+  void set_term(Term term);
+  void set_vote(Address candidate);
+  void raise_floor(EntryId floor);
+  void set_lapse(uint64_t lapse);
 
   const Base& base() const { return base_; }
   LogIndex last_index() const { return base_.last.index + slots_.size(); }

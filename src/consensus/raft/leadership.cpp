@@ -1,7 +1,5 @@
 #include "consensus/raft/leadership.h"
 
-#include <boost/container/small_vector.hpp>
-
 #include "base/codec.h"
 
 namespace millrace::consensus {
@@ -17,23 +15,36 @@ constexpr Duration kCommitNoticeDelay = 30ms;
 
 }  // namespace
 
-Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& members)
-    : world_(world), log_(log), first_index_(log.last_index() + 1) {
+Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& members, Lineage lineage)
+    : world_(world), log_(log), first_index_(log.last_index() + 1), lineage_(lineage) {
   change_members(members);
 }
 
 void Leadership::change_members(const Membership& members) {
-  const LogIndex index = log_.append({log_.ballot().term, Entry::Kind::kMembership, to_bytes(members)});
+  const LogIndex index = log_.append({log_.ballot().term, Entry::Kind::kMembership, to_stored(members)});
   for (auto next = followers_.begin(); next != followers_.end();) {
     next = members.includes(next->first) ? std::next(next) : followers_.erase(next);
   }
   for (const auto* nodes : {&members.voters, &members.learners}) {
     for (const Address& node : *nodes) {
       if (node == world_.self()) continue;
-      followers_.try_emplace(node, Follower{.next = index, .attempt = ++attempts_, .heard_at = world_.now()});
-      followers_.at(node).votes = nodes == &members.voters;
+      const Lineage named = members.lineage_of(node);
+      const Follower unheard{
+          .next = index, .lineage = named, .attempt = ++attempts_, .heard_at = world_.now()};
+      Follower& follower = followers_.try_emplace(node, unheard).first->second;
+      follower.votes = nodes == &members.voters;
+      follower.named = named;
     }
   }
+  votes_ = members.votes(world_.self());
+  recognised_ = members.recognises(world_.self(), lineage_);
+  note_recognition();
+}
+
+void Leadership::note_recognition() {
+  has_unrecognised_ = votes_ && !recognised_;
+  for (const auto& [address, follower] : followers_)
+    has_unrecognised_ |= follower.votes && !follower.is_recognised();
 }
 
 void Leadership::on_reply(const Address& from, const AppendReply& reply) {
@@ -41,7 +52,12 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   if (found == followers_.end() || reply.stamp.attempt != found->second.attempt) return;
   Follower& follower = found->second;
   follower.heard_at = world_.now();
-  follower.counts = reply.counts;
+  if (std::exchange(follower.lineage, reply.lineage) != reply.lineage) {
+    follower.synced = follower.round_confirmed = 0;
+    note_recognition();
+  }
+  follower.asked_at = reply.stamp.sent_at;
+  follower.has_state = reply.has_state;
   follower.full = reply.full;
   follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
   if (!reply.accepted) {
@@ -52,7 +68,8 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   follower.probing = false;
   follower.next = std::max(follower.next, reply.index + 1);
   follower.synced = std::max(follower.synced, reply.synced);
-  if (!reply.ready || log_.bytes_between(follower.synced, log_.commit()) > kWindowBytes) {
+  const bool may_lead = reply.ready && (!follower.votes || follower.is_recognised());
+  if (!may_lead || log_.bytes_between(follower.synced, log_.commit()) > kWindowBytes) {
     follower.ready_since.reset();
   } else if (!follower.ready_since) {
     follower.ready_since = world_.now();
@@ -91,9 +108,11 @@ void Leadership::tick() {
 }
 
 void Leadership::flush(bool prompt_commits) {
-  // Entries of earlier terms are committed only through one of this term (Raft, section 5.4.2).
-  const LogIndex agreed = majority_value(log_.synced(), &Follower::synced);
-  if (agreed >= first_index_) log_.commit_through(agreed);
+  if (log_.commit() < log_.last_index()) {
+    // Entries of earlier terms are committed only through one of this term (Raft, section 5.4.2).
+    const LogIndex agreed = quorum_value(log_.synced(), &Follower::synced);
+    if (agreed >= first_index_) log_.commit_through(agreed);
+  }
 
   for (auto& [address, follower] : followers_) {
     follower.due |= follower.round_sent < round_;
@@ -141,7 +160,7 @@ Stamp Leadership::stamp(Follower& follower) {
   follower.due = false;
   follower.sent_at = world_.now();
   follower.round_sent = round_;
-  return {round_, follower.attempt};
+  return {round_, follower.attempt, follower.sent_at};
 }
 
 void Leadership::send_append(const Address& address, Follower& follower, std::vector<Entry> entries) {
@@ -157,29 +176,26 @@ void Leadership::send_rebase(const Address& address, Follower& follower) {
   world_.send(address, Rebase{stamp(follower), log_.base()});
 }
 
-uint64_t Leadership::majority_value(uint64_t own, uint64_t Follower::* field) const {
-  boost::container::small_vector<uint64_t, 8> values = {own};
+Quorum Leadership::start_quorum(uint64_t own) const {
+  Quorum quorum;
+  if (votes_) quorum.add({own, recognised_});
+  return quorum;
+}
+
+uint64_t Leadership::quorum_value(uint64_t own, uint64_t Follower::* field) const {
+  const Instant expired = world_.now() - kAnswerLifetime;
+  Quorum quorum = start_quorum(own);
   for (const auto& [address, follower] : followers_) {
-    if (follower.votes) values.push_back(follower.counts ? follower.*field : 0);
+    if (!follower.votes) continue;
+    quorum.add(
+        {follower.asked_at > expired ? follower.*field : 0, follower.is_recognised(), follower.has_state});
   }
-  std::sort(values.begin(), values.end(), std::greater());
-  return values[majority_of(values.size()) - 1];
+  return quorum.value();
 }
 
 uint64_t Leadership::start_round() { return ++round_; }
 
-uint64_t Leadership::confirmed_round() const { return majority_value(round_, &Follower::round_confirmed); }
-
-std::vector<Address> Leadership::confirmations_for(const Address& inquirer, uint64_t nonce) {
-  const auto found = followers_.find(inquirer);
-  if (found == followers_.end()) return {};
-  if (std::exchange(found->second.inquiry_nonce, nonce) != nonce) found->second.inquiry_round = start_round();
-  std::vector<Address> confirmed;
-  for (const auto& [address, follower] : followers_) {
-    if (follower.round_confirmed >= found->second.inquiry_round) confirmed.push_back(address);
-  }
-  return confirmed;
-}
+uint64_t Leadership::confirmed_round() const { return quorum_value(round_, &Follower::round_confirmed); }
 
 bool Leadership::reaches(const Address& follower) const {
   const auto found = followers_.find(follower);
@@ -187,20 +203,28 @@ bool Leadership::reaches(const Address& follower) const {
          world_.now() - found->second.heard_at < kGroupSilenceMax;
 }
 
-bool Leadership::reaches_majority_of(const std::vector<Address>& voters) const {
-  const size_t reached = std::ranges::count_if(
-      voters, [&](const Address& voter) { return voter == world_.self() || reaches(voter); });
-  return reached >= majority_of(voters.size());
+bool Leadership::reaches_quorum(std::string_view leaving) const {
+  Quorum quorum = start_quorum(1);
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes && address != leaving) quorum.add({reaches(address), follower.is_recognised()});
+  }
+  return quorum.value() > 0;
 }
 
 bool Leadership::can_commit() const {
-  size_t voters = 1;
-  size_t counted = 1;
+  Quorum quorum = start_quorum(1);
   for (const auto& [address, follower] : followers_) {
-    voters += follower.votes ? 1 : 0;
-    counted += follower.votes && follower.counts && reaches(address) ? 1 : 0;
+    if (follower.votes) quorum.add({reaches(address), follower.is_recognised(), follower.has_state});
   }
-  return counted >= majority_of(voters);
+  return quorum.value() > 0;
+}
+
+Lineage Leadership::lineage_of(const Address& node) const {
+  return node == world_.self() ? lineage_ : followers_.at(node).lineage;
+}
+
+bool Leadership::has_caught_up(const Address& node) const {
+  return (node == world_.self() ? log_.synced() : followers_.at(node).synced) >= log_.last_membership_index();
 }
 
 std::optional<Instant> Leadership::ready_since(const Address& follower) const {

@@ -5,14 +5,15 @@
 #include <boost/container/flat_map.hpp>
 #include <optional>
 
+#include "consensus/raft/quorum.h"
 #include "consensus/raft/surroundings.h"
 
 namespace millrace::consensus {
 
 class Leadership {
  public:
-  // Logs `members` as the term's first entry. The leader is a voter in every membership that it logs.
-  Leadership(Surroundings& world, GroupLog& log, const Membership& members);
+  // Logs `members` as the term's first entry. `lineage` is the leader's own.
+  Leadership(Surroundings& world, GroupLog& log, const Membership& members, Lineage lineage);
 
   LogIndex first_index() const { return first_index_; }
   void change_members(const Membership& members);
@@ -31,15 +32,22 @@ class Leadership {
   // call.
   uint64_t start_round();
   uint64_t confirmed_round() const;
-  // The followers that have confirmed this term since `inquirer` was first seen with `nonce`.
-  std::vector<Address> confirmations_for(const Address& inquirer, uint64_t nonce);
 
   // Whether the follower answers.
   bool reaches(const Address& follower) const;
-  bool reaches_majority_of(const std::vector<Address>& voters) const;
-  // Whether it reaches a majority whose acknowledgements count.
+  // Whether a quorum answers, of the voters other than `leaving`.
+  bool reaches_quorum(std::string_view leaving = {}) const;
+  // Whether it also has the state, so that its acknowledgements count.
   bool can_commit() const;
-  // Since when the follower has been fit and keeping up.
+
+  // Whether some voter is struck out, or answers under another lineage than the one named.
+  bool has_unrecognised() const { return has_unrecognised_; }
+  // What the node last answered under. It may be the leader.
+  Lineage lineage_of(const Address& node) const;
+  // Whether it has synced the newest membership.
+  bool has_caught_up(const Address& node) const;
+
+  // Since when the follower has been fit and keeping up, and recognised if it votes.
   std::optional<Instant> ready_since(const Address& follower) const;
   // Whether it is ready and has been sent the whole log.
   bool can_succeed(const Address& follower) const;
@@ -56,29 +64,39 @@ class Leadership {
     bool full = false;
     bool due = true;
     bool votes = false;
-    bool counts = true;  // Until it says otherwise. It has acknowledged nothing yet.
+    bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.
+    Lineage named = kNoLineage;
+    Lineage lineage = kNoLineage;  // Taken to be the one named, until it answers.
     uint64_t attempt = 0;
     uint64_t round_sent = 0;
     uint64_t round_confirmed = 0;
     LogIndex commit_sent = 0;
     Instant sent_at;
     Instant heard_at;
+    Instant asked_at;  // When the last message that it has answered was sent.
     std::optional<Instant> ready_since;
-    uint64_t inquiry_nonce = 0;
-    uint64_t inquiry_round = 0;
+
+    bool is_recognised() const { return named != kNoLineage && lineage == named; }
   };
 
+  void note_recognition();
   void probe(Follower& follower, LogIndex next);
   void feed(const Address& address, Follower& follower);
   void send_append(const Address& address, Follower& follower, std::vector<Entry> entries);
   void send_rebase(const Address& address, Follower& follower);
   Stamp stamp(Follower& follower);
-  // The greatest value that a majority has reached, where this replica has `own`.
-  uint64_t majority_value(uint64_t own, uint64_t Follower::* field) const;
+  // With this replica's answer in it, if it votes.
+  Quorum start_quorum(uint64_t own) const;
+  // The greatest value that a quorum has lately reached, where this replica has `own`.
+  uint64_t quorum_value(uint64_t own, uint64_t Follower::* field) const;
 
   Surroundings& world_;
   GroupLog& log_;
   LogIndex first_index_;
+  Lineage lineage_;
+  bool votes_ = false;
+  bool recognised_ = false;
+  bool has_unrecognised_ = false;
   boost::container::flat_map<Address, Follower> followers_;
   uint64_t round_ = 0;
   uint64_t attempts_ = 0;

@@ -17,12 +17,14 @@ struct VoteRequest {
 struct VoteGrant {
   Term for_term = 0;
   bool trial = false;
+  Lineage lineage = kNoLineage;
 };
 
 // Echoed by the follower, to say which of the leader's messages it has seen.
 struct Stamp {
   uint64_t round = 0;    // Of confirming leadership.
   uint64_t attempt = 0;  // Of finding where the logs agree.
+  Instant sent_at;  // By the leader's clock. No answer to it is older, however long it waited to be read.
 };
 
 struct Append {
@@ -45,9 +47,10 @@ struct AppendReply {
   bool accepted = false;
   LogIndex index = 0;   // If accepted, the logs agree through here. Otherwise they may.
   LogIndex synced = 0;  // The part of that which is on disk.
-  bool counts = false;  // False from a replica that may have forgotten a promise, or awaits a snapshot.
-  bool ready = false;   // It could lead at once.
-  bool full = false;    // It has no room, and drops the entries that it is sent.
+  Lineage lineage = kNoLineage;
+  bool has_state = false;  // False while it awaits a snapshot.
+  bool ready = false;      // It could lead at once.
+  bool full = false;       // It has no room, and drops the entries that it is sent.
 };
 
 // The sender no longer leads. If it names a successor, that should stand without a trial.
@@ -58,22 +61,8 @@ struct Resign {
 // The sender has just opened the group, or wants the receiver to see its term.
 struct Hello {};
 
-// From a recovering replica. The nonce is drawn when the recovery starts.
-struct Inquiry {
-  uint64_t nonce = 0;
-};
-
-struct Report {
-  uint64_t nonce = 0;
-  EntryId last;  // Synced or not.
-  std::vector<Address> voters;
-  // From a leader: the followers that have confirmed its term since it first saw the nonce.
-  std::vector<Address> confirmed_by;
-};
-
 struct Message {
-  using Body =
-      std::variant<VoteRequest, VoteGrant, Append, Rebase, AppendReply, Resign, Hello, Inquiry, Report>;
+  using Body = std::variant<VoteRequest, VoteGrant, Append, Rebase, AppendReply, Resign, Hello>;
 
   Term term = 0;  // The sender's.
   Body body;

@@ -12,12 +12,9 @@ bool is(const Message& message) {
 
 }  // namespace
 
-Raft::Raft(Surroundings& world, GroupLog& log, std::vector<Address> first_members, bool prompt_commits)
-    : world_(world),
-      log_(log),
-      first_members_{.voters = std::move(first_members)},
-      prompt_commits_(prompt_commits) {
-  if (log_.ballot().standing != Standing::kTrusted) start_recovery();
+Raft::Raft(Surroundings& world, GroupLog& log, Options options)
+    : world_(world), log_(log), options_(std::move(options)) {
+  adopt_floor_term();
   for (const Address& voter : members().voters) {
     if (voter != world_.self()) world_.send(voter, Hello{});
   }
@@ -27,21 +24,34 @@ Raft::Raft(Surroundings& world, GroupLog& log, std::vector<Address> first_member
 const Membership& Raft::members() const {
   if (forced_members_) return *forced_members_;
   const Membership& logged = log_.members_at(log_.last_index());
-  return logged.voters.empty() ? first_members_ : logged;
+  return logged.voters.empty() ? options_.first_members : logged;
 }
 
 bool Raft::has_majority() const {
-  const std::vector<Address>& voters = members().voters;
   if (leadership_) return leadership_->can_commit();
-  const size_t heard = std::ranges::count_if(voters, [&](const Address& voter) {
-    return voter == world_.self() ? informed() : world_.hears(voter);
-  });
-  return leader_ || heard >= majority_of(voters.size());
+  if (leader_) return true;
+  // Only an election shows under which lineages the others answer.
+  const Membership& members = this->members();
+  Quorum quorum;
+  for (const Address& voter : members.voters) {
+    if (voter == world_.self()) {
+      quorum.add({1, members.recognises(voter, lineage())});
+    } else {
+      quorum.add({world_.hears(voter), members.lineages.contains(voter)});
+    }
+  }
+  return quorum.value() > 0;
+}
+
+// A leader that was deposed before the floor was laid could otherwise commit with replicas that have left.
+void Raft::adopt_floor_term() {
+  if (log_.ballot().floor.term > term()) adopt_term(log_.ballot().floor.term);
 }
 
 void Raft::on_message(const Address& from, Message message) {
+  adopt_floor_term();
   // A replica that was removed, and does not know it, must not depose the leader.
-  const bool from_stranger = is<Hello, VoteRequest, Inquiry>(message) && leader_ && !members().includes(from);
+  const bool from_stranger = is<Hello, VoteRequest>(message) && leader_ && !members().includes(from);
   if (message.term > term() && !from_stranger) adopt_term(message.term);
 
   if (message.term != term() && is<Append, Rebase, AppendReply, Resign, VoteRequest>(message)) {
@@ -74,7 +84,6 @@ void Raft::tick() {
   } else if (leader_ && (!world_.hears(*leader_) || now - leader_heard_at_ > kGroupSilenceMax)) {
     lose_leader();
   }
-  if (recovery_ && now >= inquire_at_) inquire();
   if (const auto due = deadline(); due && now >= *due) stand(Candidacy::kTrial);
 }
 
@@ -85,9 +94,12 @@ std::optional<Instant> Raft::deadline() const {
 }
 
 void Raft::flush() {
-  finish_recovery_if_caught_up();
+  adopt_floor_term();
   if (leadership_) {
-    leadership_->flush(prompt_commits_);
+    leadership_->flush(options_.prompt_commits);
+    // This does not wait for a tick, since until it is done the group survives no further failure.
+    if (leadership_->has_unrecognised() && may_change_members() && change_members(renamed_members()))
+      leadership_->flush(options_.prompt_commits);
   } else if (leader_ && (reply_due_ || std::min(matched_, log_.synced()) > acknowledged_)) {
     reply(true, matched_);
   }
@@ -107,6 +119,7 @@ void Raft::follow(const Address& leader, Stamp stamp) {
 
 void Raft::handle(const Address& from, Append& append) {
   follow(from, append.stamp);
+  if (diverged_) return;
   leader_commit_ = append.commit;
   if (!append.entries.empty() && refuses_entries()) {
     world_.count("raft_appends_dropped_total");
@@ -131,20 +144,21 @@ bool Raft::refuses_entries() const {
 }
 
 bool Raft::accept(Append& append) {
-  // The base is committed, so what lies before it agrees.
-  if (append.previous.index >= log_.base().last.index && !log_.holds(append.previous)) {
-    if (append.previous.index <= log_.commit()) diverge();
-    return false;
+  if (!log_.holds(append.previous)) {
+    if (contradicts_committed(append.previous)) diverge();
+    // The base is committed, so what lies before it agrees.
+    if (diverged_ || append.previous.index >= log_.base().last.index) return false;
   }
   LogIndex index = append.previous.index;
   for (Entry& entry : append.entries) {
     ++index;
-    if (index < log_.base().last.index || log_.holds({entry.term, index})) continue;
-    if (index <= log_.commit()) {
-      diverge();
-      return false;
-    }
     if (index <= log_.last_index()) {
+      const bool contradicts = contradicts_committed({entry.term, index});
+      if (!contradicts && (index < log_.base().last.index || log_.holds({entry.term, index}))) continue;
+      if (contradicts || was_given_up_for(entry, index)) {
+        diverge();
+        return false;
+      }
       world_.count("raft_log_truncations_total");
       log_.truncate_from(index);
     }
@@ -162,17 +176,11 @@ LogIndex Raft::agreement_hint(LogIndex mismatch) const {
   return hint;
 }
 
-void Raft::diverge() {
-  log_.reset({});
-  matched_ = acknowledged_ = 0;
-  set_standing(Standing::kRecovering);
-  start_recovery();
-  world_.on_diverged();
-}
-
 void Raft::handle(const Address& from, Rebase& rebase) {
   follow(from, rebase.stamp);
+  if (diverged_) return;
   const EntryId last = rebase.base.last;
+  if (contradicts_committed(last) || was_given_up_before(rebase.base)) return diverge();
   if (last.index > log_.commit() && !log_.holds(last)) {
     world_.count("raft_rebases_total");
     log_.reset(std::move(rebase.base));
@@ -184,9 +192,9 @@ void Raft::handle(const Address& from, Rebase& rebase) {
 void Raft::reply(bool accepted, LogIndex index) {
   reply_due_ = false;
   acknowledged_ = std::min(matched_, log_.synced());
-  const bool ready = !recovery_ && world_.fitness() == Fitness::kFit;
-  world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, informed() && world_.has_state(),
-                                    ready, refuses_entries()});
+  if (diverged_) return;
+  world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, lineage(), world_.has_state(),
+                                    world_.fitness() == Fitness::kFit, refuses_entries()});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {
@@ -205,7 +213,6 @@ void Raft::handle(const Address& from, Resign& resign) {
 
 void Raft::handle(const Address& from, Hello& /*hello*/) {
   if (leadership_) leadership_->poke(from);
-  if (recovery_) world_.send(from, Inquiry{recovery_->nonce()});
   if (!leader_) stand_soon();
 }
 

@@ -2,16 +2,20 @@
 // no I/O. After a batch of events, call flush().
 #pragma once
 
-#include <set>
-
 #include "consensus/raft/leadership.h"
-#include "consensus/raft/recovery.h"
 
 namespace millrace::consensus {
 
 class Raft {
  public:
-  Raft(Surroundings& world, GroupLog& log, std::vector<Address> first_members, bool prompt_commits);
+  struct Options {
+    Lineage node_lineage = kNoLineage;
+    Membership first_members;  // In force while the log is empty.
+    bool moved_without_floor = false;
+    bool prompt_commits = false;
+  };
+
+  Raft(Surroundings& world, GroupLog& log, Options options);
 
   void on_message(const Address& from, Message message);
   void on_peer_lost(const Address& peer);
@@ -22,12 +26,13 @@ class Raft {
   std::optional<Instant> deadline() const;
   void flush();
 
-  // The group is known to be new, so a blank replica has forgotten nothing.
-  void vouch_if_blank();
-  // The log is unreadable from `index`. The replica gives that part up, and recovers as from an old disk.
+  // The log is unreadable from `index`. The replica gives that part up, and takes a new lineage.
   void lose_from(LogIndex index);
-  void accept_loss(const std::vector<Address>& gone);
+  void carry_on_with(std::vector<Address> survivors);
+  // Empties the log if it has diverged(), and returns whether it had.
+  bool discard_if_diverged();
   void set_voters(std::vector<Address> voters) { wanted_voters_ = std::move(voters); }
+  const std::vector<Address>& wanted_voters() const { return wanted_voters_; }
   // Steps down in favour of `successor`, if that can take over.
   bool hand_over(const Address& successor);
 
@@ -41,9 +46,11 @@ class Raft {
   bool has_majority() const;
   // Every member has synced the log through here.
   LogIndex replicated() const { return leadership_ ? leadership_->replicated() : replicated_; }
-  bool recovering() const { return recovery_.has_value(); }
-  // The peers whose reports a recovery still needs.
-  std::vector<Address> awaited_reports() const;
+  Lineage lineage() const { return options_.node_lineage + log_.ballot().lapse; }
+  // Whether its log is too old to lead from, by what the catalog says of the group's moves.
+  bool is_behind_floor() const { return !meets_floor(log_.last()); }
+  // It holds committed entries that its leader lacks. It keeps them, and takes no further part.
+  bool diverged() const { return diverged_; }
 
  private:
   enum class Candidacy : uint8_t { kNone, kTrial, kReal };
@@ -54,11 +61,11 @@ class Raft {
   void handle(const Address& from, AppendReply& reply);
   void handle(const Address& from, Resign& resign);
   void handle(const Address& from, Hello& hello);
+  void adopt_floor_term();
   void follow(const Address& leader, Stamp stamp);
   bool refuses_entries() const;
   bool accept(Append& append);
   LogIndex agreement_hint(LogIndex mismatch) const;
-  void diverge();
   void reply(bool accepted, LogIndex index);
 
   // election.cpp
@@ -66,37 +73,36 @@ class Raft {
   void handle(const Address& from, VoteGrant& grant);
   void adopt_term(Term term);
   void lose_leader();
+  bool meets_floor(EntryId candidate) const;
   bool may_stand() const;
-  bool may_support(EntryId candidate) const;
   void stand_soon();
   void stand(Candidacy candidacy);
-  void tally(const Address& voter);
+  void tally(const Address& voter, Lineage lineage);
+  void win();
   Duration election_patience();
 
   // steering.cpp: what a leader decides for itself.
   void steer();
+  bool may_change_members() const { return log_.last_membership_index() <= log_.commit(); }
   void resign(const Address& successor);
-  std::optional<Membership> next_membership() const;
+  bool change_members(const std::optional<Membership>& next);
+  std::optional<Membership> renamed_members() const;
+  std::optional<Membership> moved_members() const;
   void find_better_leader();
 
-  // rejoining.cpp: driving a Recovery.
-  void handle(const Address& from, Inquiry& inquiry);
-  void handle(const Address& from, Report& report);
-  void start_recovery();
-  void inquire();
-  void conclude_recovery();
-  void finish_recovery_if_caught_up();
-  void set_standing(Standing standing);
-  Recovery::Knowledge knowledge() const { return {log_.last(), members().voters, wanted_voters_}; }
-  // Whether its acknowledgements and votes may count.
-  bool informed() const { return !recovery_ || recovery_->floor(); }
+  // losses.cpp
+  void take_new_lineage();
+  bool contradicts_committed(EntryId id) const;
+  bool was_given_up_for(const Entry& entry, LogIndex index) const;
+  bool was_given_up_before(const Base& base) const;
+  void diverge();
 
   Surroundings& world_;
   GroupLog& log_;
-  Membership first_members_;
-  bool prompt_commits_;
+  Options options_;
   std::vector<Address> wanted_voters_;
   std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
+  bool diverged_ = false;
 
   std::optional<Address> leader_;
   Instant leader_heard_at_;
@@ -108,16 +114,14 @@ class Raft {
   bool reply_due_ = false;
 
   Candidacy candidacy_ = Candidacy::kNone;
-  std::set<Address> supporters_;
+  Lineages supporters_;
+  Instant stood_at_;
   Instant stand_at_;
   Instant wait_until_;  // An election is under way, and another would only disturb it.
   unsigned elections_failed_ = 0;
 
   std::optional<Leadership> leadership_;
   Instant majority_at_;
-
-  std::optional<Recovery> recovery_;
-  Instant inquire_at_;
 };
 
 }  // namespace millrace::consensus

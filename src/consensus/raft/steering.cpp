@@ -10,25 +10,46 @@ constexpr Duration kMinorityPatience = 250ms;
 // The preferred leader must have been ready this long, so that a flapping node does not drag leadership with
 // it.
 constexpr Duration kHandBackDelay = 2s;
+// With fewer, a voter that has lost its disk and one that has missed a commit would be all the voters.
+constexpr size_t kVotersMin = 3;
 
 }  // namespace
 
 void Raft::steer() {
-  if (leadership_->reaches_majority_of(members().voters)) majority_at_ = world_.now();
+  if (leadership_->reaches_quorum()) majority_at_ = world_.now();
   if (world_.now() - majority_at_ > kMinorityPatience) {
     world_.count("raft_majorities_lost_total");
     resign({});
     return;
   }
   // One change at a time, and none before an entry of this term is committed. That entry is a membership too.
-  if (log_.last_membership_index() <= log_.commit()) {
-    if (const std::optional<Membership> next = next_membership()) {
-      world_.count("raft_membership_changes_total");
-      leadership_->change_members(*next);
-      return;
-    }
-  }
+  if (may_change_members() && change_members(moved_members())) return;
   find_better_leader();
+}
+
+bool Raft::change_members(const std::optional<Membership>& next) {
+  if (!next) return false;
+  world_.count("raft_membership_changes_total");
+  leadership_->change_members(*next);
+  return true;
+}
+
+// Changing a lineage is like replacing a voter, so it takes two steps. In one, a deposed leader could name a
+// replica that has forgotten the deposing, and commit with it.
+std::optional<Membership> Raft::renamed_members() const {
+  const Membership& present = members();
+  std::optional<Membership> next;
+  const auto edit = [&]() -> Lineages& { return (next ? *next : next.emplace(present)).lineages; };
+  for (const Address& voter : present.voters) {
+    const Lineage named = present.lineage_of(voter);
+    if (named != kNoLineage && named != leadership_->lineage_of(voter)) edit().erase(voter);
+  }
+  if (next) return next;
+  for (const Address& voter : present.voters) {
+    if (!present.lineages.contains(voter) && leadership_->has_caught_up(voter))
+      edit()[voter] = leadership_->lineage_of(voter);
+  }
+  return next;
 }
 
 void Raft::resign(const Address& successor) {
@@ -47,7 +68,8 @@ bool Raft::hand_over(const Address& successor) {
   return true;
 }
 
-std::optional<Membership> Raft::next_membership() const {
+std::optional<Membership> Raft::moved_members() const {
+  if (!members().votes(world_.self())) return {};
   if (wanted_voters_.empty() || (members().voters == wanted_voters_ && members().learners.empty())) return {};
   Membership wanted{.voters = wanted_voters_};
   Membership next = members();
@@ -60,27 +82,35 @@ std::optional<Membership> Raft::next_membership() const {
       next.learners.push_back(node);
       return next;
     }
-    if (!leadership_->ready_since(node)) continue;
+    if (!leadership_->ready_since(node) || !leadership_->has_caught_up(node)) continue;
     std::erase(next.learners, node);
     next.voters.push_back(node);
+    next.lineages[node] = leadership_->lineage_of(node);
     return next;
   }
   if (!next.learners.empty()) return {};
-  if (next.voters.size() == wanted.voters.size()) return wanted;
+  if (next.voters.size() == wanted.voters.size()) {
+    next.voters = wanted.voters;
+    return next;
+  }
+  if (next.voters.size() <= kVotersMin) return {};
 
   // A leader never removes itself: it hands over, and its successor does that.
   for (const Address& node : members().voters) {
-    if (wanted.votes(node) || node == world_.self()) continue;
-    next = members();
+    if (wanted.votes(node) || node == world_.self() || !leadership_->reaches_quorum(node)) continue;
     std::erase(next.voters, node);
-    if (leadership_->reaches_majority_of(next.voters)) return next;
+    next.lineages.erase(node);
+    next.last_removal = {term(), log_.last_index() + 1};
+    return next;
   }
   return {};
 }
 
 void Raft::find_better_leader() {
-  const std::vector<Address>& preference = wanted_voters_.empty() ? members().voters : wanted_voters_;
-  const bool unfit = world_.fitness() == Fitness::kUnfit;
+  const bool votes = members().votes(world_.self());
+  const std::vector<Address>& preference =
+      wanted_voters_.empty() || !votes ? members().voters : wanted_voters_;
+  const bool unfit = world_.fitness() == Fitness::kUnfit || !votes;
   const bool unwanted = std::ranges::count(preference, world_.self()) == 0 && members().learners.empty();
   for (const Address& voter : preference) {
     if (const std::optional<Instant> since = leadership_->ready_since(voter)) {

@@ -36,7 +36,7 @@ class Surroundings {
   virtual void send(const Address& to, Message::Body body) = 0;
   // Asks for Raft::on_loaded() with entries that have left memory.
   virtual void load_for(const Address& follower, LogIndex first, LogIndex last) = 0;
-  // Committed entries turned out not to be in the leader's log, which only an accepted loss can cause.
+  // Committed entries turned out not to be in the leader's log, which no fault within the promises causes.
   virtual void on_diverged() = 0;
   virtual void count(std::string_view metric) = 0;
 };
@@ -45,7 +45,5 @@ class Surroundings {
 // group that stops while its node runs.
 inline constexpr Duration kKeepAliveInterval = 1s;
 inline constexpr Duration kGroupSilenceMax = 3500ms;
-
-constexpr size_t majority_of(size_t voters) { return voters / 2 + 1; }
 
 }  // namespace millrace::consensus

@@ -17,40 +17,76 @@ std::vector<Address> addresses(const std::vector<size_t>& nodes) {
 
 Cluster::Cluster(ClusterOptions options)
     : world(options.seed), options_(options), hosts_(options.nodes), ledgers_(options.nodes) {
-  for (uint32_t group = 0; group < options.groups; ++group) voters_.push_back(founders(group));
+  for (uint32_t group = 0; group < options.groups; ++group)
+    placements_.push_back({founders(group), {}, {0, 1, 2}});
   for (size_t node = 0; node < options.nodes; ++node) world.add_node(address(node));
-  for (size_t node = 0; node < options.nodes; ++node) boot(node, true);
+  for (size_t node = 0; node < options.nodes; ++node) start_host(node);
+  for (size_t node = 0; node < 3 && options.knows_founders; ++node)
+    first_lineages_[address(node)] = host(node).lineage();
+  for (size_t node = 0; node < options.nodes; ++node) open_ledgers(node);
 }
 
 void Cluster::start(size_t node) {
   machine(node).start();
-  boot(node, false);
+  start_host(node);
+  if (up(node)) open_ledgers(node);
 }
 
-void Cluster::boot(size_t node, bool founding) {
+void Cluster::start_host(size_t node) {
   sim::Machine& machine = this->machine(node);
   metrics_.push_back(&machine.runtime().metrics());
   hosts_[node] = nullptr;
   ledgers_[node].clear();
   try {
-    Host& host = machine.emplace<Host>(machine.emplace<Rpc>(machine.runtime()), options_.host);
-    if (founding) host.found();
-    for (uint32_t id = 0; id < options_.groups; ++id) {
-      const GroupOptions group_options{.first_members = addresses(founders(id))};
-      ledgers_[node].push_back(&machine.emplace<Ledger>(host, GroupId{1, id}, group_options, histories_[id]));
-      group(node, id).set_voters(addresses(voters_[id]));
-    }
-    hosts_[node] = &host;
+    hosts_[node] = &machine.emplace<Host>(machine.emplace<Rpc>(machine.runtime()), options_.host);
   } catch (const Error& error) {
     machine.runtime().halt(error.message());
   }
 }
 
+void Cluster::open_ledgers(size_t node) {
+  for (uint32_t id = 0; id < options_.groups; ++id) {
+    const GroupOptions options{.first_members = addresses(founders(id)), .first_lineages = first_lineages_};
+    ledgers_[node].push_back(
+        &machine(node).emplace<Ledger>(host(node), GroupId{1, id}, options, histories_[id]));
+    group(node, id).set_voters(addresses(voters(id)));
+  }
+}
+
 void Cluster::set_voters(uint32_t id, const std::vector<size_t>& nodes) {
-  voters_[id] = nodes;
+  placements_[id].voters = nodes;
+  placements_[id].holders.insert(nodes.begin(), nodes.end());
   for (size_t node = 0; node < options_.nodes; ++node) {
     if (up(node)) group(node, id).set_voters(addresses(nodes));
   }
+}
+
+bool Cluster::lay_floor(uint32_t id) {
+  const std::optional<size_t> node = leader(id);
+  const std::optional<EntryId> floor =
+      node ? group(*node, id).floor_with(addresses(voters(id))) : std::nullopt;
+  Placement& placement = placements_[id];
+  if (!floor || *floor < placement.floor) return false;
+  placement.floor = *floor;
+  placement.holders = {placement.voters.begin(), placement.voters.end()};
+  return true;
+}
+
+void Cluster::inform(size_t node, uint32_t id) {
+  host(node).raise_floor({1, id}, placements_[id].floor);
+  const bool is_wanted = placements_[id].holders.contains(node) || host(node).must_keep({1, id});
+  if (!is_wanted && group(node, id).next_index() > 1) ledger(node, id).start_over();
+  group(node, id).set_voters(addresses(voters(id)));
+}
+
+bool Cluster::move(const std::vector<size_t>& nodes, uint32_t id) {
+  set_voters(id, nodes);
+  if (!world.run_until([&] { return lay_floor(id); }, 30s)) return false;
+  for (size_t node = 0; node < options_.nodes; ++node) {
+    if (up(node)) inform(node, id);
+  }
+  world.run_for(100ms);
+  return true;
 }
 
 std::map<std::string, int64_t> Cluster::metrics() const {
@@ -87,10 +123,12 @@ bool Cluster::write(const std::string& command, uint32_t id, Duration limit) {
 
 bool Cluster::converged() {
   for (uint32_t id = 0; id < options_.groups; ++id) {
-    if (leader(id) != voters_[id].front()) return false;
-    for (const size_t node : voters_[id]) {
+    if (leader(id) != voters(id).front()) return false;
+    for (const size_t node : voters(id)) {
       if (!up(node) || !group(node, id).status().waiting.empty()) return false;
-      if (group(node, id).members() != Membership{.voters = addresses(voters_[id])}) return false;
+      const Membership members = group(node, id).members();
+      if (members.voters != addresses(voters(id)) || !members.learners.empty()) return false;
+      if (members != group(*leader(id), id).members()) return false;
       if (ledger(node, id).commands() != histories_[id].commands) return false;
     }
   }
@@ -106,7 +144,7 @@ bool Cluster::converge(Duration limit) {
 std::string Cluster::describe() {
   std::string text;
   for (uint32_t id = 0; id < options_.groups; ++id) {
-    text += fmt::format("group {} wants {}\n", id, fmt::join(voters_[id], " "));
+    text += fmt::format("group {} wants {}\n", id, fmt::join(voters(id), " "));
     for (size_t node = 0; node < options_.nodes; ++node) {
       if (!up(node)) continue;
       const GroupStatus status = group(node, id).status();

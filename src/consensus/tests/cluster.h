@@ -1,5 +1,8 @@
-// Simulated nodes that each run a Host and a Ledger for every group.
+// Simulated nodes that each run a Host and a Ledger for every group, whether or not they are its members. The
+// Cluster stands in for the catalog.
 #pragma once
+
+#include <set>
 
 #include "consensus/tests/ledger.h"
 #include "sim/world.h"
@@ -10,6 +13,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   size_t nodes = 3;  // The first three found every group.
   uint32_t groups = 1;
+  bool knows_founders = true;  // Their lineages.
   HostOptions host{.log_bytes_max = 256 << 10, .segment_bytes = 32 << 10};
 };
 
@@ -31,7 +35,13 @@ class Cluster {
   // Starts the node, or restarts it.
   void start(size_t node);
   void set_voters(uint32_t group, const std::vector<size_t>& nodes);
-  const std::vector<size_t>& voters(uint32_t group) const { return voters_[group]; }
+  const std::vector<size_t>& voters(uint32_t group) const { return placements_[group].voters; }
+  // Records a floor, if the group's leader has just the voters that it should. No node is told.
+  bool lay_floor(uint32_t group = 0);
+  // Tells a node of the group's voters and floor. It drops its replica if that is no longer wanted.
+  void inform(size_t node, uint32_t group = 0);
+  // Sets the voters, waits for the move, and informs the nodes that are up.
+  bool move(const std::vector<size_t>& nodes, uint32_t group = 0);
 
   // The leader with the highest term.
   std::optional<size_t> leader(uint32_t group = 0);
@@ -44,14 +54,22 @@ class Cluster {
   sim::World world;
 
  private:
-  void boot(size_t node, bool founding);
+  struct Placement {
+    std::vector<size_t> voters;
+    EntryId floor;
+    std::set<size_t> holders;  // The voters since the floor was laid.
+  };
+
+  void start_host(size_t node);
+  void open_ledgers(size_t node);
   bool converged();
 
   ClusterOptions options_;
   std::map<uint32_t, History> histories_;
   std::vector<Host*> hosts_;
   std::vector<std::vector<Ledger*>> ledgers_;
-  std::vector<std::vector<size_t>> voters_;
+  std::vector<Placement> placements_;
+  Lineages first_lineages_;
   std::vector<Metrics*> metrics_;
 };
 

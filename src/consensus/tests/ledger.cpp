@@ -3,7 +3,11 @@
 namespace millrace::consensus {
 
 Ledger::Ledger(Host& host, GroupId id, GroupOptions options, History& history)
-    : host_(host), id_(id), history_(history), directory_(fmt::format("ledger-{}-{}", id.table, id.index)) {
+    : host_(host),
+      id_(id),
+      options_(std::move(options)),
+      history_(history),
+      directory_(fmt::format("ledger-{}-{}", id.table, id.index)) {
   std::string damage;
   try {
     disk().make_directory(directory_);
@@ -17,8 +21,21 @@ Ledger::Ledger(Host& host, GroupId id, GroupOptions options, History& history)
     damage = error.message();
     manifest_ = {};
   }
-  group_ = &host.open(id, std::move(options), *this);
+  group_ = &host.open(id, options_, *this);
   if (!damage.empty()) group_->rebuild(damage);
+}
+
+void Ledger::start_over() {
+  on_leading(false);
+  flush_.reset();
+  host_.drop(id_);
+  commands_.clear();
+  try {
+    adopt({});
+  } catch (const Error& error) {
+    host_.runtime().halt(error.message());
+  }
+  group_ = &host_.open(id_, options_, *this);
 }
 
 Ledger::Commands Ledger::read_files(const std::vector<std::string>& paths) const {

@@ -26,6 +26,9 @@ class Ledger : public StateMachine {
   // True once the command is committed. False if this replica does not lead, or stops.
   Task<bool> write(std::string command);
 
+  // Drops the replica, and opens an empty one in its place.
+  void start_over();
+
   bool jammed = false;  // It does not persist.
   bool cramped = false;
 
@@ -52,6 +55,7 @@ class Ledger : public StateMachine {
 
   Host& host_;
   GroupId id_;
+  GroupOptions options_;
   History& history_;
   std::string directory_;
   Manifest manifest_;

@@ -78,38 +78,34 @@ TEST_F(OldDisk, ADamagedLastWriteIsNotTakenForATornOne) {
   expect_waiting_for_node_0();
 }
 
-TEST_F(OldDisk, AHorizonFromTheCatalogDoesNotMakeALostGroupNew) {
+TEST_F(OldDisk, ANewGroupStartsWithoutTheThirdOnlyIfTwoLineagesAreKnown) {
   cluster.machine(1).wipe_disk();
   cluster.start(1);
-  ASSERT_TRUE(cluster.host(1).needs_horizon());
-  cluster.host(1).set_horizon(1);
-  EXPECT_FALSE(cluster.write("too early", 0, 5s));
-}
+  GroupOptions options{.first_members = {"n0:1", "n1:1", "n2:1"},
+                       .first_lineages = {{"n1:1", 1}, {"n2:1", cluster.host(2).lineage()}}};
+  History stale;
+  Ledger first(cluster.host(1), {2, 0}, options, stale);
+  Ledger second(cluster.host(2), {2, 0}, options, stale);
+  cluster.world.run_for(1s);
+  EXPECT_THAT(stale.leaders, IsEmpty());
 
-TEST_F(OldDisk, AGroupPlacedAfterTheHorizonStartsWithoutTheThird) {
-  cluster.machine(1).wipe_disk();
-  cluster.start(1);
-  History history;
-  const GroupOptions options{.first_members = {"n0:1", "n1:1", "n2:1"}, .placed_at = 8};
-  Ledger first(cluster.host(1), {2, 0}, options, history);
-  cluster.world.run_for(1s);
-  Ledger second(cluster.host(2), {2, 0}, options, history);
-  cluster.world.run_for(1s);
-  EXPECT_THAT(history.leaders, IsEmpty());
-  cluster.host(1).set_horizon(7);
-  EXPECT_TRUE(cluster.world.run_until([&] { return !history.leaders.empty(); }, 50ms));
+  options.first_lineages["n1:1"] = cluster.host(1).lineage();
+  History current;
+  Ledger third(cluster.host(1), {3, 0}, options, current);
+  Ledger fourth(cluster.host(2), {3, 0}, options, current);
+  EXPECT_TRUE(cluster.world.run_until([&] { return !current.leaders.empty(); }, 50ms));
 }
 
 TEST_F(OldDisk, AcceptingLossLetsTheOthersCarryOn) {
   cluster.machine(1).wipe_disk();
   cluster.start(1);
-  for (const size_t node : {1, 2}) cluster.group(node).accept_loss({Cluster::address(0)});
+  for (const size_t node : {1, 2}) cluster.group(node).carry_on_with({"n1:1", "n2:1"});
   EXPECT_TRUE(cluster.write("after the loss"));
   EXPECT_EQ(cluster.ledger(2).commands().begin()->second, "first");
 }
 
 TEST_F(OldDisk, AcceptingLossLetsALoneSurvivorCarryOnAndGrowAgain) {
-  cluster.group(2).accept_loss({Cluster::address(0), Cluster::address(1)});
+  cluster.group(2).carry_on_with({"n2:1"});
   EXPECT_TRUE(cluster.write("alone"));
   for (const size_t node : {0, 1}) {
     cluster.machine(node).wipe_disk();
@@ -117,6 +113,99 @@ TEST_F(OldDisk, AcceptingLossLetsALoneSurvivorCarryOnAndGrowAgain) {
   }
   cluster.history().commands = cluster.ledger(2).commands();
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
+// Node 0 cannot know that its last entry was committed, since it was killed before it wrote another.
+TEST_F(OldDisk, AReplicaThatWasGivenUpKeepsWhatTheOthersLackUntilThatLossIsAccepted) {
+  cluster.machine(1).wipe_disk();
+  cluster.start(1);
+  for (const size_t node : {1, 2}) cluster.group(node).carry_on_with({"n1:1", "n2:1"});
+  ASSERT_TRUE(cluster.write("after the loss"));
+  for (int starts = 0; starts < 2; ++starts) {
+    cluster.start(0);
+    cluster.world.run_for(5s);
+    EXPECT_EQ(cluster.group(0).status().standing, GroupStatus::Standing::kDiverged);
+    EXPECT_EQ(cluster.metric(0, "raft_divergences_total"), 1);
+    EXPECT_EQ(cluster.metric(0, "raft_log_truncations_total") + cluster.metric(0, "raft_rebases_total"), 0);
+    EXPECT_TRUE(cluster.write("the others go on"));
+  }
+  cluster.history().commands = cluster.ledger(2).commands();
+  cluster.group(0).discard_if_diverged();
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
+TEST_F(OldDisk, AReplicaThatWasGivenUpIsNotRebasedPastWhatTheOthersLack) {
+  cluster.group(2).carry_on_with({"n2:1"});
+  cluster.set_voters(0, {2});
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(cluster.write(std::string(3000, 'x')));
+  cluster.start(0);
+  cluster.set_voters(0, {2, 0, 1});
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.group(0).status().standing, GroupStatus::Standing::kDiverged);
+  EXPECT_EQ(cluster.metric(0, "raft_rebases_total"), 0);
+}
+
+TEST(OldMachine, ItsEquallyOldWitnessDoesNotMakeItAVoter) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("first"));
+  ASSERT_TRUE(cluster.converge());
+  const sim::Volume old_disk = cluster.machine(1).copy_disk();
+  const Bytes old_witness = *cluster.machine(1).runtime().disk().read_witness();
+  cluster.machine(1).lose_power();
+  cluster.start(1);
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  ASSERT_TRUE(cluster.write("saved"));
+  cluster.machine(0).kill();
+
+  cluster.machine(1).restore_disk(old_disk);
+  cluster.machine(1).start();
+  cluster.machine(1).runtime().disk().write_witness(old_witness.view());
+  for (const size_t node : {1, 2}) cluster.start(node);
+  ASSERT_EQ(cluster.metric(1, "log_starts_behind_witness_total") +
+                cluster.metric(1, "log_starts_without_witness_total"),
+            0);
+  EXPECT_FALSE(cluster.write("too early", 0, 10s));
+  cluster.start(0);
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_THAT(cluster.history().violations, IsEmpty());
+}
+
+// As for a group whose membership an earlier release stored.
+TEST(UnknownLineages, TheFirstElectionNeedsEveryVoterAndLaterOnesDoNot) {
+  Cluster cluster({.knows_founders = false});
+  cluster.machine(2).kill();
+  EXPECT_FALSE(cluster.write("too early", 0, 2s));
+  cluster.start(2);
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.world.run_for(50ms);
+  cluster.machine(*cluster.leader()).kill();
+  EXPECT_TRUE(cluster.write("b", 0, 300ms));
+}
+
+TEST(Reboot, WritesResumeWhileAnEmptyDiskAwaitsItsSnapshot) {
+  Cluster cluster(
+      {.host = {.log_bytes_max = 64 << 10, .segment_bytes = 16 << 10, .snapshot_bytes_per_second = 10'000}});
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(std::string(2000, 'x')));
+  cluster.world.run_for(1s);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).lose_power();
+  cluster.machine(2).wipe_disk();
+  for (size_t node = 0; node < 3; ++node) cluster.start(node);
+  EXPECT_TRUE(cluster.write("b", 0, 300ms));
+  EXPECT_THAT(cluster.group(2).status().waiting, HasSubstr("snapshot"));
+}
+
+TEST(Reboot, ADeposedLeaderCannotReadWithAReplicaThatHasForgottenThat) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write("a"));
+  cluster.machine(0).pause();
+  ASSERT_TRUE(cluster.write("b"));
+  cluster.machine(2).pause();
+  cluster.machine(1).wipe_disk();
+  cluster.start(1);
+  cluster.world.isolate(Cluster::address(2));
+  cluster.world.schedule(1ms, [&] { cluster.machine(0).resume(); });
+  EXPECT_FALSE(cluster.world.run(cluster.group(0).read_index()));
 }
 
 TEST(Reboot, AllNodesLosePowerAndResumeTogether) {
@@ -129,7 +218,7 @@ TEST(Reboot, AllNodesLosePowerAndResumeTogether) {
   EXPECT_THAT(cluster.history().violations, IsEmpty());
 }
 
-TEST(Reboot, TheLeaderVouchesForAThirdReplicaThatIsOutOfReach) {
+TEST(Reboot, AnEmptyDiskIsRecognisedThoughItCannotReachTheThirdReplica) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write("a"));
   cluster.world.cut(Cluster::address(1), Cluster::address(2));

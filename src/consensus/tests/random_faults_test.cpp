@@ -41,6 +41,7 @@ class Trial {
 
  private:
   void use(size_t node, uint32_t group) {
+    if (cluster.up(node) && random_.chance(0.1)) cluster.inform(node, group);
     if (random_.chance(0.7)) node = cluster.leader(group).value_or(node);
     if (!cluster.up(node)) return;
     // Posted, so that a paused node acts on stale beliefs the moment that it resumes.
@@ -103,6 +104,8 @@ class Trial {
           for (size_t all = 0; all < kNodes; ++all) cluster.machine(all).lose_power();
         },
         [&] { move_replica(); },
+        [&] { move_replica(); },
+        [&] { cluster.lay_floor(random_.below(kGroups)); },
         [&] {
           if (cluster.up(node)) cluster.group(node, random_.below(kGroups)).transfer_leadership(other);
         },
@@ -111,12 +114,13 @@ class Trial {
     random_.chance(0.3) ? mend() : random_.pick(faults)();
   }
 
-  // Each group moves at most once, as a catalog would never start a move while the last is unfinished.
+  // To any node, also back to a former one, and also in the middle of another move.
   void move_replica() {
     const auto group = static_cast<uint32_t>(random_.below(kGroups));
+    cluster.lay_floor(group);
     std::vector<size_t> voters = cluster.voters(group);
-    if (std::ranges::max(voters) >= 3) return;
-    random_.pick(voters) = 3 + random_.below(2);
+    const size_t newcomer = random_.below(kNodes);
+    if (std::ranges::count(voters, newcomer) == 0) random_.pick(voters) = newcomer;
     cluster.set_voters(group, voters);
   }
 
@@ -162,7 +166,7 @@ TEST(RandomFaults, ReplicasAgreeAndRecover) {
        {"log_damaged_total", "log_entries_damaged_total", "log_entries_moved_total",
         "log_starts_behind_witness_total", "raft_log_truncations_total", "raft_rebases_total",
         "raft_membership_changes_total", "raft_handovers_total", "raft_rebuilds_total",
-        "raft_snapshots_installed_total", "raft_snapshots_failed_total"}) {
+        "raft_recoveries_total", "raft_snapshots_installed_total", "raft_snapshots_failed_total"}) {
     EXPECT_GT(reached[name], 0) << name;
   }
 }

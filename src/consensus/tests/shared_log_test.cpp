@@ -14,7 +14,8 @@ class SharedLogTest : public testing::Test {
  protected:
   SharedLogTest() {
     restart();
-    for (const GroupId id : {kFirst, kSecond}) log->group(id).set_ballot({1, "", Standing::kTrusted});
+    for (const GroupId id : {kFirst, kSecond}) log->group(id).set_term(1);
+    first_lineage = log->lineage();
     sync();
   }
 
@@ -49,11 +50,12 @@ class SharedLogTest : public testing::Test {
     }
   }
 
-  Standing standing(GroupId id) { return log->group(id).ballot().standing; }
+  Lineage lineage(GroupId id) { return log->lineage() + log->group(id).ballot().lapse; }
 
   sim::World world;
   sim::Machine& machine = world.add_node("a:1");
   SharedLog* log = nullptr;
+  Lineage first_lineage = kNoLineage;
 };
 
 TEST_F(SharedLogTest, ALaterEntryVoidsThoseFromItsIndexOn) {
@@ -64,7 +66,7 @@ TEST_F(SharedLogTest, ALaterEntryVoidsThoseFromItsIndexOn) {
   sync();
   restart();
   EXPECT_EQ(read(kFirst), "ax");
-  EXPECT_EQ(standing(kFirst), Standing::kTrusted);
+  EXPECT_EQ(lineage(kFirst), first_lineage);
 }
 
 TEST_F(SharedLogTest, MoreThanOneFrameHoldsIsWrittenInSeveral) {
@@ -88,7 +90,7 @@ TEST_F(SharedLogTest, ATornWriteIsNotDamage) {
   for (int starts = 0; starts < 2; ++starts) {
     restart();
     EXPECT_EQ(read(kFirst), "kept");
-    EXPECT_EQ(standing(kFirst), Standing::kTrusted);
+    EXPECT_EQ(lineage(kFirst), first_lineage);
   }
 }
 
@@ -122,7 +124,7 @@ TEST_F(SharedLogTest, DamageCostsOnlyTheEntriesThatDependOnItAndIsReportedOnce) 
   EXPECT_EQ(machine.runtime().metrics()["log_damaged_total"], 1);
   EXPECT_EQ(read(kFirst), "one");
   EXPECT_EQ(read(kSecond), "other");
-  EXPECT_EQ(standing(kSecond), Standing::kRecovering);
+  EXPECT_NE(lineage(kSecond), first_lineage);
   restart();
   EXPECT_EQ(machine.runtime().metrics()["log_damaged_total"], 0);
 }
@@ -141,7 +143,31 @@ TEST_F(SharedLogTest, ReleasingASegmentMovesWhatIsLiveAndReusesTheFile) {
   restart();
   EXPECT_EQ(log->group(kFirst).last_index(), 40);
   EXPECT_EQ(read(kSecond), "idle");
-  EXPECT_EQ(standing(kSecond), Standing::kTrusted);
+  EXPECT_EQ(lineage(kSecond), first_lineage);
+}
+
+TEST_F(SharedLogTest, AClearedGroupKeepsItsBallotAndLineage) {
+  append(kFirst, "gone");
+  log->group(kFirst).set_vote("b:1");
+  log->group(kFirst).raise_floor({1, 1});
+  sync();
+  log->clear(kFirst);
+  sync();
+  restart();
+  const GroupLog& cleared = log->group(kFirst);
+  EXPECT_EQ(cleared.last_index(), 0);
+  EXPECT_EQ(std::tie(cleared.ballot().term, cleared.ballot().vote, cleared.ballot().floor),
+            std::tuple(1, "b:1", EntryId{1, 1}));
+  EXPECT_EQ(lineage(kFirst), first_lineage);
+}
+
+TEST_F(SharedLogTest, AForgottenGroupComesBackUnderAnotherLineageButALaterTableDoesNot) {
+  log->forget(kFirst);
+  world.run_for(100ms);
+  for (int starts = 0; starts < 2; ++starts) restart();
+  EXPECT_NE(lineage(kFirst), first_lineage);
+  EXPECT_EQ(lineage(kSecond), first_lineage);
+  EXPECT_EQ(lineage({2, 0}), first_lineage);
 }
 
 TEST_F(SharedLogTest, ANewerFormatIsRefused) {
@@ -154,7 +180,7 @@ TEST_F(SharedLogTest, ANewerFormatIsRefused) {
     restart();
     ADD_FAILURE() << "it was opened";
   } catch (const Error& error) {
-    EXPECT_EQ(error.message(), "the log has format 2, and this release reads up to 1");
+    EXPECT_EQ(error.message(), "the log has format 3, and this release reads up to 2");
   }
 }
 

@@ -68,7 +68,6 @@ class FeedTest : public testing::Test {
     auto& router = route(machine);
     routers_[machine.address()] = &router;
     auto& groups = machine.emplace<consensus::Host>(router.rpc());
-    if (founding) groups.found();
     auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning::tiny());
     hosts_[machine.address()] = &machine.emplace<partition::Host>(router, groups, scheduler);
     hosts_[machine.address()]->update(table_);

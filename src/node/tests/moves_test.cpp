@@ -141,7 +141,7 @@ TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
   cluster.world.run_for(5s);
   EXPECT_FALSE(cluster.inspect().groups.back().leader);
   for (const consensus::GroupId group : cluster[2].groups.groups()) {
-    cluster[2].groups.find(group)->accept_loss({"n0:1", "n1:1"});
+    cluster[2].groups.find(group)->carry_on_with({"n2:1"});
   }
   write_more(2);
   for (int node = 0; node < 2; ++node) cluster.add_node();

@@ -22,7 +22,7 @@ Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of
 
 }  // namespace
 
-ClockReplica::ClockReplica(consensus::Host& groups, TablePtr table, const Address& self)
+ClockReplica::ClockReplica(consensus::Host& groups, TablePtr table)
     : groups_(groups),
       runtime_(groups.runtime()),
       table_(table),
@@ -30,7 +30,7 @@ ClockReplica::ClockReplica(consensus::Host& groups, TablePtr table, const Addres
       progress_(runtime_),
       changed_(runtime_) {
   runtime_.disk().make_directory(directory_of(table->id));
-  group_.emplace(groups, group_id(table->id, kClock), group_options(*table, kClock, self),
+  group_.emplace(groups, group_id(table->id, kClock), group_options(*table, kClock),
                  paths_of(table->id, kClock).front(), static_cast<SmallMachine&>(*this));
   follow_table(std::move(table));
 }

@@ -9,7 +9,7 @@ namespace millrace::partition {
 // Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
 class ClockReplica : private consensus::SmallMachine {
  public:
-  ClockReplica(consensus::Host& groups, TablePtr table, const Address& self);
+  ClockReplica(consensus::Host& groups, TablePtr table);
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }

@@ -115,7 +115,11 @@ Task<> Port::serve_request(Connection& connection) {
   const Channel channel = connection.socket().channel();
   refuse_other_sites(request, services_.catalog.state()->requires_login() || !channel.from_loopback);
   require_ready(services_);
-  if (request.path == "/health") co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
+  if (request.path == "/health") {
+    if (const size_t count = services_.replicas_unable_to_vote(); count > 0)
+      throw Error(sqlstate::kUnavailable, "{} of this node's replicas cannot vote yet", count);
+    co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
+  }
 
   Call call{services_, connection, request, std::string(kAnonymous)};
   if (needs_login(*services_.catalog.state(), channel)) {

@@ -90,11 +90,9 @@ partition::Router& ClusterTest::route(sim::Machine& machine) {
 
 void ClusterTest::start(size_t node) {
   sim::Machine& machine = *nodes[node].machine;
-  const bool is_founding = nodes[node].windows == nullptr;
-  if (!is_founding) machine.start();
+  if (nodes[node].windows != nullptr) machine.start();
   auto& routes = route(machine);
   auto& groups = machine.emplace<consensus::Host>(routes.rpc());
-  if (is_founding) groups.found();
   auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
   partitions.update(table);

@@ -1,0 +1,59 @@
+// What a replica does when its own memory fails, or the group's has.
+#include "base/codec.h"
+#include "consensus/raft/raft.h"
+
+namespace millrace::consensus {
+
+void Raft::lose_from(LogIndex index) {
+  if (leadership_) resign({});
+  log_.truncate_from(index);
+  take_new_lineage();
+}
+
+void Raft::take_new_lineage() {
+  log_.set_lapse(world_.random());
+  candidacy_ = Candidacy::kNone;
+  matched_ = acknowledged_ = 0;
+}
+
+// They are all struck out, so the election needs every one of them, and the best of their logs wins.
+void Raft::carry_on_with(std::vector<Address> survivors) {
+  if (leader_) return;
+  forced_members_ = Membership{.voters = std::move(survivors)};
+  stand_soon();
+}
+
+// Terms never fall along a log, so a later term cannot lie before the base.
+bool Raft::contradicts_committed(EntryId id) const {
+  if (id.index > log_.commit()) return false;
+  return id.index < log_.base().last.index ? id.term > log_.base().last.term : !log_.holds(id);
+}
+
+// A replica learns late that an entry is committed. One that was given up therefore keeps even the commands
+// that it has no word of.
+bool Raft::was_given_up_for(const Entry& entry, LogIndex index) const {
+  if (entry.kind != Entry::Kind::kMembership || log_.last_command_through(log_.last_index()) < index)
+    return false;
+  const auto members = from_stored<Membership>(entry.data);
+  return members.last_loss == entry.term && !members.votes(world_.self());
+}
+
+bool Raft::was_given_up_before(const Base& base) const {
+  return base.members.last_loss > log_.last().term && !base.members.votes(world_.self()) &&
+         log_.last_command_through(log_.last_index()) > 0;
+}
+
+void Raft::diverge() {
+  diverged_ = true;
+  candidacy_ = Candidacy::kNone;
+  world_.on_diverged();
+}
+
+bool Raft::discard_if_diverged() {
+  if (!std::exchange(diverged_, false)) return false;
+  log_.reset({});
+  take_new_lineage();
+  return true;
+}
+
+}  // namespace millrace::consensus

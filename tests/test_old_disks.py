@@ -1,0 +1,122 @@
+"""Saved records outlast empty disks, old machines and moves back to former nodes, on real processes."""
+
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, Node, eventually
+
+TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+           WITH (event_time = 'ts', partitions = {})"""
+
+
+@pytest.fixture
+def impatient(tmp_path: Path) -> Iterator[Cluster]:
+    """Replaces a silent node after a few seconds."""
+    cluster = Cluster(tmp_path, arguments=["--replace-after", 3, "--memory", "512MiB"])
+    cluster.form()
+    yield cluster
+    cluster.close()
+
+
+def save(node: Node, first: int, last: int) -> None:
+    node.sql(f"INSERT INTO t SELECT g, '2026-01-05 10:00Z' FROM generate_series({first}, {last}) g")
+
+
+def assert_holds(cluster: Cluster, records: int) -> None:
+    cluster.await_health()
+    for node in cluster.nodes:
+        assert node.sql("SELECT count(*) FROM t") == [(records,)]
+        assert node.metric("millrace_raft_divergences_total") == 0
+
+
+def test_an_empty_disk_while_the_newer_nodes_are_given_up(impatient: Cluster) -> None:
+    impatient[0].sql(TABLE.format(64))
+    save(impatient[0], 1, 10000)
+    newcomers = [impatient.add_node(), impatient.add_node()]
+    eventually(lambda: len(impatient[0].sql("SELECT * FROM millrace.nodes")) == 5)
+    impatient.await_health()
+    shares = [count for count, in impatient[0].sql("SELECT count(*) FROM millrace.replicas GROUP BY node")]
+    assert len(shares) == 5 and max(shares) - min(shares) <= 1
+
+    for node in newcomers:
+        node.kill()
+    impatient[2].wipe()
+    impatient[2].start()
+    eventually(lambda: len(impatient[0].sql("SELECT DISTINCT node FROM millrace.replicas")) == 3)
+    time.sleep(2)  # Long enough for a wrong election.
+    for node in newcomers:
+        node.start()
+    assert_holds(impatient, 10000)
+
+
+def test_a_return_to_an_old_machine_with_its_equally_old_witness(cluster: Cluster, tmp_path: Path) -> None:
+    first, moved, third = cluster.nodes
+    witness = Path(f"/dev/shm/millrace-{os.geteuid()}-{moved.address}")
+    first.sql(TABLE.format(4))
+    save(first, 1, 100)
+    moved.kill()
+    old_disk = shutil.copytree(moved.data, tmp_path / "old")
+    old_witness = witness.read_bytes()
+    moved.forget_witness()
+    moved.start()
+    cluster.await_health()
+    third.kill()
+    save(first, 101, 200)
+
+    first.kill()
+    moved.wipe()
+    shutil.move(old_disk, moved.data)
+    witness.write_bytes(old_witness)
+    moved.start()
+    third.start()
+    assert "No leader" in cluster.run("status", "--wait", 3, check=False).stdout
+    first.start()
+    assert_holds(cluster, 200)
+
+
+def test_health_fails_on_a_node_that_cannot_vote_and_the_other_ports_still_answer(cluster: Cluster) -> None:
+    cluster[0].sql(TABLE.format(4))
+    cluster.await_health()
+    cluster[2].kill()
+    cluster[1].restart()
+    eventually(lambda: cluster[1].http("/health").status == 200)
+
+    cluster[1].kill()
+    cluster[1].forget_witness()
+    cluster[1].start()
+    health = cluster[1].http("/health")
+    assert health.status == 503 and "cannot vote" in health.body.decode()
+    assert cluster[1].http("/metrics").status == 200
+    cluster[2].start()
+    eventually(lambda: cluster[1].http("/health").status == 200)
+    cluster[0].kill()
+    save(cluster[1], 1, 100)
+
+
+def test_what_only_a_given_up_node_holds_is_kept_until_that_loss_is_accepted(cluster: Cluster) -> None:
+    cluster[0].sql(TABLE.format(4))
+    save(cluster[0], 1, 100)
+    cluster.await_health()
+    cluster[2].kill()
+    save(cluster[0], 101, 200)
+    cluster[0].kill()
+    cluster[1].wipe()
+    for node in cluster.nodes[1:]:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+
+    cluster[0].start()
+    eventually(lambda: cluster[0].metric("millrace_replicas_diverged") >= 4)
+    assert "holds saved records that its leader lacks" in cluster.run("status").stdout
+    assert "holds saved entries that its leader lacks" in cluster[0].log.read_text()
+    assert cluster[0].http("/health").status == 503
+    assert f"kept on {cluster[0].address}" in cluster.run("recover", check=False).stdout
+
+    cluster.run("recover", "--accept-loss")
+    cluster.await_health()
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(100,)]
