@@ -13,7 +13,8 @@ PostgreSQL accepts follows from how it cuts the text and from reading intervals 
 templates, mostly malformed, and compared. The first run found one real mistake: in `Sept 12-13` the month's name does not steer the
 numbers of the next token. What still differs is text that PostgreSQL accepts by accident (`epoch pm`, `T990000`, 31 February without a
 year), which we refuse; a few orders of tokens that it refuses and that have one reading (`SGT 2026-02-02`, a weekday given twice); and its
-loss of the half day in `01:30 1.5 days`, which we do not copy.
+loss of the half day in `01:30 1.5 days`, which we do not copy. The new parser at first took 1.6 times the old one's CPU, for dates and for timestamps
+that end in `UTC`. Looking up abbreviations before other words, and sparing numeric dates the search for a month's name, brought that to 1.0 and 1.1.
 
 **Zones in stored views.** `AT TIME ZONE 'CET'` had to change from the zone to the abbreviation, but a stored view must keep its
 finals. Changing the lookup would have changed them, and a second set of functions would have been code only for old views. Instead the

@@ -96,9 +96,10 @@ class DateTimeText {
   }
 
   int64_t value_of(std::string_view digits) const {
-    if (digits.empty() || !std::ranges::all_of(digits, is_digit)) refuse();
-    if (digits_value(digits) > INT32_MAX) out_of_range();
-    return digits_value(digits);
+    if (digits.empty() || !std::ranges::all_of(digits, [](char c) { return is_digit(c); })) refuse();
+    const int64_t value = digits_value(digits);
+    if (value > INT32_MAX) out_of_range();
+    return value;
   }
 
   // Takes a fraction off the end of a number.
@@ -145,10 +146,11 @@ class DateTimeText {
   void read_date(std::string_view text) {
     const bool was_named_before = std::exchange(has_month_name_, false);
     for (const bool names : {true, false}) {
+      if (names && std::ranges::none_of(text, [](char c) { return is_letter(c); })) continue;
       for (Scanner in(text); !in.done();) {
         in.take_while([](char c) { return !is_digit(c) && !is_letter(c); });
         const bool is_name = is_letter(in.peek());
-        const std::string_view field = in.take_while(is_name ? is_letter : is_digit);
+        const std::string_view field = is_name ? in.take_while(is_letter) : in.take_digits();
         if (field.empty() || is_digit(in.peek()) || is_letter(in.peek())) refuse();
         if (is_name != names) continue;
         if (is_name && has(kMonth)) refuse();
@@ -268,15 +270,9 @@ class DateTimeText {
     give(kZone);
   }
 
-  void read_zone_word(std::string_view word) {
-    const Abbreviation* known = find_abbreviation(word);
-    if (known && known->offset) {
-      offset_ = known->offset;
-      return give(kZone);
-    }
-    const std::optional<absl::TimeZone> zone = try_find_zone(known ? known->zone : word);
-    if (!zone) refuse();
-    set_zone(*zone);
+  void set_abbreviation(const Abbreviation& known) {
+    offset_ = known.offset;
+    offset_ ? give(kZone) : set_zone(find_zone(known.zone));
   }
 
   void set_zone(const absl::TimeZone& zone) {
@@ -292,6 +288,8 @@ class DateTimeText {
     if (word == "t") {
       if (!has(kDate)) refuse();
       label_ = Label::kTime;
+    } else if (const Abbreviation* known = find_abbreviation(word)) {
+      set_abbreviation(*known);
     } else if (const int month = month_named(word)) {
       set_month_name(month);
     } else if (word == "am" || word == "pm") {
@@ -312,7 +310,8 @@ class DateTimeText {
     } else if (is_among(word, " now today yesterday tomorrow infinity allballs dst ")) {
       unsupported_word(word);
     } else if (word != "at" && word != "on") {
-      read_zone_word(word);
+      const std::optional<absl::TimeZone> zone = try_find_zone(word);
+      zone ? set_zone(*zone) : refuse();
     }
   }
 

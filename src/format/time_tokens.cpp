@@ -14,7 +14,9 @@ bool is_date_separator(char c) { return c == '-' || c == '/' || c == '.'; }
 
 // Takes digits, letters too if wanted, and the given punctuation.
 void take_run(Scanner& in, bool letters, std::string_view punctuation) {
-  in.take_while([&](char c) { return is_digit(c) || (letters && is_letter(c)) || punctuation.contains(c); });
+  in.take_while([&](char c) {
+    return is_digit(c) || (letters && is_letter(c)) || std::ranges::count(punctuation, c) > 0;
+  });
 }
 
 Kind take_from_digit(Scanner& in) {
@@ -46,6 +48,10 @@ Kind take_from_letter(Scanner& in) {
   return Kind::kCompound;
 }
 
+bool ends_with_lone_sign(std::string_view text) {
+  return text == "-" || text == "+" || text.ends_with(" -") || text.ends_with(" +");
+}
+
 // Nothing if a sign is followed by neither a digit nor a letter.
 std::optional<Kind> take_token(Scanner& in) {
   if (is_digit(in.peek())) return take_from_digit(in);
@@ -66,10 +72,7 @@ TimeTokens::TimeTokens(std::string_view text) {
   if (text.size() > kBytesMax) return;
   size_t size = 0;
   for (const char c : text) {
-    const std::string_view before(text_.data(), size);
-    const bool follows_lone_sign =
-        before == "-" || before == "+" || before.ends_with(" -") || before.ends_with(" +");
-    if (!follows_lone_sign || !is_space(c)) text_[size++] = absl::ascii_tolower(c);
+    if (!is_space(c) || !ends_with_lone_sign({text_.data(), size})) text_[size++] = absl::ascii_tolower(c);
   }
   Scanner in({text_.data(), size});
   while (true) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <unordered_map>
 
 #include "format/scan.h"
 
@@ -88,8 +89,8 @@ constexpr std::pair<const char*, const char*> kZoneAbbreviations[] = {
     {"Pacific/Niue", "nut"},
     {"Pacific/Rarotonga", "ckt"}};
 
-std::map<std::string, Abbreviation> list_abbreviations() {
-  std::map<std::string, Abbreviation> all;
+std::unordered_map<std::string, Abbreviation> list_abbreviations() {
+  std::unordered_map<std::string, Abbreviation> all;
   const auto add = [&](const char* words, const Abbreviation& meaning) {
     for (const absl::string_view word : absl::StrSplit(words, ' ')) all.emplace(word, meaning);
   };
