@@ -129,6 +129,29 @@ def test_a_window_that_an_earlier_retention_cut_into_does_not_come_back(
     assert target[0].sql("SELECT DISTINCT n FROM v WHERE window_status = 'final'") == [(60,)]
 
 
+def test_open_windows_keep_their_records_while_later_tables_are_restored(
+        cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster[0]
+    for table in "a", "z":
+        node.sql(f"CREATE TABLE {table} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+        node.sql(f"INSERT INTO {table} VALUES (now() - interval '1 hour')")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) "
+             "FROM HOP(a, ts, INTERVAL '1 day', INTERVAL '2 days') GROUP BY 1")
+    node.sql("ALTER TABLE a SET (retention = '1 second')")
+    windows = node.sql("SELECT * FROM v")
+    (tmp_path / "lost+found").mkdir()
+    cluster.run("backup", tmp_path)
+    node.sql("DROP TABLE a, z CASCADE")
+
+    # The restore gets no further than z, however long one waits.
+    max(tmp_path.glob("*/*/records-0")).unlink()
+    assert "lacks its file" in cluster.run("restore", tmp_path, check=False).stderr
+    node.sql("INSERT INTO z VALUES (now() - interval '1 hour'); ALTER TABLE z SET (retention = '1 second')")
+    eventually(lambda: node.sql("SELECT count(*) FROM z") == [(0,)])
+    assert node.sql("SELECT count(*) FROM a") == [(1,)]
+    assert node.sql("SELECT * FROM v") == windows != []
+
+
 def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     def complaint(command: str) -> str:
         done = cluster.run(command, tmp_path, check=False)

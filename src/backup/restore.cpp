@@ -42,11 +42,12 @@ std::vector<Batch> read_chunk(Disk& disk, const std::string& path) {
 // follows.
 class TableRestorer {
  public:
-  TableRestorer(const Target& target, const TableDef& original, const SavedTable& saved)
+  TableRestorer(const Target& target, const Manifest& manifest, const TableDef& original)
       : target_(target),
         runtime_(target.rpc.runtime()),
+        views_(manifest.catalog.views),
         original_(original),
-        saved_(saved),
+        saved_(manifest.tables.at(original.id)),
         router_(target.rpc, [this](auto) { return table_; }) {}
 
   Task<> run() {
@@ -66,6 +67,8 @@ class TableRestorer {
     if (saved_.sealing && saved_.watermark) co_await partition::seal(router_, table_->id, *saved_.watermark);
     // Views must not answer for windows that retention had cut into, even if it has been lengthened since.
     co_await partition::expire(router_, table_->id, saved_.cutoff);
+    // Retention keeps out of the open windows only of those views that it knows.
+    co_await restore_views();
     co_await restore_options();
 
     feed::Request aside = feeds_.begin(table_, kFeed);
@@ -135,6 +138,16 @@ class TableRestorer {
       throw Error(sqlstate::kUnavailable, "records set aside in table {} are unacknowledged", original_.name);
   }
 
+  Task<> restore_views() {
+    for (const auto& [name, def] : views_) {
+      if (def->table != original_.id) continue;
+      catalog::ViewDef view = *def;
+      view.table = table_->id;
+      co_await target_.change({catalog::CreateView{std::move(view)}});
+    }
+    co_await window::announce_views(router_, co_await target_.state(), table_->id);
+  }
+
   Task<> restore_options() {
     for (bool altered = false; !altered;) {
       co_await refresh();
@@ -151,6 +164,7 @@ class TableRestorer {
 
   const Target& target_;
   Runtime& runtime_;
+  const catalog::ByName<catalog::ViewDef>& views_;
   const TableDef& original_;
   const SavedTable& saved_;
   partition::TablePtr table_;
@@ -165,21 +179,6 @@ std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
   for (const auto& [name, def] : state.reference_tables) ids[name] = def->id;
   for (const auto& [name, def] : state.views) ids[name] = def->id;
   return ids;
-}
-
-Task<> restore_views(const Target& target, const catalog::State& original) {
-  const catalog::State state = co_await target.state();
-  partition::Router router(target.rpc,
-                           [&](partition::TableId id) { return catalog::find(state.tables, id); });
-  for (const auto& [name, def] : original.views) {
-    catalog::ViewDef view = *def;
-    view.table = ids_in(state).at(catalog::find(original.tables, def->table)->name);
-    co_await target.change({catalog::CreateView{std::move(view)}});
-  }
-  const catalog::State with_views = co_await target.state();
-  for (const auto& [name, table] : original.tables) {
-    co_await window::announce_views(router, with_views, ids_in(state).at(name));
-  }
 }
 
 // Each gets a consumer group of its own, and reads its topics from their beginning. The original's group is
@@ -237,12 +236,11 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
   }
 
   for (const auto& [name, table] : original.tables) {
-    TableRestorer restorer(target, *table, manifest.tables.at(table->id));
+    TableRestorer restorer(target, manifest, *table);
     co_await restorer.run();
   }
   for (const auto& [name, table] : original.reference_tables)
     co_await target.change({catalog::CreateReferenceTable{*table}});
-  co_await restore_views(target, original);
   if (with_subscriptions) co_await restore_sources(target, original);
   co_await restore_users(target, original);
   report(fmt::format("Restored {} tables and {} views",

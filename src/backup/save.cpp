@@ -83,7 +83,10 @@ class TableSaver {
 
 Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
   Disk& disk = rpc.runtime().disk();
-  if (!disk.list("").empty()) throw Error(sqlstate::kInvalidParameter, "the directory is not empty");
+  // The root of a file system has this one from the start.
+  const auto is_in_the_way = [](const std::string& name) { return name != "lost+found"; };
+  if (std::ranges::any_of(disk.list(""), is_in_the_way))
+    throw Error(sqlstate::kInvalidParameter, "the directory is not empty");
 
   Manifest manifest{or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}))};
   const catalog::State& state = manifest.catalog;
