@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/placement.h"
+
 namespace millrace::catalog {
 namespace {
 
@@ -27,6 +29,11 @@ template <class Def>
 void check_unchanged(const Def& current, const Def& edited) {
   if (current.version == edited.version) return;
   throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was changed by another statement", current.name);
+}
+
+void check_same(std::string_view name, uint32_t found, uint32_t expected) {
+  if (expected == 0 || found == expected) return;
+  throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was replaced by another statement", name);
 }
 
 template <class Def>
@@ -95,6 +102,7 @@ void apply_change(State& state, const DropTable& drop) {
   const auto reference = state.reference_tables.extract(drop.name);
   if (!stream && !reference) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", drop.name);
   const uint32_t id = stream ? stream.mapped()->id : reference.mapped()->id;
+  check_same(drop.name, id, drop.id);
   drop_dependents(state, state.views, id, drop);
   drop_dependents(state, state.sources, id, drop);
   forget_grants(state, id);
@@ -112,6 +120,7 @@ void apply_change(State& state, CreateView create) {
 void apply_change(State& state, const DropView& drop) {
   const auto view = state.views.extract(drop.name);
   if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", drop.name);
+  check_same(drop.name, view.mapped()->id, drop.id);
   forget_grants(state, view.mapped()->id);
 }
 
@@ -137,7 +146,7 @@ User existing_user(const State& state, const std::string& name) {
 
 void check_admin_remains(const State& state) {
   const auto is_admin = [&](const auto& user) { return state.allows(user.first, Right::kAdmin); };
-  if (state.users.empty() || std::ranges::any_of(state.users, is_admin)) return;
+  if (!state.requires_login() || std::ranges::any_of(state.users, is_admin)) return;
   throw Error(sqlstate::kHasDependents, "that would leave the cluster without an administrator");
 }
 
@@ -240,7 +249,38 @@ void apply_change(State& state, const Release& release) {
               });
 }
 
+void apply_change(State& state, Together together) {
+  // A draft's state hands out draft ids itself.
+  const uint32_t first_id = std::min(state.next_id, kFirstDraftId);
+  for (Step& step : together.steps) {
+    for_each_id(step, [&](uint32_t& id) { id = is_draft_id(id) ? id - kFirstDraftId + first_id : id; });
+    std::visit([&](auto& held) { apply_change(state, std::move(held)); }, step);
+  }
+}
+
 }  // namespace
+
+void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
+  if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);
+  if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
+  if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);
+  if (auto* create = std::get_if<CreateView>(&step)) visit(create->view.table);
+  if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
+  if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
+  if (auto* grant = std::get_if<Grant>(&step)) visit(grant->relation);
+}
+
+Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change) {
+  if (auto* create = std::get_if<CreateTable>(&change))
+    return place_table(nodes, kReplicas * next_id, *create);
+  auto* together = std::get_if<Together>(&change);
+  for (Step& step : together ? std::span(together->steps) : std::span<Step>()) {
+    auto* create = std::get_if<CreateTable>(&step);
+    if (!create) continue;
+    if (Result<> placed = place_table(nodes, kReplicas * next_id++, *create); !placed) return placed;
+  }
+  return {};
+}
 
 Result<State> changed(State state, const Change& change) {
   try {

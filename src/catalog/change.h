@@ -2,6 +2,7 @@
 // fails with PostgreSQL's SQLSTATE, so IF [NOT] EXISTS is a matter of ignoring one code.
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "catalog/state.h"
@@ -40,6 +41,8 @@ struct ReplaceReferenceTable {
 struct DropTable {
   std::string name;
   bool cascade = false;
+  Since<2> since_2;
+  uint32_t id = 0;  // If given, the name must still be this table's.
 };
 
 struct CreateView {
@@ -48,6 +51,8 @@ struct CreateView {
 
 struct DropView {
   std::string name;
+  Since<2> since_2;
+  uint32_t id = 0;  // As in DropTable.
 };
 
 struct CreateSource {
@@ -121,10 +126,31 @@ struct AddUsers {
   std::vector<User> users;
 };
 
+// What a transaction can do. Stored by position: add new kinds at the end.
+using Step =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant>;
+
+// A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
+// by this number, the second by the next, and so on.
+inline constexpr uint32_t kFirstDraftId = uint32_t{1} << 31;
+constexpr bool is_draft_id(uint32_t id) { return id >= kFirstDraftId; }
+
+// Visits the ids by which a step refers to relations.
+void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit);
+
+// All of the steps, in order and as one version, or none.
+struct Together {
+  std::vector<Step> steps;
+};
+
 // Stored by position: add new kinds at the end.
 using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers>;
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together>;
+
+// Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
+Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
 
 // The state after `change`. Deterministic.
 Result<State> changed(State state, const Change& change);

@@ -26,10 +26,15 @@ bool takes_a_right(const State& before, const State& after, partition::TableId t
 
 // A statement that is repeated because its fence was not complete changes nothing, yet has to wait again.
 bool may_be_a_repeat(const Change& change, const TableDef& before, const TableDef& after) {
-  if (const auto* grant = std::get_if<Grant>(&change))
-    return grant->revoke && (grant->relation == after.id || grant->relation == kEveryRelation);
-  return std::holds_alternative<AlterTable>(change) && before.version != after.version &&
-         before.options == after.options;
+  const auto repeats = [&]<class Kind>(const Kind& step) {
+    if constexpr (std::is_same_v<Kind, Grant>)
+      return step.revoke && (step.relation == after.id || step.relation == kEveryRelation);
+    return std::is_same_v<Kind, AlterTable> && before.version != after.version &&
+           before.options == after.options;
+  };
+  const auto* together = std::get_if<Together>(&change);
+  if (!together) return std::visit(repeats, change);
+  return std::ranges::any_of(together->steps, [&](const Step& step) { return std::visit(repeats, step); });
 }
 
 Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {

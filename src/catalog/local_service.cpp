@@ -1,4 +1,3 @@
-#include "catalog/placement.h"
 #include "catalog/service.h"
 
 namespace millrace::catalog {
@@ -14,9 +13,7 @@ class LocalService final : public Service {
   Task<Result<>> sync() override { co_return {}; }
 
   Task<Result<>> change(Change change) override {
-    if (auto* create = std::get_if<CreateTable>(&change)) {
-      if (Result<> placed = place_table(state_->nodes, 0, *create); !placed) co_return placed;
-    }
+    if (Result<> placed = place_new_tables(state_->nodes, 0, change); !placed) co_return placed;
     Result<State> next = changed(*state_, change);
     if (!next) co_return std::unexpected(next.error());
     state_ = std::make_shared<State>(std::move(*next));

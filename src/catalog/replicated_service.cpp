@@ -150,11 +150,6 @@ Task<> ReplicatedService::announce_self() {
 
 Task<Result<>> ReplicatedService::change(Change change) {
   if (state_->cluster == 0) co_return fail(sqlstate::kUnavailable, "this node belongs to no cluster yet");
-  if (const auto* drop = std::get_if<DropUser>(&change)) {
-    if (options_.secured && state_->users.size() == 1 && state_->users.contains(drop->name)) {
-      co_return fail(sqlstate::kHasDependents, "that would leave nobody who can log in");
-    }
-  }
   const StatePtr before = state_;
   const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
   if (!made) co_return made;
@@ -251,10 +246,9 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
     if (!confirmed) co_return std::unexpected(confirmed.error());
     co_return std::nullopt;
   }
-  if (auto* create = std::get_if<CreateTable>(&request.proposal->change)) {
-    const Result<> placed = place_table(steward_->nodes_in_touch(), kReplicas * state_->next_id, *create);
-    if (!placed) co_return placed.error();
-  }
+  const Result<> placed =
+      place_new_tables(steward_->nodes_in_touch(), state_->next_id, request.proposal->change);
+  if (!placed) co_return placed.error();
   co_return co_await keeper_->propose(std::move(*request.proposal));
 }
 

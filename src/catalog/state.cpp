@@ -22,9 +22,13 @@ consensus::Lineages State::lineages() const {
   return known;
 }
 
-bool State::has_relation(std::string_view name) const {
-  return tables.contains(name) || reference_tables.contains(name) || views.contains(name) ||
-         table_of_aside(name);
+bool State::has_relation(std::string_view name) const { return id_of(name) || table_of_aside(name); }
+
+std::optional<uint32_t> State::id_of(std::string_view relation) const {
+  if (const auto table = find(tables, relation)) return table->id;
+  if (const auto table = find(reference_tables, relation)) return table->id;
+  if (const auto view = find(views, relation)) return view->id;
+  return std::nullopt;
 }
 
 partition::TablePtr State::table_of_aside(std::string_view name) const {

@@ -113,6 +113,8 @@ struct State {
   // Of the nodes that have announced one.
   consensus::Lineages lineages() const;
   bool has_relation(std::string_view name) const;
+  // Records set aside have no id of their own.
+  std::optional<uint32_t> id_of(std::string_view relation) const;
   // The stream table whose records set aside have this name, if any.
   partition::TablePtr table_of_aside(std::string_view name) const;
 

@@ -82,7 +82,7 @@ Task<Batch> describe(Rpc& rpc, std::shared_ptr<const catalog::State> state, std:
 
 query::VirtualTable subscriptions_view(Rpc& rpc, catalog::Service& catalog) {
   return {"millrace", "subscriptions", columns(),
-          [&](const std::string& user) { return describe(rpc, catalog.state(), user); }};
+          [&](const query::Viewer& viewer) { return describe(rpc, catalog.state(), viewer.user); }};
 }
 
 }  // namespace millrace::kafka

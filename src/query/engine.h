@@ -18,9 +18,10 @@ struct Engine {
   Runtime& runtime() const { return rpc.runtime(); }
   partition::Router& router() const { return feeds.router(); }
 
-  // The catalog with every change that finished before the call; or, while its group is down, this node's
-  // copy.
-  Task<std::shared_ptr<const catalog::State>> fresh_catalog();
+  // Succeeds once catalog.state() has every change that finished before the call.
+  Task<Result<>> confirm_catalog();
+  // The same, for what can go on by this node's copy. False at once if the catalog was down a moment ago.
+  Task<bool> try_to_confirm_catalog();
   // What the work that this node does for a coordinator may hold. All of one query's shares it.
   MemoryPtr memory_for(const Allowance& allowance);
 

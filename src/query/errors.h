@@ -21,6 +21,7 @@ inline constexpr std::string_view kUniqueViolation = "23505";
 inline constexpr std::string_view kActiveTransaction = "25001";
 inline constexpr std::string_view kReadOnlyTransaction = "25006";
 inline constexpr std::string_view kNoTransaction = "25P01";
+inline constexpr std::string_view kFailedTransaction = "25P02";
 inline constexpr std::string_view kUndefinedStatement = "26000";
 inline constexpr std::string_view kUndefinedCursor = "34000";
 inline constexpr std::string_view kUndefinedSavepoint = "3B001";

@@ -55,12 +55,17 @@ MemoryPtr Engine::memory_for(const Allowance& allowance) {
   return memory;
 }
 
-Task<std::shared_ptr<const catalog::State>> Engine::fresh_catalog() {
+Task<Result<>> Engine::confirm_catalog() {
   // Finding out that the catalog is down takes seconds, which not every statement should pay.
   constexpr Duration kRespite = 5s;
-  if (runtime().now() >= catalog_down_until && !co_await catalog.sync())
-    catalog_down_until = runtime().now() + kRespite;
-  co_return catalog.state();
+  const Result<> confirmed = co_await catalog.sync();
+  catalog_down_until = runtime().now() + (confirmed ? 0s : kRespite);
+  co_return confirmed;
+}
+
+Task<bool> Engine::try_to_confirm_catalog() {
+  if (runtime().now() < catalog_down_until) co_return false;
+  co_return (co_await confirm_catalog()).has_value();
 }
 
 Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, feed::Client& feeds,

@@ -26,12 +26,18 @@ namespace millrace::query {
 
 struct Engine;
 
+// Who reads a virtual table.
+struct Viewer {
+  std::string user;
+  std::shared_ptr<const catalog::State> catalog;  // With the changes of the user's transaction.
+};
+
 // A table whose rows are computed when a statement reads it.
 struct VirtualTable {
   std::string schema;  // Tables in "pg_catalog" are also found without it.
   std::string name;
   Schema columns;
-  std::function<Task<Batch>(const std::string& user)> rows;
+  std::function<Task<Batch>(const Viewer&)> rows;
 };
 
 // Throws if a subscription cannot be created. Otherwise gives its options their stored form.

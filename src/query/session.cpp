@@ -10,7 +10,7 @@ namespace {
 
 // Longer statements, and those that an array may make so, are bound on a worker.
 constexpr size_t kShortStatementBytes = 8192;
-// How often a statement is run again after another changed the same definition or reference table.
+// How often a statement that commits by itself is run again, after another changed the same thing.
 constexpr int kRetriesMax = 50;
 constexpr size_t kPreparedMax = 10'000;
 
@@ -25,29 +25,45 @@ struct Bound {
   Command command;
 };
 
-Task<Binder> make_binder(SessionState& session) {
-  Engine& engine = session.engine;
-  std::shared_ptr<const catalog::State> catalog = co_await engine.fresh_catalog();
-  const Timestamp now = session.block ? session.block->began : engine.runtime().wall_time();
-  co_return Binder{{.catalog = std::move(catalog),
-                    .virtual_tables = &engine.virtual_tables,
-                    .user = session.user,
-                    .settings = session.settings,
-                    .context = {session.settings.show("TimeZone"), now,
-                                date_order_in(session.settings.show("DateStyle"))}}};
+// It has no catalog yet.
+Environment environment_of(const SessionState& session) {
+  const Timestamp now = session.block ? session.block->began : session.engine.runtime().wall_time();
+  return {
+      .virtual_tables = &session.engine.virtual_tables,
+      .user = session.user,
+      .settings = session.settings,
+      .context = {session.settings.show("TimeZone"), now, date_order_in(session.settings.show("DateStyle"))}};
 }
 
-Task<std::shared_ptr<Bound>> bind(Runtime& runtime, Binder binder, Statement statement) {
-  const auto bound = std::make_shared<Bound>(std::move(statement), std::move(binder));
+Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
+  given.catalog = co_await session.draft.catalog();
+  const auto bound = std::make_shared<Bound>(std::move(statement), Binder{std::move(given)});
   const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
   const Environment& environment = bound->binder.environment;
   const size_t runs = std::max<size_t>(1, environment.parameter_sets.size());
   if (bound->statement.text().size() * runs > kShortStatementBytes || !environment.array_parameters.empty()) {
-    co_await offload(runtime, Priority::kIntake, work);
+    co_await offload(session.engine.runtime(), Priority::kIntake, work);
   } else {
     work();
   }
   co_return bound;
+}
+
+// While the catalog is out of reach, records are read and written by this node's copy of it. That may be old,
+// so it is no ground for refusing a statement, and no source of a reference table's rows.
+Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment, Statement statement) {
+  if (!co_await session.engine.try_to_confirm_catalog()) {
+    std::string doubt = "which this statement needs";
+    try {
+      const std::shared_ptr<Bound> bound = co_await bind_by_copy(session, environment, statement);
+      if (!bound->binder.needs_confirmed_catalog) co_return bound;
+    } catch (const Error& refusal) {
+      doubt = fmt::format("to confirm this refusal: {}", refusal.message());
+    }
+    if (!co_await session.engine.confirm_catalog())
+      throw Error(sqlstate::kUnavailable, "this node cannot reach a majority of the catalog, {}", doubt);
+  }
+  co_return co_await bind_by_copy(session, std::move(environment), std::move(statement));
 }
 
 const Prepared& find_prepared(const SessionState& session, const char* name) {
@@ -80,15 +96,16 @@ bool same_types(const Schema& a, const Schema& b) {
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
                         ArrayParameters arrays) {
   const Node& node = statement.tree();
+  session.check_not_aborted(node);
   Prepared prepared{statement, text_by_default(types)};
   if (std::optional<Command> command = session_command(session, node)) {
     prepared.columns = std::move(command->columns);
   } else if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) {
     prepared.columns = find_prepared(session, node.execute_stmt->name).columns;
   } else if (!is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT)) {
-    Binder binder = co_await make_binder(session);
-    binder.environment.parameter_types = types;
-    std::shared_ptr<Bound> bound = co_await bind(session.engine.runtime(), binder, statement);
+    Environment environment = environment_of(session);
+    environment.parameter_types = types;
+    std::shared_ptr<Bound> bound = co_await bind(session, environment, statement);
     prepared.parameter_types = text_by_default(bound->binder.environment.parameter_types);
     prepared.array_parameters = bound->binder.environment.array_parameters;
     for (const auto& [index, element] : arrays) {
@@ -96,11 +113,10 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
       prepared.array_parameters[index] = element;
     }
     // A parameter's type holds wherever it is used, which may change the result's.
-    binder.environment.parameter_types.assign(prepared.parameter_types.begin(),
-                                              prepared.parameter_types.end());
-    binder.environment.array_parameters = prepared.array_parameters;
-    if (binder.environment.parameter_types != types || !arrays.empty())
-      bound = co_await bind(session.engine.runtime(), binder, statement);
+    environment.parameter_types.assign(prepared.parameter_types.begin(), prepared.parameter_types.end());
+    environment.array_parameters = prepared.array_parameters;
+    if (environment.parameter_types != types || !arrays.empty())
+      bound = co_await bind_by_copy(session, environment, statement);
     prepared.columns = std::move(bound->command.columns);
     prepared.rows_per_execution = bound->command.rows_per_execution;
   }
@@ -124,7 +140,8 @@ Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
 }
 
 Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt& execute) {
-  Binder binder = co_await make_binder(session);
+  Binder binder{environment_of(session)};
+  binder.environment.catalog = co_await session.draft.catalog();
   binder.environment.parameters.emplace();
   const Prepared prepared = find_prepared(session, execute.name);
   if (execute.n_params != prepared.parameter_types.size()) {
@@ -139,12 +156,11 @@ Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt
 }
 
 Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared, ParameterSets sets) {
-  Binder binder = co_await make_binder(session);
-  binder.environment.set_parameters(sets.front());
-  binder.environment.array_parameters = prepared.array_parameters;
-  if (sets.size() > 1) binder.environment.parameter_sets = std::move(sets);
-  const std::shared_ptr<Bound> bound =
-      co_await bind(session.engine.runtime(), std::move(binder), prepared.statement);
+  Environment environment = environment_of(session);
+  environment.set_parameters(sets.front());
+  environment.array_parameters = prepared.array_parameters;
+  if (sets.size() > 1) environment.parameter_sets = std::move(sets);
+  const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   if (prepared.columns && !same_types(*prepared.columns, bound->command.columns.value_or(Schema()))) {
     throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
   }
@@ -153,6 +169,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
 
 Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets) {
   const Node& node = prepared.statement.tree();
+  session.check_not_aborted(node);
   if (std::optional<Command> command = session_command(session, node))
     co_return co_await command->run(session);
   if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
@@ -163,7 +180,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
     try {
       co_return co_await bind_and_run(session, prepared, sets);
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kChangedMeanwhile) || retries == kRetriesMax) throw;
+      if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() || retries == kRetriesMax) throw;
     }
   }
 }
@@ -208,9 +225,6 @@ const Schema* Session::cursor_columns(const std::string& name) const {
 }
 std::vector<Error> Session::take_warnings() { return std::exchange(state_->warnings, {}); }
 const std::string& Session::user() const { return state_->user; }
-Session::Transaction Session::transaction() const {
-  return state_->block ? Transaction::kOpen : Transaction::kIdle;
-}
 std::string Session::show(std::string_view name) const { return state_->settings.show(name); }
 bool Session::sets_invalid_aside() const { return state_->settings.expects_aside(); }
 

@@ -31,8 +31,8 @@ struct Prepared {
 // is a thrown Error. To cancel a call, destroy its task.
 class Session {
  public:
-  // The protocol's status letters. An error does not abort a transaction block, since nothing is undone.
-  enum class Transaction : char { kIdle = 'I', kOpen = 'T' };
+  // The protocol's status letters.
+  enum class Transaction : char { kIdle = 'I', kOpen = 'T', kAborted = 'E' };
 
   // `user` has been authenticated. On a cluster without users, any name has every right.
   Session(Service& service, std::string user);
@@ -49,6 +49,13 @@ class Session {
   Task<> execute_batch(Prepared prepared, std::vector<std::vector<Column>> parameter_sets);
   // Without parameters.
   Task<std::unique_ptr<Execution>> execute(Statement statement);
+
+  // Outside a transaction block, each statement commits by itself. From this call on they are one transaction
+  // instead, until either of the next two.
+  void group_statements();
+  Task<> commit_group();
+  // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
+  void note_failure();
 
   // Statements by name: the extended protocol's share this map with PREPARE, DEALLOCATE and DISCARD.
   std::map<std::string, Prepared>& prepared_statements();

@@ -218,8 +218,8 @@ Task<Batch> as_batch(Task<Table> table, std::vector<Type> types) {
 
 void add(Engine& engine, std::string name, Task<Table> (*rows)(Engine&, std::string), const Schema& columns) {
   engine.virtual_tables.push_back({"millrace", std::move(name), columns,
-                                   [&engine, rows, types = types_of(columns)](const std::string& user) {
-                                     return as_batch(rows(engine, user), types);
+                                   [&engine, rows, types = types_of(columns)](const Viewer& viewer) {
+                                     return as_batch(rows(engine, viewer.user), types);
                                    }});
 }
 

@@ -14,7 +14,7 @@ inline constexpr uint32_t kParametersMax = 65535;
 
 // All that the meaning of a statement depends on.
 struct Environment {
-  std::shared_ptr<const catalog::State> catalog;
+  std::shared_ptr<const catalog::State> catalog;  // With the changes of the session's transaction.
   const std::vector<VirtualTable>* virtual_tables = nullptr;
   std::string user;
   Settings settings;
@@ -50,6 +50,8 @@ struct Binder {
   size_t copied_nodes = 0;
   bool reads_records = false;
   bool subscribes = false;
+  // Otherwise the statement may run by this node's copy while the catalog is out of reach.
+  bool needs_confirmed_catalog = false;
 };
 
 // A plan, and the names of its columns.

@@ -3,7 +3,9 @@
 
 #include "format/zone.h"
 #include "query/bind/level.h"
+#include "query/bind/stored_query.h"
 #include "query/errors.h"
+#include "query/exec/reference_rows.h"
 #include "query/exec/sources.h"
 #include "query/exec/stage.h"
 
@@ -60,14 +62,17 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     binder.reads_records = true;
     Schema columns = view->columns;
     columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});
-    Relation windows = named(Plan(ViewScan{view}, std::move(columns)), name, alias);
+    Relation windows =
+        named(catalog::is_draft_id(view->id) ? bind_uncommitted_view(binder, *view, std::move(columns))
+                                             : Plan(ViewScan{view}, std::move(columns)),
+              name, alias);
     windows.scope.names.back().is_hidden = true;
     return windows;
   }
   if (const auto table = catalog::find(state.reference_tables, name)) {
     binder.environment.require(Right::kRead, table->id, name);
-    Relation rows = named(
-        Plan(Opaque{name, [table](Run&) { return open_rows(table->rows); }}, table->columns), name, alias);
+    binder.needs_confirmed_catalog = true;
+    Relation rows = named(Plan(reference_rows(table, table->columns.size()), table->columns), name, alias);
     mark_key(rows.scope, table->key);
     return rows;
   }
@@ -79,8 +84,8 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
                                      const std::string& name, const PgQuery__Alias* alias) {
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
-    const auto open = [rows = table.rows](Run& run) {
-      return open_rows([rows, &run] { return rows(run.user); });
+    const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.catalog}](Run&) {
+      return open_rows([rows, viewer] { return rows(viewer); });
     };
     return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);
   }
@@ -185,6 +190,8 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   const auto view = catalog::find(binder.environment.catalog->views, name);
   if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", name);
   binder.environment.require(Right::kRead, view->id, name);
+
+  refuse_if(catalog::is_draft_id(view->id), "subscribing to a view before its transaction has committed");
 
   const std::string emit = text_argument(binder, args[1]).value_or("all");
   if (emit != "all" && emit != "final")

@@ -14,6 +14,7 @@ Task<ExecutionPtr> complete(Task<std::string> tag) { co_return completed(co_awai
 template <class Tree>
 Command definition(Binder& binder, const Tree& tree,
                    Task<std::string> (*run)(SessionState&, Binder&, const Tree&)) {
+  binder.needs_confirmed_catalog = true;
   return {{}, [&binder, &tree, run](SessionState& session) { return complete(run(session, binder, tree)); }};
 }
 
@@ -40,16 +41,6 @@ void SessionState::notice_skipping(const Error& cause) {
   warn(Error(code::kNotice, "{}, skipping", cause.message()));
 }
 
-void SessionState::check_writable() const {
-  if (settings.show(block ? "transaction_read_only" : "default_transaction_read_only") == "on") {
-    throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
-  }
-}
-
-void SessionState::note_write() {
-  if (block) ++block->writes;
-}
-
 std::optional<Instant> SessionState::deadline() const {
   const std::optional<Duration> timeout = settings.statement_timeout();
   return timeout ? std::optional(engine.runtime().now() + *timeout) : std::nullopt;
@@ -72,6 +63,8 @@ Command bind_command(Binder& binder, const Statement& statement) {
       return update_command(binder, *node.update_stmt);
     case PG_QUERY__NODE__NODE_DELETE_STMT:
       return delete_command(binder, *node.delete_stmt);
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return truncate_command(binder, *node.truncate_stmt);
     case PG_QUERY__NODE__NODE_CALL_STMT:
       return call_command(binder, *node.call_stmt);
     case PG_QUERY__NODE__NODE_CREATE_STMT:

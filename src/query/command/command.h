@@ -2,7 +2,7 @@
 #pragma once
 
 #include "query/bind/binder.h"
-#include "query/engine.h"
+#include "query/command/draft.h"
 #include "query/exec/stream.h"
 
 namespace millrace::query {
@@ -12,29 +12,58 @@ using ExecutionPtr = std::unique_ptr<Execution>;
 struct Cursor;
 
 struct Session::State {
-  // A BEGIN that has not ended. It isolates and undoes nothing.
+  // A BEGIN that has not ended.
   struct Block {
+    enum class Health : uint8_t {
+      kSound,
+      // A statement has failed, and all that the block has done is to save records, which no ROLLBACK could
+      // undo. So it goes on, but cannot start to change the catalog.
+      kImpaired,
+      kAborted,
+    };
+
+    // All that ROLLBACK restores.
+    struct Savepoint {
+      std::string name;
+      Draft draft;
+      Settings settings;
+      Settings settings_at_commit;
+      uint64_t writes = 0;
+      Health health = Health::kSound;
+    };
+
     Timestamp began;
     Settings settings_at_begin;
     Settings settings_at_commit;  // Without what SET LOCAL has changed.
     uint64_t writes = 0;
-    std::map<std::string, uint64_t> writes_at_savepoint;
+    Health health = Health::kSound;
+    std::vector<Savepoint> savepoints;
   };
 
   void warn(Error warning);
   // For what IF [NOT] EXISTS lets pass.
   void notice_skipping(const Error& cause);
-  // Throws in a read-only transaction.
-  void check_writable() const;
-  // From here on, ROLLBACK fails.
-  void note_write();
   // When the statement that starts now must have ended.
   std::optional<Instant> deadline() const;
+
+  // Throws if the block is aborted, unless `statement` may end that.
+  void check_not_aborted(const Node& statement) const;
+  // Both throw in a read-only transaction. The second is for changes to the catalog and to reference tables.
+  void check_writable() const;
+  void check_may_change() const;
+  // Records have been saved. From here on, ROLLBACK fails.
+  void note_write();
+  // The draft is gone afterwards, whether or not it could be saved.
+  Task<> commit();
+  Task<> commit_unless_in_transaction();
+  Draft take_draft() { return std::exchange(draft, Draft(engine)); }
 
   Engine& engine;
   std::string user;
   Settings settings;
   std::map<std::string, std::string> reported_settings;
+  Draft draft{engine};
+  bool grouping = false;  // See Session::group_statements().
   std::optional<Block> block;
   std::map<std::string, Prepared> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
@@ -66,8 +95,10 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy);
 Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert);
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update);
 Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal);
+Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate);
 Command call_command(Binder& binder, const PgQuery__CallStmt& call);
 
+Command transaction_command(const PgQuery__TransactionStmt& statement);
 Command show_command(const SessionState& session, const PgQuery__VariableShowStmt& show);
 Command fetch_command(const SessionState& session, const PgQuery__FetchStmt& fetch);
 
@@ -87,14 +118,17 @@ Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__Gr
 Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
                                    const PgQuery__GrantRoleStmt& grant);
 
-// Makes a change. A failure with the SQLSTATE `tolerated`, as under IF EXISTS, becomes a notice.
-Task<> change_catalog(SessionState& session, catalog::Change change, std::string_view tolerated = "");
+// Makes all of a statement's changes, or none. A failure with the SQLSTATE `tolerated`, as under IF EXISTS,
+// becomes a notice.
+Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
+                      std::string_view tolerated = "");
 
 // The view that a CREATE MATERIALIZED VIEW defines.
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create);
 
 Duration duration_of(const Option& option);
-std::optional<uint32_t> relation_id(const catalog::State& state, std::string_view name);
+// ISOLATION LEVEL, READ ONLY and DEFERRABLE. `prefix` is "default_" where they outlast the transaction.
+void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix);
 // Throws unless `name` is a stream table's.
 partition::TablePtr stream_table(const catalog::State& state, const std::string& name);
 

@@ -60,11 +60,11 @@ CopyOptions copy_options(Nodes definitions) {
 
 class CopyIn : public Execution {
  public:
-  CopyIn(SessionState& session, const Target& target, std::vector<uint32_t> listed, CopyOptions options)
-      : table_(target.columns()),
+  CopyIn(std::unique_ptr<Writer> writer, Schema table, std::vector<uint32_t> listed, CopyOptions options)
+      : table_(std::move(table)),
         listed_(std::move(listed)),
         options_(std::move(options)),
-        writer_(open_writer(session, target)) {
+        writer_(std::move(writer)) {
     for (const uint32_t column : listed_) columns_.push_back(table_[column]);
   }
 
@@ -97,6 +97,13 @@ class CopyIn : public Execution {
   uint64_t count_ = 0;
 };
 
+Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uint32_t> listed,
+                           CopyOptions options) {
+  std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  co_return std::make_unique<CopyIn>(std::move(writer), target.columns(), std::move(listed),
+                                     std::move(options));
+}
+
 Query whole_table(Binder& binder, const PgQuery__RangeVar& table, const std::vector<std::string>& names) {
   Level level{.binder = binder};
   OpenQuery rows{bind_table(level, table).plan};
@@ -119,7 +126,7 @@ Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy) {
     const Target target(binder, *copy.relation);
     options.table = copy.relation->relname;
     return {{}, [target, listed = listed_columns(target.columns(), names), options](SessionState& session) {
-              return at_once(std::make_unique<CopyIn>(session, target, listed, options));
+              return copy_in(session, target, listed, options);
             }};
   }
   Query query = copy.query ? bind_query(binder, *copy.query) : whole_table(binder, *copy.relation, names);

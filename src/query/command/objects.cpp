@@ -1,20 +1,10 @@
 // Creating views and Kafka subscriptions, and dropping things.
 #include <fmt/ranges.h>
 
-#include "partition/clock/client.h"
 #include "query/command/command.h"
 #include "query/errors.h"
-#include "window/demands.h"
 
 namespace millrace::query {
-
-Task<> change_catalog(SessionState& session, catalog::Change change, std::string_view tolerated) {
-  session.check_writable();
-  const Result<> result = co_await session.engine.catalog.change(std::move(change));
-  if (result) co_return session.note_write();
-  if (!result.error().is(tolerated)) throw Error(result.error());
-  session.notice_skipping(result.error());
-}
 
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
   refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
@@ -40,10 +30,8 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.sql = statement.text();
   // A view changes its table, by making records late.
   binder.environment.require(Right::kAdmin, view.table, catalog::find(state.tables, view.table)->name);
-  const partition::TableId table = view.table;
-  co_await change_catalog(session, catalog::CreateView{std::move(view)},
+  co_await change_catalog(session, binder.environment, {catalog::CreateView{std::move(view)}},
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
-  co_await window::announce_views(session.engine.router(), *session.engine.catalog.state(), table);
   co_return "CREATE MATERIALIZED VIEW";
 }
 
@@ -53,12 +41,12 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
                 drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
             "DROP of anything but a table, materialized view, subscription or user");
   const catalog::State& state = *binder.environment.catalog;
-  // All are checked before any is dropped.
-  std::vector<catalog::Change> changes;
+  std::set<uint32_t> listed;
+  std::vector<catalog::Step> steps;
   for (const Node* object : MILLRACE_LIST(drop, objects)) {
     const std::vector<std::string> parts = strings_of(items_of(*object));
     const std::string name = relation_name(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
-    const std::optional<uint32_t> id = relation_id(state, name);
+    const std::optional<uint32_t> id = state.id_of(name);
     if (!id && state.has_relation(name)) {
       throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", name);
     }
@@ -72,19 +60,12 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
     }
     binder.environment.require(Right::kAdmin, *id, name);
     const bool cascade = drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
-    changes.push_back(tables ? catalog::Change(catalog::DropTable{name, cascade}) : catalog::DropView{name});
+    if (!listed.insert(*id).second) continue;
+    steps.push_back(tables ? catalog::Step(catalog::DropTable{.name = name, .cascade = cascade, .id = *id})
+                           : catalog::DropView{.name = name, .id = *id});
   }
-  for (catalog::Change& change : changes) {
-    co_await change_catalog(session, std::move(change), drop.missing_ok ? sqlstate::kUndefinedTable : "");
-  }
+  co_await change_catalog(session, binder.environment, std::move(steps));
   co_return tables ? "DROP TABLE" : "DROP MATERIALIZED VIEW";
-}
-
-std::optional<uint32_t> relation_id(const catalog::State& state, std::string_view name) {
-  if (const auto table = catalog::find(state.tables, name)) return table->id;
-  if (const auto table = catalog::find(state.reference_tables, name)) return table->id;
-  if (const auto view = catalog::find(state.views, name)) return view->id;
-  return std::nullopt;
 }
 
 Task<std::string> create_source(SessionState& session, Binder& binder,
@@ -100,14 +81,14 @@ Task<std::string> create_source(SessionState& session, Binder& binder,
   source.options["topics"] =
       fmt::format("{}", fmt::join(strings_of(MILLRACE_LIST(create, publication)), ","));
   if (session.engine.check_source) session.engine.check_source(source, *binder.environment.catalog);
-  co_await change_catalog(session, catalog::CreateSource{std::move(source)});
+  co_await change_catalog(session, binder.environment, {catalog::CreateSource{std::move(source)}});
   co_return "CREATE SUBSCRIPTION";
 }
 
 Task<std::string> drop_source(SessionState& session, Binder& binder,
                               const PgQuery__DropSubscriptionStmt& drop) {
   binder.environment.require(Right::kAdmin);
-  co_await change_catalog(session, catalog::DropSource{drop.subname},
+  co_await change_catalog(session, binder.environment, {catalog::DropSource{drop.subname}},
                           drop.missing_ok ? sqlstate::kUndefinedObject : "");
   co_return "DROP SUBSCRIPTION";
 }

@@ -3,6 +3,7 @@
 #include "column/builder.h"
 #include "query/deadline.h"
 #include "query/errors.h"
+#include "query/exec/stage.h"
 
 namespace millrace::query {
 namespace {
@@ -60,6 +61,31 @@ Allowance allowance_for(const SessionState& session, PlanTraits traits) {
           .may_spill = !traits.endless};
 }
 
+// The leaders of partitions know neither the tables nor the columns that a transaction has yet to commit, and
+// those have no values.
+Plan over_saved_tables(const SessionState& session, Plan plan) {
+  if (session.draft.empty()) return plan;
+  for_each_source(plan, [&](Plan& each) {
+    const auto* scan = std::get_if<TableScan>(&each.source);
+    if (!scan || !session.draft.defines(scan->table->id)) return;
+    const partition::TablePtr table = catalog::find(session.engine.catalog.state()->tables, scan->table->id);
+    if (!table) {
+      each.source = Values();
+      return;
+    }
+    const Schema columns = scan->aside ? partition::aside_schema(*table) : table->schema;
+    Plan saved(TableScan{table, row_range(0, columns.size()), scan->aside}, columns);
+    Project widened;
+    for (const Field& field : each.source_columns) {
+      const std::optional<size_t> column = find_field(columns, field.name);
+      widened.values.push_back(column ? saved.column(*column) : expr::null(field.type));
+    }
+    saved.add(std::move(widened));
+    each.source = Append{{std::move(saved)}};
+  });
+  return plan;
+}
+
 }  // namespace
 
 const Schema& Execution::columns() const {
@@ -78,10 +104,11 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .user = session.user,
            .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
            .allow_incomplete = session.settings.allows_incomplete(),
-           .warn = [&session](Error warning) { session.warn(std::move(warning)); }},
+           .warn = [&session](Error warning) { session.warn(std::move(warning)); },
+           .catalog = [&session] { return session.draft.catalog(); }},
       traits_(traits),
       types_(plan.types),
-      rows_(open_plan(run_, std::move(plan))) {}
+      rows_(open_plan(run_, over_saved_tables(session, std::move(plan)))) {}
 
 Task<std::optional<Batch>> Rowset::next() {
   if (interrupted_) throw Error(sqlstate::kCancelled, "the query was cancelled or has failed");

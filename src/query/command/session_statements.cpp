@@ -1,4 +1,4 @@
-// SET, transaction blocks, and forgetting prepared statements and cursors.
+// SET, and forgetting prepared statements and cursors.
 #include <fmt/ranges.h>
 
 #include "query/command/rowset.h"
@@ -17,16 +17,6 @@ std::string setting_value(const PgQuery__VariableSetStmt& set) {
   std::vector<std::string> words;
   for (const Node* arg : MILLRACE_LIST(set, args)) words.push_back(literal_text(*arg));
   return fmt::format("{}", fmt::join(words, ", "));
-}
-
-// ISOLATION LEVEL, READ ONLY and DEFERRABLE. `prefix` is "default_" where they outlast the transaction.
-void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix) {
-  for (const auto& [name, value] : options_of(definitions)) {
-    if (name == "transaction_deferrable") continue;
-    refuse_if(value == "serializable" || value == "repeatable read",
-              "an isolation level above READ COMMITTED");
-    settings.set(fmt::format("{}{}", prefix, name), *value);
-  }
 }
 
 void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
@@ -58,69 +48,6 @@ std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) 
   const bool resets = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
                       set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
   return resets ? "RESET" : "SET";
-}
-
-Error cannot_undo() {
-  return {sqlstate::kUnsupported, "ROLLBACK cannot undo writes: each was saved when its statement returned"};
-}
-
-void begin(SessionState& session, Nodes characteristics) {
-  if (session.block)
-    return session.warn(Error(code::kActiveTransaction, "there is already a transaction in progress"));
-  Settings inside = session.settings;
-  inside.set("transaction_read_only", inside.show("default_transaction_read_only"));
-  set_characteristics(inside, characteristics, "");
-  session.block = {session.engine.runtime().wall_time(), session.settings, session.settings};
-  session.settings = std::move(inside);
-}
-
-void end(SessionState& session, bool commit) {
-  if (!session.block) return session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
-  SessionState::Block block = *std::exchange(session.block, std::nullopt);
-  session.settings = std::move(commit ? block.settings_at_commit : block.settings_at_begin);
-  std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_block; });
-  if (!commit && block.writes > 0) throw cannot_undo();
-}
-
-std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt& statement) {
-  if (!session.block) throw Error(code::kNoTransaction, "savepoints can only be used in transaction blocks");
-  std::map<std::string, uint64_t>& savepoints = session.block->writes_at_savepoint;
-  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
-    savepoints[statement.savepoint_name] = session.block->writes;
-    return "SAVEPOINT";
-  }
-  const auto found = savepoints.find(statement.savepoint_name);
-  if (found == savepoints.end())
-    throw Error(code::kUndefinedSavepoint, "savepoint \"{}\" does not exist", statement.savepoint_name);
-  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE) {
-    savepoints.erase(found);
-    return "RELEASE";
-  }
-  if (found->second != session.block->writes) throw cannot_undo();
-  return "ROLLBACK";
-}
-
-std::string run_transaction(SessionState& session, const PgQuery__TransactionStmt& statement) {
-  refuse_if(statement.chain, "AND CHAIN");
-  switch (statement.kind) {
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
-      begin(session, MILLRACE_LIST(statement, options));
-      return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN"
-                                                                                 : "START TRANSACTION";
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
-      end(session, true);
-      return "COMMIT";
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
-      end(session, false);
-      return "ROLLBACK";
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
-      return run_savepoint(session, statement);
-    default:
-      unsupported("two-phase commit");
-  }
 }
 
 std::string run_deallocate(SessionState& session, const std::string& name) {
@@ -158,6 +85,15 @@ Command tagged(Run run) {
 
 }  // namespace
 
+void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix) {
+  for (const auto& [name, value] : options_of(definitions)) {
+    if (name == "transaction_deferrable") continue;
+    refuse_if(value == "serializable" || value == "repeatable read",
+              "an isolation level above READ COMMITTED");
+    settings.set(fmt::format("{}{}", prefix, name), *value);
+  }
+}
+
 std::optional<Command> session_command(const SessionState& session, const Node& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
@@ -167,7 +103,7 @@ std::optional<Command> session_command(const SessionState& session, const Node& 
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
       return tagged([&](SessionState& state) { return run_set(state, *node.variable_set_stmt); });
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
-      return tagged([&](SessionState& state) { return run_transaction(state, *node.transaction_stmt); });
+      return transaction_command(*node.transaction_stmt);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       return tagged([&](SessionState& state) { return run_deallocate(state, node.deallocate_stmt->name); });
     case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:

@@ -2,6 +2,7 @@
 #include "column/builder.h"
 #include "format/parse.h"
 #include "query/command/command.h"
+#include "query/command/open_fields.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -197,7 +198,9 @@ bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTable
   unsupported("ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table,");
 }
 
-catalog::Change altered(SessionState& session, TableDef table, Nodes commands) {
+catalog::Step altered(SessionState& session, const catalog::State& state, const TableDef& before,
+                      Nodes commands) {
+  TableDef table = before;
   for (const Node* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
@@ -210,10 +213,11 @@ catalog::Change altered(SessionState& session, TableDef table, Nodes commands) {
       refuse_alteration();
     }
   }
+  check_open_fields(state, before, table);
   return catalog::AlterTable{std::move(table)};
 }
 
-catalog::Change altered(SessionState& session, catalog::ReferenceTable table, Nodes commands) {
+catalog::Step altered(SessionState& session, catalog::ReferenceTable table, Nodes commands) {
   for (const Node* node : commands) {
     if (node->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) refuse_alteration();
     if (!add_column(session, table.columns, *node->alter_table_cmd)) continue;
@@ -241,15 +245,15 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const PgQu
   Columns columns = columns_of(create);
   const std::vector<uint32_t> key = columns.finish_key();
   const std::string name = relation_name(*create.relation);
-  catalog::Change change;
+  catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
-    change = define_stream_table({.name = name, .schema = columns.schema, .key = key}, create);
+    step = define_stream_table({.name = name, .schema = columns.schema, .key = key}, create);
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
-    change =
-        catalog::CreateReferenceTable{{.name = name, .columns = columns.schema, .key = key, .rows = none}};
+    step = catalog::CreateReferenceTable{{.name = name, .columns = columns.schema, .key = key, .rows = none}};
   }
-  co_await change_catalog(session, std::move(change), create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_await change_catalog(session, binder.environment, {std::move(step)},
+                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE TABLE";
 }
 
@@ -259,13 +263,14 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQue
   const std::string name = relation_name(*alter.relation);
   if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {
     environment.require(Right::kAdmin, reference->id, name);
-    co_await change_catalog(session, altered(session, *reference, MILLRACE_LIST(alter, cmds)));
+    co_await change_catalog(session, environment, {altered(session, *reference, MILLRACE_LIST(alter, cmds))});
   } else if (alter.missing_ok && !environment.catalog->has_relation(name)) {
     session.notice_skipping(undefined_relation(name));
   } else {
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);
-    co_await change_catalog(session, altered(session, *table, MILLRACE_LIST(alter, cmds)));
+    co_await change_catalog(session, environment,
+                            {altered(session, *environment.catalog, *table, MILLRACE_LIST(alter, cmds))});
   }
   co_return "ALTER TABLE";
 }

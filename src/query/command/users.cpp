@@ -94,7 +94,7 @@ std::vector<uint32_t> relations_of(const catalog::State& state, const PgQuery__G
   std::vector<uint32_t> ids;
   for (const Node* object : MILLRACE_LIST(grant, objects)) {
     const std::string name = relation_name(*object->range_var);
-    const std::optional<uint32_t> id = relation_id(state, name);
+    const std::optional<uint32_t> id = state.id_of(name);
     if (!id) throw undefined_relation(name);
     ids.push_back(*id);
   }
@@ -104,12 +104,12 @@ std::vector<uint32_t> relations_of(const catalog::State& state, const PgQuery__G
 Task<std::string> change_rights(SessionState& session, const Environment& environment, Nodes users,
                                 std::vector<uint32_t> relations, uint8_t rights, bool grants) {
   environment.require(Right::kAdmin);
+  std::vector<catalog::Step> steps;
   for (const Node* user : users) {
-    for (const uint32_t relation : relations) {
-      co_await change_catalog(
-          session, catalog::Grant{user_name(session, *user->role_spec), relation, rights, !grants});
-    }
+    for (const uint32_t relation : relations)
+      steps.emplace_back(catalog::Grant{user_name(session, *user->role_spec), relation, rights, !grants});
   }
+  co_await change_catalog(session, environment, std::move(steps));
   co_return grants ? "GRANT" : "REVOKE";
 }
 
@@ -121,7 +121,7 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
   catalog::User user{create.role,
                      co_await verifier_of(session.engine.runtime(), options.password.value_or(""))};
   if (options.administrator.value_or(false)) user.rights[kEveryRelation] = bit(Right::kAdmin);
-  co_await change_catalog(session, catalog::CreateUser{std::move(user)});
+  co_await change_catalog(session, binder.environment, {catalog::CreateUser{std::move(user)}});
   if (!binder.environment.catalog->requires_login()) {
     session.user = create.role;
     session.warn(Error(code::kNotice,
@@ -136,23 +136,34 @@ Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuer
   const std::string name = user_name(session, *alter.role);
   const UserOptions options = user_options(MILLRACE_LIST(alter, options));
   if (name != session.user || options.administrator) binder.environment.require(Right::kAdmin);
-  if (options.password) {
-    catalog::Verifier verifier = co_await verifier_of(session.engine.runtime(), *options.password);
-    co_await change_catalog(session, catalog::SetPassword{name, std::move(verifier)});
-  }
-  if (options.administrator) {
-    co_await change_catalog(
-        session, catalog::Grant{name, kEveryRelation, bit(Right::kAdmin), !*options.administrator});
-  }
+  std::vector<catalog::Step> steps;
+  if (options.password)
+    steps.emplace_back(
+        catalog::SetPassword{name, co_await verifier_of(session.engine.runtime(), *options.password)});
+  if (options.administrator)
+    steps.emplace_back(catalog::Grant{name, kEveryRelation, bit(Right::kAdmin), !*options.administrator});
+  co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "ALTER ROLE";
 }
 
 Task<std::string> drop_users(SessionState& session, Binder& binder, const PgQuery__DropRoleStmt& drop) {
   binder.environment.require(Right::kAdmin);
+  const catalog::State& state = *binder.environment.catalog;
+  std::vector<std::string> names;
   for (const Node* role : MILLRACE_LIST(drop, roles)) {
-    co_await change_catalog(session, catalog::DropUser{user_name(session, *role->role_spec)},
-                            drop.missing_ok ? sqlstate::kUndefinedObject : "");
+    const std::string name = user_name(session, *role->role_spec);
+    if (drop.missing_ok && (!state.users.contains(name) || std::ranges::count(names, name) > 0)) {
+      session.notice_skipping(Error(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name));
+    } else {
+      names.push_back(name);
+    }
   }
+  // The last administrator can only be the last to go.
+  std::ranges::sort(names, {}, [&](const std::string& name) { return state.allows(name, Right::kAdmin); });
+  std::vector<catalog::Step> steps;
+  steps.reserve(names.size());
+  for (std::string& name : names) steps.emplace_back(catalog::DropUser{std::move(name)});
+  co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "DROP ROLE";
 }
 

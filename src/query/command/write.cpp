@@ -1,25 +1,49 @@
-// INSERT, UPDATE, DELETE and CALL.
+// INSERT, UPDATE, DELETE, TRUNCATE and CALL.
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "expr/evaluator.h"
 #include "lsm/scheduler.h"
 #include "partition/clock/client.h"
+#include "query/command/reference_table.h"
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
 #include "query/errors.h"
+#include "query/exec/page.h"
 
 namespace millrace::query {
 namespace {
 
+// Whether the plan reads a table's records, or those set aside, or one of its views.
+bool reads(Plan& plan, partition::TableId table) {
+  bool found = false;
+  for_each_source(plan, [&](const Plan& each) {
+    const auto* scan = std::get_if<TableScan>(&each.source);
+    const auto* view = std::get_if<ViewScan>(&each.source);
+    found |= (scan && scan->table->id == table) || (view && view->view->table == table);
+  });
+  return found;
+}
+
 Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits) {
-  const std::unique_ptr<Writer> writer = open_writer(session, target);
+  Runtime& runtime = session.engine.runtime();
+  // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
+  const bool reads_first = target.stream && reads(plan, target.stream->id);
   Rowset rows(session, std::move(plan), traits);
-  while (std::optional<Batch> batch = co_await rows.next()) co_await writer->write(std::move(*batch));
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  Pages pages;
+  while (std::optional<Batch> batch = co_await rows.next()) {
+    if (reads_first) {
+      pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
+    } else {
+      co_await writer->write(std::move(*batch));
+    }
+  }
+  for (PagePtr& page : pages) co_await writer->write(co_await read(runtime, std::move(page)));
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
 
 Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows) {
-  const std::unique_ptr<Writer> writer = open_writer(session, target);
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_await writer->write(std::move(rows));
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
@@ -63,16 +87,20 @@ std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, cons
   return rows;
 }
 
-Task<ExecutionPtr> change_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
-                               bool deletes) {
-  session.check_writable();
+Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environment, Target target,
+                               Plan plan, PlanTraits traits, bool deletes) {
+  session.check_may_change();
   Rowset result(session, std::move(plan), traits);
   Batch rows = co_await result.all();
   const Expr chosen = expr::column(rows.columns.size() - 1, expr::kBoolean);
   const size_t count = true_rows(rows.columns.back()).size();
   if (deletes) rows = rows.take(expr::Evaluator(expr::call("not", {chosen})).filter(rows));
   rows.columns.pop_back();
-  if (count > 0) co_await replace_rows(session, *target.reference, std::move(rows));
+  if (count > 0) {
+    catalog::Step step = co_await replacing_rows(session.engine.runtime(), *target.catalog, *target.reference,
+                                                 std::move(rows));
+    co_await change_catalog(session, environment, {std::move(step)});
+  }
   co_return completed(fmt::format("{} {}", deletes ? "DELETE" : "UPDATE", count));
 }
 
@@ -81,10 +109,16 @@ Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes ass
   refuse_if(target.stream != nullptr, "UPDATE or DELETE on a stream table, which is append-only,");
   Plan plan = bind_update(binder, table, assignments, where);
   return {{},
-          [target, plan = std::move(plan), traits = PlanTraits(binder),
+          [&binder, target, plan = std::move(plan), traits = PlanTraits(binder),
            deletes = assignments.empty()](SessionState& session) mutable {
-            return change_rows(session, target, std::move(plan), traits, deletes);
+            return change_rows(session, binder.environment, target, std::move(plan), traits, deletes);
           }};
+}
+
+Task<ExecutionPtr> empty_tables(SessionState& session, const Environment& environment,
+                                std::vector<catalog::Step> steps) {
+  co_await change_catalog(session, environment, std::move(steps));
+  co_return completed("TRUNCATE TABLE");
 }
 
 struct Procedure {
@@ -136,14 +170,12 @@ const Procedure& find_procedure(std::string_view name) {
   return *found;
 }
 
-Task<ExecutionPtr> call_procedure(SessionState& session, const Environment& environment,
+Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr table,
                                   const Procedure& procedure, std::vector<Expr> args) {
-  session.check_writable();
   if (std::ranges::any_of(args, &Expr::is_null)) {
     throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
   }
-  const partition::TablePtr table = stream_table(*environment.catalog, *args.front().value);
-  environment.require(procedure.right, table->id, table->name);
+  table = co_await ready_for_records(session, table);
   co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
   session.note_write();
   co_return completed("CALL");
@@ -151,7 +183,6 @@ Task<ExecutionPtr> call_procedure(SessionState& session, const Environment& envi
 
 Task<ExecutionPtr> pause_merges(SessionState& session, const Environment& environment, Expr interval) {
   session.check_writable();
-  environment.require(Right::kAdmin);
   if (interval.is_null()) throw Error(code::kNullNotAllowed, "the argument of pause_merges must not be null");
   const lsm::PauseMerges pause{duration_of(interval.as<Interval>(), "a pause")};
   if (pause.time > 12h) throw Error(sqlstate::kInvalidParameter, "merges can be paused for 0 to 12 hours");
@@ -165,6 +196,7 @@ Task<ExecutionPtr> pause_merges(SessionState& session, const Environment& enviro
 }
 
 Command pause_merges_command(Binder& binder, Nodes args) {
+  binder.environment.require(Right::kAdmin);
   if (args.size() != 1) throw Error(code::kUndefinedFunction, "the argument of pause_merges is an interval");
   return {{},
           [&binder, interval = binder.constant(*args[0], expr::kInterval, "CALL").value_or(expr::null())](
@@ -212,6 +244,21 @@ Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal) {
   return change_command(binder, *removal.relation, {}, removal.where_clause);
 }
 
+Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate) {
+  std::set<uint32_t> listed;
+  std::vector<catalog::Step> steps;
+  for (const Node* relation : MILLRACE_LIST(truncate, relations)) {
+    const Target target(binder, *relation->range_var);
+    refuse_if(target.stream != nullptr, "TRUNCATE on a stream table, which is append-only,");
+    catalog::ReferenceTable table = *target.reference;
+    table.rows = BatchBuilder(types_of(table.columns)).view();
+    if (listed.insert(table.id).second) steps.emplace_back(catalog::ReplaceReferenceTable{std::move(table)});
+  }
+  return {{}, [&binder, steps](SessionState& session) {
+            return empty_tables(session, binder.environment, steps);
+          }};
+}
+
 Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
   const std::string name(strings_of(MILLRACE_LIST(*call.funccall, funcname)).back());
   const Nodes nodes = MILLRACE_LIST(*call.funccall, args);
@@ -226,8 +273,13 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
     const Type type = args.empty() ? expr::kText : procedure.types[args.size() - 1];
     args.push_back(binder.constant(*node, type, "CALL").value_or(expr::null()));
   }
-  return {{}, [&binder, &procedure, args](SessionState& session) {
-            return call_procedure(session, binder.environment, procedure, args);
+  partition::TablePtr table;
+  if (!args.front().is_null()) {
+    table = stream_table(*binder.environment.catalog, *args.front().value);
+    binder.environment.require(procedure.right, table->id, table->name);
+  }
+  return {{}, [table, &procedure, args](SessionState& session) {
+            return call_procedure(session, table, procedure, args);
           }};
 }
 

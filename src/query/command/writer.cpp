@@ -1,7 +1,7 @@
 #include "query/command/writer.h"
 
 #include "column/builder.h"
-#include "expr/group_table.h"
+#include "query/command/reference_table.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -12,9 +12,6 @@ using partition::Outcome;
 // Long enough to ride out a failover.
 constexpr Duration kPatience = 8s;
 constexpr size_t kWritesInFlightMax = 8;
-constexpr size_t kReferenceBytesMax = size_t{32} << 20;
-// The whole catalog has to fit one message, for a node that joins and for a backup.
-constexpr size_t kAllReferenceBytesMax = Network::kMessageBytesMax / 2;
 
 class StreamWriter : public Writer {
  public:
@@ -85,32 +82,15 @@ class StreamWriter : public Writer {
   TaskScope writes_;
 };
 
-void check_size(const std::string& table, size_t bytes) {
-  if (bytes <= kReferenceBytesMax) return;
-  throw Error(sqlstate::kLimitExceeded,
-              "reference table \"{}\" would exceed {} MiB; a large table needs an event_time", table,
-              kReferenceBytesMax >> 20);
-}
-
-void check_room(const catalog::State& state, const catalog::ReferenceTable& table, size_t new_bytes) {
-  if (new_bytes <= table.rows.memory_bytes()) return;
-  for (const auto& [name, other] : state.reference_tables)
-    new_bytes += other->id == table.id ? 0 : other->rows.memory_bytes();
-  if (new_bytes <= kAllReferenceBytesMax) return;
-  throw Error(sqlstate::kLimitExceeded,
-              "reference tables would together exceed {} MiB; a large table needs an event_time",
-              kAllReferenceBytesMax >> 20);
-}
-
 // Writes all rows or none.
 class ReferenceWriter : public Writer {
  public:
-  ReferenceWriter(SessionState& session, std::shared_ptr<const catalog::ReferenceTable> table)
-      : session_(session), table_(std::move(table)), added_(types_of(table_->columns)) {}
+  ReferenceWriter(SessionState& session, Target target)
+      : session_(session), target_(std::move(target)), added_(types_of(target_.columns())) {}
 
   Task<> write(Batch rows) override {
     added_.append(rows);
-    check_size(table_->name, added_.view().memory_bytes());
+    check_size(target_.reference->name, added_.view().memory_bytes());
     co_return;
   }
 
@@ -120,78 +100,40 @@ class ReferenceWriter : public Writer {
   }
 
   Task<uint64_t> finish() override {
-    while (!co_await try_to_add()) {
-      const uint32_t id = table_->id;
-      const std::string name = table_->name;
-      table_ = catalog::find((co_await session_.engine.fresh_catalog())->reference_tables, id);
-      if (!table_) throw undefined_relation(name);
-    }
+    co_await session_.draft.add_rows(target_.catalog, target_.reference->id, added_.view());
+    co_await session_.commit_unless_in_transaction();
     co_return added_.size();
   }
 
  private:
-  Task<bool> try_to_add() {
-    BatchBuilder rows(types_of(table_->columns));
-    rows.append(table_->rows);
-    rows.append(added_.view());
-    try {
-      co_await replace_rows(session_, *table_, rows.view());
-    } catch (const Error& error) {
-      if (!error.is(sqlstate::kChangedMeanwhile)) throw;
-      co_return false;
-    }
-    co_return true;
-  }
-
   SessionState& session_;
-  std::shared_ptr<const catalog::ReferenceTable> table_;
+  Target target_;
   BatchBuilder added_;
 };
 
-void check_constraints(const catalog::ReferenceTable& table) {
-  const Batch& rows = table.rows;
-  check_size(table.name, rows.memory_bytes());
-  for (size_t i = 0; i < table.columns.size(); ++i) {
-    if (!table.columns[i].not_null || !rows.columns[i].nulls.view().contains('\1')) continue;
-    throw Error(code::kNotNullViolation,
-                "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                table.columns[i].name, table.name);
-  }
-  if (table.key.empty() || rows.rows == 0) return;
-  Batch keys{.rows = rows.rows};
-  std::vector<Type> types;
-  types.reserve(table.key.size());
-  for (const uint32_t column : table.key)
-    types.push_back(keys.columns.emplace_back(rows.columns[column]).type);
-  expr::GroupTable distinct(std::move(types));
-  Rows groups;
-  distinct.assign(keys, groups);
-  if (distinct.size() < rows.rows) {
-    throw Error(code::kUniqueViolation, "duplicate key value violates the primary key of \"{}\"", table.name);
-  }
-}
-
 }  // namespace
 
-Target::Target(const Binder& binder, const PgQuery__RangeVar& relation) {
-  const Environment& environment = binder.environment;
+Target::Target(Binder& binder, const PgQuery__RangeVar& relation) : catalog(binder.environment.catalog) {
   const std::string name = relation_name(relation);
-  reference = catalog::find(environment.catalog->reference_tables, name);
-  if (!reference) stream = stream_table(*environment.catalog, name);
-  environment.require(Right::kWrite, stream ? stream->id : reference->id, name);
+  reference = catalog::find(catalog->reference_tables, name);
+  if (!reference) stream = stream_table(*catalog, name);
+  binder.needs_confirmed_catalog |= reference != nullptr;
+  binder.environment.require(Right::kWrite, stream ? stream->id : reference->id, name);
 }
 
-std::unique_ptr<Writer> open_writer(SessionState& session, const Target& target) {
+Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table) {
   session.check_writable();
-  if (target.stream) return std::make_unique<StreamWriter>(session, target.stream);
-  return std::make_unique<ReferenceWriter>(session, target.reference);
+  if (!session.draft.defines(table->id)) co_return table;
+  table = co_await session.draft.save_definition(table);
+  session.note_write();
+  co_return table;
 }
 
-Task<> replace_rows(SessionState& session, catalog::ReferenceTable table, Batch rows) {
-  check_room(*session.engine.catalog.state(), table, rows.memory_bytes());
-  table.rows = std::move(rows);
-  co_await offload(session.engine.runtime(), Priority::kScan, [table] { check_constraints(table); });
-  co_await change_catalog(session, catalog::ReplaceReferenceTable{std::move(table)});
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {
+  if (target.stream)
+    co_return std::make_unique<StreamWriter>(session, co_await ready_for_records(session, target.stream));
+  session.check_may_change();
+  co_return std::make_unique<ReferenceWriter>(session, std::move(target));
 }
 
 }  // namespace millrace::query

@@ -7,10 +7,11 @@ namespace millrace::query {
 
 // A table that the user may write to.
 struct Target {
-  Target(const Binder& binder, const PgQuery__RangeVar& relation);
+  Target(Binder& binder, const PgQuery__RangeVar& relation);
 
   const Schema& columns() const { return stream ? stream->schema : reference->columns; }
 
+  CatalogPtr catalog;
   partition::TablePtr stream;
   std::shared_ptr<const catalog::ReferenceTable> reference;  // If it is no stream table.
 };
@@ -26,9 +27,10 @@ class Writer {
   virtual Task<uint64_t> finish() = 0;
 };
 
-std::unique_ptr<Writer> open_writer(SessionState& session, const Target& target);
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
 
-// Checks a reference table's new rows, and stores them. Throws kChangedMeanwhile if `table` is out of date.
-Task<> replace_rows(SessionState& session, catalog::ReferenceTable table, Batch rows);
+// Records are saved at once, so first this saves what the transaction has changed of their table's
+// definition.
+Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table);
 
 }  // namespace millrace::query

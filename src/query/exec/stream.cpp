@@ -5,6 +5,7 @@
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/pipeline.h"
+#include "query/exec/reference_rows.h"
 #include "query/exec/sources.h"
 #include "query/overloaded.h"
 #include "query/plan/optimize.h"
@@ -112,6 +113,7 @@ class PlanStream : public Stream {
   // Runs all that the plan needs before its own first row.
   Task<> prepare() {
     if (std::exchange(prepared_, true)) co_return;
+    follow_reference_tables(plan_);
     co_await resolve_scalars();
     optimize(plan_);
     co_await collect_right_sides();

@@ -23,6 +23,8 @@ struct Run {
   MemoryPtr memory;
   bool allow_incomplete = false;
   std::function<void(Error)> warn;
+  // The catalog as the session sees it, from this node's copy.
+  std::function<Task<std::shared_ptr<const catalog::State>>()> catalog;
   Statistics statistics;
   std::map<uint32_t, std::shared_ptr<SharedRows>> shared;  // By Shared::number.
 };

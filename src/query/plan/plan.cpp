@@ -3,6 +3,21 @@
 #include "expr/rewrite.h"
 
 namespace millrace::query {
+namespace {
+
+// `visited` has what has become of the shared WITH queries, by number.
+void visit_sources(Plan& plan, const std::function<void(Plan&)>& visit,
+                   std::map<uint32_t, std::shared_ptr<Plan>>& visited) {
+  for_each_subplan(plan, [&](Plan& inner) { visit_sources(inner, visit, visited); });
+  if (auto* shared = std::get_if<Shared>(&plan.source)) {
+    std::shared_ptr<Plan>& copy = visited[shared->number];
+    if (!copy) visit_sources(*(copy = std::make_shared<Plan>(*shared->plan)), visit, visited);
+    shared->plan = copy;
+  }
+  visit(plan);
+}
+
+}  // namespace
 
 Plan::Plan(Source source, Schema columns)
     : source(std::move(source)), source_columns(std::move(columns)), types(types_of(source_columns)) {}
@@ -27,6 +42,11 @@ void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit) {
   for (const Op& op : plan.ops) {
     if (const auto* join = std::get_if<Join>(&op)) visit(*join->right);
   }
+}
+
+void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit) {
+  std::map<uint32_t, std::shared_ptr<Plan>> visited;
+  visit_sources(plan, visit, visited);
 }
 
 void for_each_expr(Plan& plan, const ExprVisitor& visit) {

@@ -54,6 +54,7 @@ struct Opaque {
   std::string label;
   std::function<std::unique_ptr<Stream>(Run&)> open;
   bool endless = false;
+  std::shared_ptr<const catalog::ReferenceTable> reference_table;  // If the rows are such a table's.
 };
 
 using Source = std::variant<TableScan, ViewScan, Values, Series, Append, Shared, Opaque>;
@@ -81,6 +82,9 @@ struct Plan {
 
 // Visits the plans directly inside `plan`.
 void for_each_subplan(Plan& plan, const std::function<void(Plan&)>& visit);
+// Visits `plan` and all the plans inside it, each after those inside it, and each shared WITH query once. The
+// visitor may replace a plan's source.
+void for_each_source(Plan& plan, const std::function<void(Plan&)>& visit);
 // Visits every expression of `plan` and of the plans inside it.
 void for_each_expr(Plan& plan, const ExprVisitor& visit);
 

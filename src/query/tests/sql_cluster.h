@@ -34,6 +34,7 @@ inline Task<Lines> outcome_of(Session& session, std::string sql) {
     while (const std::optional<Batch> batch = co_await execution->next()) print_rows(*batch, options, lines);
     if (lines.empty()) lines.push_back(execution->tag());
   } catch (const Error& error) {
+    session.note_failure();
     lines = {fmt::format("ERROR {}: {}", error.code(), error.message())};
   }
   for (const Error& warning : session.take_warnings()) lines.push_back("WARNING: " + warning.message());

@@ -69,6 +69,7 @@ class SqlCall {
   // Runs the others to their ends first.
   Task<std::unique_ptr<Execution>> start_last(std::vector<query::Statement> statements) {
     if (statements.empty()) throw Error(query::code::kSyntax, "the body has no SQL statement");
+    if (statements.size() > 1) session_.group_statements();
     for (const query::Statement& statement : std::span(statements).first(statements.size() - 1)) {
       const auto execution = co_await start(statement);
       while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {
@@ -96,6 +97,12 @@ class SqlCall {
     }
     out.append(R"(],"rows":[)");
     if (has_rows) co_await write_rows(execution);
+    if (session_.transaction() != query::Session::Transaction::kIdle) {
+      throw Error(
+          query::code::kActiveTransaction,
+          "a transaction cannot outlast its request, so it was rolled back; end the body with COMMIT");
+    }
+    co_await watched(session_.commit_group());
     out.append(R"(],"warnings":[)");
     for (std::string_view comma; const Error& warning : session_.take_warnings()) {
       out.append(std::exchange(comma, ","));

@@ -360,11 +360,12 @@ Batch batch_of(const Definition& definition, const Table& rows) {
 }
 
 // On a worker, since a cluster may have thousands of views.
-Task<Batch> read(const Definition& definition, const Services& services, const std::string& user) {
-  return offload(services.runtime, Priority::kScan,
-                 [definition, user, state = services.catalog.state(), system = services.queries.tables()] {
-                   return batch_of(definition, definition.rows({*state, relations_of(*state, system, user)}));
-                 });
+Task<Batch> read(const Definition& definition, const Services& services, const query::Viewer& viewer) {
+  return offload(
+      services.runtime, Priority::kScan,
+      [definition, user = viewer.user, state = viewer.catalog, system = services.queries.tables()] {
+        return batch_of(definition, definition.rows({*state, relations_of(*state, system, user)}));
+      });
 }
 
 }  // namespace
@@ -373,9 +374,10 @@ void add_catalog_tables(const Services& services) {
   for (const Definition& definition : definitions()) {
     Schema columns = definition.columns;
     for (const Constant& constant : definition.constants) columns.push_back(constant.field);
-    services.queries.add_table(
-        {definition.schema, definition.name, std::move(columns),
-         [definition, &services](const std::string& user) { return read(definition, services, user); }});
+    services.queries.add_table({definition.schema, definition.name, std::move(columns),
+                                [definition, &services](const query::Viewer& viewer) {
+                                  return read(definition, services, viewer);
+                                }});
   }
 }
 

@@ -83,7 +83,10 @@ Task<> Conversation::run() {
     if (error && !inserts_.empty()) error = (co_await failure_of(inserts_.run())).value_or(*error);
     if (error && wire_.broken()) throw Error(*error);
     runner_.send_warnings();
-    if (error) wire_.send_error(*error, "ERROR");
+    if (error) {
+      session_.note_failure();
+      wire_.send_error(*error, "ERROR");
+    }
     const bool ends_turn = type == kQuery || type == kSync || type == kFunctionCall;
     skipping = error && !ends_turn;
     if (ends_turn) report_ready();
@@ -116,6 +119,8 @@ Task<> Conversation::handle(Message message) {
       co_return co_await execute(message);
     case kClose:
       co_return close(message);
+    case kSync:
+      co_return co_await runner_.guarded(session_.commit_group());
     case kFunctionCall:
       throw Error(sqlstate::kUnsupported, "fast-path function calls are not supported");
     default:
@@ -130,17 +135,23 @@ Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view
 Task<> Conversation::run_simple(std::string_view sql) {
   if (auto inserted = co_await runner_.guarded(try_plain_insert(runtime_, session_, sql))) {
     Portal portal{.execution = std::move(inserted)};
+    co_await runner_.guarded(session_.commit_group());
     co_return co_await runner_.run(portal, 0);
   }
   const std::vector<query::Statement> statements = co_await statements_of(sql);
   if (statements.empty()) wire_.send('I');
+  if (statements.size() > 1) session_.group_statements();
   for (const query::Statement& statement : statements) {
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
+    // A client takes the last tag for success.
+    if (&statement == &statements.back() && portal.execution->kind() == query::Execution::Kind::kCommand)
+      co_await runner_.guarded(session_.commit_group());
     if (portal.execution->kind() == query::Execution::Kind::kRows) {
       write_row_description(wire_.out(), portal.execution->columns(), {});
     }
     co_await runner_.run(portal, 0);
   }
+  co_await runner_.guarded(session_.commit_group());
 }
 
 Task<> Conversation::parse(Message message) {
@@ -236,6 +247,9 @@ Task<> Conversation::execute(Message message) {
   const std::string name(message.text());
   const auto rows_max = message.number<int32_t>();
   Portal& running = portal(name);
+  // All up to Sync is one transaction. A statement that is known to be alone in it can be run again after a
+  // conflict.
+  if (!wire_.next_is(from_client::kSync)) session_.group_statements();
   if (!inserts_.empty() && !inserts_.accepts(running)) co_await inserts_.run();
   if (inserts_.accepts(running)) {
     inserts_.add(running);

@@ -37,7 +37,7 @@ CREATE INDEX ON t (id);
 CREATE VIEW v AS SELECT 1;
 > ERROR 0A000: CREATE VIEW is not supported
 TRUNCATE t;
-> ERROR 0A000: TRUNCATE is not supported
+> ERROR 0A000: TRUNCATE on a stream table, which is append-only, is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;
 > ERROR 0A000: an isolation level above READ COMMITTED is not supported
 SET DateStyle = 'German';

@@ -117,7 +117,7 @@ BEGIN;
 INSERT INTO t VALUES (8, '2025-12-31 23:50');
 > INSERT 0 1
 ROLLBACK;
-> ERROR 0A000: ROLLBACK cannot undo writes: each was saved when its statement returned
+> ERROR 0A000: ROLLBACK cannot undo writes to a stream table: each was saved when its statement returned
 BEGIN READ ONLY;
 > BEGIN
 INSERT INTO t VALUES (9, '2025-12-31 23:50');

@@ -1,0 +1,60 @@
+// The changes to the catalog and to reference tables that a transaction has made, and only its own session
+// sees. Nothing is locked: saving them fails if another transaction has got in their way.
+#pragma once
+
+#include "query/engine.h"
+
+namespace millrace::query {
+
+using CatalogPtr = std::shared_ptr<const catalog::State>;
+
+// Cheap to copy, which is what a savepoint does.
+class Draft {
+ public:
+  explicit Draft(Engine& engine) : engine_(&engine) {}
+
+  bool empty() const { return edits_.empty(); }
+
+  // This node's copy of the catalog, with the draft's changes. Throws kChangedMeanwhile if they no longer
+  // fit.
+  Task<CatalogPtr> catalog();
+
+  // Adds all the steps, or throws. `seen` is what catalog() last gave.
+  void add(const CatalogPtr& seen, std::vector<catalog::Step> steps);
+  // Unlike other changes to a reference table, this does not conflict with those of other transactions.
+  Task<> add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows);
+
+  // Makes the changes in the catalog, as one. After kUnavailable they may or may not have been made.
+  Task<> save() &&;
+  // Whether a stream table's definition differs from the catalog's.
+  bool defines(partition::TableId table) const;
+  // Saves only that definition, so that records can be written. Returns the table as the catalog has it.
+  Task<partition::TablePtr> save_definition(partition::TablePtr table);
+
+ private:
+  struct Edit {
+    catalog::Step step;
+    uint32_t created = 0;  // The draft id that it takes, if any.
+    // If it only adds rows to a reference table: how many that had.
+    std::optional<size_t> rows_before;
+    std::shared_ptr<Holding> holding;
+
+    bool defines(partition::TableId table) const;
+  };
+  using Edits = std::vector<std::shared_ptr<const Edit>>;
+
+  void record(const CatalogPtr& seen, std::vector<Edit> edits);
+  void keep(Edit edit);
+  Task<Edit> with_rows(const catalog::State& state, catalog::ReferenceTable table, Batch added) const;
+  Task<> move_added_rows_to(const catalog::State& state);
+  catalog::Together change() const;
+  Task<> announce_views() const;
+
+  Engine* engine_;
+  Edits edits_;
+  // The state that the edits were last applied to, and their result. Null if that must be done again.
+  CatalogPtr base_;
+  CatalogPtr result_;
+};
+
+}  // namespace millrace::query

@@ -1,0 +1,185 @@
+// Transactions. Changes to the catalog and to reference tables wait in the session's draft until COMMIT.
+// Records are saved at once.
+#include "query/command/rowset.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+using Block = SessionState::Block;
+using Health = Block::Health;
+
+constexpr size_t kSavepointsMax = 10'000;
+
+Error cannot_undo() {
+  return {sqlstate::kUnsupported,
+          "ROLLBACK cannot undo writes to a stream table: each was saved when its statement returned"};
+}
+
+void begin(SessionState& session, Nodes characteristics) {
+  if (session.block)
+    return session.warn(Error(code::kActiveTransaction, "there is already a transaction in progress"));
+  Settings inside = session.settings;
+  inside.set("transaction_read_only", inside.show("default_transaction_read_only"));
+  set_characteristics(inside, characteristics, "");
+  session.block = {session.engine.runtime().wall_time(), session.settings, session.settings};
+  session.settings = std::move(inside);
+}
+
+// Leaves the settings as they were before it.
+std::optional<Block> leave_block(SessionState& session) {
+  std::optional<Block> block = std::exchange(session.block, std::nullopt);
+  if (!block) {
+    session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
+    return std::nullopt;
+  }
+  session.settings = block->settings_at_begin;
+  std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_block; });
+  return block;
+}
+
+std::string roll_back(SessionState& session) {
+  const std::optional<Block> block = leave_block(session);
+  session.take_draft();
+  if (block && block->writes > 0) throw cannot_undo();
+  return "ROLLBACK";
+}
+
+Task<std::string> commit(SessionState& session) {
+  if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
+  const std::optional<Block> block = leave_block(session);
+  co_await session.commit();
+  if (block) session.settings = block->settings_at_commit;
+  co_return "COMMIT";
+}
+
+std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt& statement) {
+  if (!session.block) throw Error(code::kNoTransaction, "savepoints can only be used in transaction blocks");
+  Block& block = *session.block;
+  const std::string name = statement.savepoint_name;
+  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
+    if (block.savepoints.size() >= kSavepointsMax)
+      throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
+    block.savepoints.push_back(
+        {name, session.draft, session.settings, block.settings_at_commit, block.writes, block.health});
+    return "SAVEPOINT";
+  }
+  const auto found =
+      std::ranges::find(block.savepoints.rbegin(), block.savepoints.rend(), name, &Block::Savepoint::name);
+  if (found == block.savepoints.rend())
+    throw Error(code::kUndefinedSavepoint, "savepoint \"{}\" does not exist", name);
+  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE) {
+    block.savepoints.erase(found.base() - 1, block.savepoints.end());
+    return "RELEASE";
+  }
+  if (found->writes != block.writes) throw cannot_undo();
+  session.draft = found->draft;
+  session.settings = found->settings;
+  block.settings_at_commit = found->settings_at_commit;
+  block.health = found->health;
+  block.savepoints.erase(found.base(), block.savepoints.end());
+  return "ROLLBACK";
+}
+
+Task<ExecutionPtr> run(SessionState& session, const PgQuery__TransactionStmt& statement) {
+  refuse_if(statement.chain, "AND CHAIN");
+  switch (statement.kind) {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+      begin(session, MILLRACE_LIST(statement, options));
+      co_return completed(statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN
+                              ? "BEGIN"
+                              : "START TRANSACTION");
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+      co_return completed(co_await commit(session));
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+      co_return completed(roll_back(session));
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+      co_return completed(run_savepoint(session, statement));
+    default:
+      unsupported("two-phase commit");
+  }
+}
+
+bool ends_failure(const Node& statement) {
+  if (!is(&statement, PG_QUERY__NODE__NODE_TRANSACTION_STMT)) return false;
+  const PgQuery__TransactionStmtKind kind = statement.transaction_stmt->kind;
+  return kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+         kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
+}
+
+}  // namespace
+
+void SessionState::check_not_aborted(const Node& statement) const {
+  if (!block || block->health != Health::kAborted || ends_failure(statement)) return;
+  throw Error(code::kFailedTransaction,
+              "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+void SessionState::check_writable() const {
+  if (settings.show(block ? "transaction_read_only" : "default_transaction_read_only") == "on") {
+    throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
+  }
+}
+
+void SessionState::check_may_change() const {
+  check_writable();
+  if (!block || block->health == Health::kSound) return;
+  throw Error(code::kFailedTransaction,
+              "a statement of this transaction has failed, so it can only read, and write to stream tables");
+}
+
+void SessionState::note_write() {
+  if (block) ++block->writes;
+}
+
+Task<> SessionState::commit() {
+  Draft taken = take_draft();
+  co_await std::move(taken).save();
+}
+
+Task<> SessionState::commit_unless_in_transaction() {
+  if (!block && !grouping) co_await commit();
+}
+
+void Session::group_statements() { state_->grouping = true; }
+
+Task<> Session::commit_group() {
+  state_->grouping = false;
+  return state_->commit_unless_in_transaction();
+}
+
+void Session::note_failure() {
+  state_->grouping = false;
+  if (std::optional<Block>& block = state_->block) {
+    const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
+    block->health = goes_on ? Health::kImpaired : Health::kAborted;
+  }
+  state_->take_draft();
+}
+
+Session::Transaction Session::transaction() const {
+  if (!state_->block) return Transaction::kIdle;
+  return state_->block->health == Health::kAborted ? Transaction::kAborted : Transaction::kOpen;
+}
+
+Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
+                      std::string_view tolerated) {
+  session.check_may_change();
+  try {
+    session.draft.add(environment.catalog, std::move(steps));
+  } catch (const Error& error) {
+    if (!error.is(tolerated)) throw;
+    session.notice_skipping(error);
+  }
+  co_await session.commit_unless_in_transaction();
+}
+
+Command transaction_command(const PgQuery__TransactionStmt& statement) {
+  return {{}, [&statement](SessionState& session) { return run(session, statement); }};
+}
+
+}  // namespace millrace::query

@@ -1,0 +1,168 @@
+#include "query/exec/reference_rows.h"
+
+#include "query/engine.h"
+#include "query/errors.h"
+#include "query/exec/sources.h"
+
+namespace millrace::query {
+namespace {
+
+constexpr Duration kRetryPause = 500ms;
+
+template <class Test>
+bool has_source(Plan plan, Test test) {
+  bool found = false;
+  for_each_source(plan, [&](const Plan& each) { found |= test(each.source); });
+  return found;
+}
+
+bool is_reference_table(const Source& source) {
+  return std::holds_alternative<Opaque>(source) && std::get<Opaque>(source).reference_table;
+}
+
+bool has_records(const Source& source) {
+  return std::holds_alternative<TableScan>(source) || std::holds_alternative<ViewScan>(source);
+}
+
+class InletStream : public Stream {
+ public:
+  explicit InletStream(std::function<Task<std::optional<Batch>>()> next) : next_(std::move(next)) {}
+
+  Task<std::optional<Batch>> next() override { return next_(); }
+
+ private:
+  std::function<Task<std::optional<Batch>>()> next_;
+};
+
+// Runs `steps`, whose operators keep nothing from one row to the next, over an endless input. They are
+// started anew whenever a reference table that they read has changed.
+class FollowingStream : public Stream {
+ public:
+  FollowingStream(Run& run, Plan input, Plan steps)
+      : run_(run),
+        input_(open_plan(run, std::move(input))),
+        steps_(std::move(steps)),
+        follows_(has_source(steps_, is_reference_table)) {
+    steps_.source =
+        Opaque{"", [this](Run&) { return std::make_unique<InletStream>([this] { return feed(); }); }};
+  }
+
+  Task<std::optional<Batch>> next() override {
+    while (true) {
+      if (!output_) {
+        if (!outdated_) co_await take_input();
+        if (!waiting_) co_return std::nullopt;
+        outdated_ = false;
+        output_ = open_plan(run_, steps_);
+      }
+      if (std::optional<Batch> rows = co_await output_->next()) co_return rows;
+      // Unless they are outdated, they have found that no row can match, as in a join with an empty table.
+      output_.reset();
+    }
+  }
+
+ private:
+  Task<std::optional<Batch>> feed() {
+    if (!waiting_) outdated_ = co_await take_input();
+    co_return outdated_ ? std::nullopt : std::exchange(waiting_, std::nullopt);
+  }
+
+  // Returns whether the steps have changed.
+  Task<bool> take_input() {
+    waiting_ = co_await input_->next();
+    if (!follows_) co_return false;
+    // Old rows would make wrong results, so a window waits for the catalog as it would for a partition.
+    while (!co_await run_.engine.confirm_catalog()) co_await sleep(run_.engine.runtime(), kRetryPause);
+    const std::shared_ptr<const catalog::State> state = co_await run_.catalog();
+    if (std::exchange(state_, state) == state) co_return false;
+    bool changed = false;
+    for_each_source(steps_, [&](Plan& plan) { changed |= renew_source(plan); });
+    if (changed) run_.shared.clear();
+    co_return changed;
+  }
+
+  // The table is looked up by name, since a transaction may reload it by dropping and creating it.
+  bool renew_source(Plan& plan) const {
+    auto* source = std::get_if<Opaque>(&plan.source);
+    if (!source || !source->reference_table) return false;
+    const std::string& name = source->reference_table->name;
+    const auto table = catalog::find(state_->reference_tables, name);
+    const Schema& columns = plan.source_columns;
+    const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type == b.type; };
+    if (!table || !std::ranges::equal(table->columns | std::views::take(columns.size()), columns, same))
+      throw Error(sqlstate::kUndefinedTable, "table \"{}\" has been dropped", name);
+    if (!state_->allows(run_.user, Right::kRead, table->id))
+      throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
+    if (table == source->reference_table) return false;
+    *source = reference_rows(table, columns.size());
+    return true;
+  }
+
+  Run& run_;
+  std::unique_ptr<Stream> input_;
+  Plan steps_;
+  bool follows_;
+  std::shared_ptr<const catalog::State> state_;  // Which `steps_` reads.
+  std::optional<Batch> waiting_;
+  bool outdated_ = false;  // `output_` must end, and leave the waiting rows to its successor.
+  std::unique_ptr<Stream> output_;
+};
+
+// A plan that has no source yet, and takes what `input` gives.
+Plan continuing(const Plan& input, std::vector<Plan::Scalar> scalars) {
+  Schema columns;
+  for (const Type type : input.types) columns.push_back({"", type});
+  Plan next(Values(), std::move(columns));
+  next.scalars = std::move(scalars);
+  return next;
+}
+
+Plan followed(Plan input, Plan steps) {
+  refuse_if(has_source(steps, has_records), "joining subscribe() with a stream table or a materialized view");
+  Plan output = continuing(steps, steps.scalars);
+  output.source = Opaque{"", [input = std::move(input), steps = std::move(steps)](Run& run) {
+                           return std::make_unique<FollowingStream>(run, input, steps);
+                         }};
+  return output;
+}
+
+// A right row is unmatched only once the left ones have ended, which they never do.
+void forget_unmatched_right(Op& op) {
+  auto* join = std::get_if<Join>(&op);
+  if (join && join->keeps_unmatched_right())
+    join->kind = join->kind == Join::Kind::kFull ? Join::Kind::kLeft : Join::Kind::kInner;
+}
+
+}  // namespace
+
+Opaque reference_rows(std::shared_ptr<const catalog::ReferenceTable> table, size_t width) {
+  Batch rows = table->rows;
+  rows.columns.resize(width);
+  return {.label = table->name, .open = [rows](Run&) { return open_rows(rows); }, .reference_table = table};
+}
+
+void follow_reference_tables(Plan& plan) {
+  const auto* source = std::get_if<Opaque>(&plan.source);
+  if (!source || !source->endless) return;
+  const auto joins = [](const Op& op) { return std::holds_alternative<Join>(op); };
+  if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table)) return;
+  Plan done(plan.source, plan.source_columns);
+  std::span<Op> rest = plan.ops;
+  // What follows a LIMIT ends, and is a query like any other.
+  while (!rest.empty() && !std::holds_alternative<Limit>(rest.front())) {
+    Plan steps = continuing(done, plan.scalars);
+    for (; !rest.empty() && !std::holds_alternative<Limit>(rest.front()); rest = rest.subspan(1)) {
+      if (std::holds_alternative<Distinct>(rest.front())) break;
+      forget_unmatched_right(rest.front());
+      steps.add(std::move(rest.front()));
+    }
+    done = followed(std::move(done), std::move(steps));
+    for (; !rest.empty() && std::holds_alternative<Distinct>(rest.front()); rest = rest.subspan(1))
+      done.add(std::move(rest.front()));
+  }
+  if (rest.size() == plan.ops.size()) return;
+  for (Op& op : rest) done.add(std::move(op));
+  plan = std::move(done);
+}
+
+}  // namespace millrace::query
