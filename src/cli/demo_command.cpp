@@ -25,19 +25,29 @@ std::vector<View> demo_views() {
   using enum Aggregate::Function;
   constexpr int64_t kSlide = 10 * kSecond;
   return {
-      {"grid_load", {.aggregates = {{kRows}, {kSum, kLoad}}, .slide = kSlide, .size = kSlide}},
+      {"grid_load",
+       {.aggregates = {{kSum, kLoad}, {kRows}},
+        .names = {"load_kw", "readings"},
+        .slide = kSlide,
+        .size = kSlide}},
       {"district_load",
-       {.keys = {{kDistrict}}, .aggregates = {{kSum, kLoad}, {kRows}}, .slide = kSlide, .size = kMinute}},
+       {.keys = {{kDistrict}},
+        .aggregates = {{kSum, kLoad}, {kRows}},
+        .names = {"load_kw", "readings"},
+        .slide = kSlide,
+        .size = kMinute}},
       {"low_voltage",
        {.filters = {{.term = {kVoltage}, .greatest = 1949}},
         .keys = {{kFeeder}},
         .aggregates = {{kMin, kVoltage}},
+        .names = {"least_voltage"},
         .slide = kSlide,
         .size = 30 * kSecond}},
       {"outages",
        {.filters = {{{kStatus}, kOutage, kOutage}},
         .keys = {{kFeeder}},
         .aggregates = {{kRows}},
+        .names = {"reports"},
         .slide = kSlide,
         .size = kSlide}},
   };
@@ -49,8 +59,8 @@ std::string describe_rows(std::string_view view, simdjson::dom::array rows) {
   if (view == "outages") return fmt::format("{} feeders without power", rows.size());
   if (rows.size() == 0) return "unchanged";
   const simdjson::dom::element row = rows.at(0);
-  return fmt::format("{:6} readings, {:11.3f} kW in all", row["v1"].get_int64().value(),
-                     row["v2"].get_double().value());
+  return fmt::format("{:6} readings, {:11.3f} kW in all", row["readings"].get_int64().value(),
+                     row["load_kw"].get_double().value());
 }
 
 // Every message of grid_load, and the finals of the rest.

@@ -1,11 +1,21 @@
 #include "window/plan.h"
 
+#include <ranges>
+
 namespace millrace::window {
 
 void check_format(uint32_t format) {
   if (format != ViewPlan().format) {
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
   }
+}
+
+bool shows_groups(const ViewPlan& plan) {
+  return std::ranges::all_of(std::views::iota(size_t{0}, plan.keys.size()), [&](size_t key) {
+    return std::ranges::any_of(plan.outputs, [&](const expr::Expr& output) {
+      return output.is_column() && output.index == ViewPlan::kFirstKey + key;
+    });
+  });
 }
 
 void check(const ViewPlan& plan) {

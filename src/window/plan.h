@@ -34,6 +34,9 @@ struct ViewPlan {
   std::optional<Duration> revise_every;
 };
 
+// Whether the outputs include every key as it is, so that a row tells which group it is of.
+bool shows_groups(const ViewPlan& plan);
+
 // Throws if a view cannot have this plan.
 void check(const ViewPlan& plan);
 void check_format(uint32_t format);

@@ -62,6 +62,7 @@ struct Query {
   std::vector<Filter> filters;
   std::vector<Term> keys;  // At most two; only the first may be kMeter or kTs.
   std::vector<Aggregate> aggregates;
+  std::vector<std::string> names;  // Of the aggregates. By default v1, v2 and so on.
   std::optional<Having> having;
   // Both zero for a query over the whole table.
   int64_t slide = 0;

@@ -92,8 +92,9 @@ std::string select_sql(const Query& query, std::string_view table, const Shape& 
     columns.push_back(key == Term{key.column} ? groups.back()
                                               : fmt::format("{} AS k{}", groups.back(), groups.size()));
   }
-  for (int n = 0; const Aggregate& aggregate : query.aggregates) {
-    columns.push_back(fmt::format("{} AS v{}", aggregate_sql(aggregate, shape), ++n));
+  for (size_t n = 0; n < query.aggregates.size(); ++n) {
+    const std::string name = query.names.empty() ? fmt::format("v{}", n + 1) : query.names[n];
+    columns.push_back(fmt::format("{} AS {}", aggregate_sql(query.aggregates[n], shape), name));
   }
   std::string sql = fmt::format("SELECT {} FROM {}", fmt::join(columns, ", "), source_sql(query, table));
   for (std::string_view word = " WHERE "; const Filter& filter : query.filters) {

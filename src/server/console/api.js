@@ -1,7 +1,13 @@
 // Requests to the node that served the page.
 
-// Thrown when the node answered, with an error.
-export class Refusal extends Error {}
+// Thrown when the node answered, with an error. `completed` has the tags of the statements before a failed one.
+export class Refusal extends Error {
+  constructor({error, completed = []}) {
+    super(error.message);
+    this.code = error.code;
+    this.completed = completed;
+  }
+}
 
 // A number that a double would change stays the text that it came as.
 const parse = (json) => JSON.parse(json, (_, value, context) =>
@@ -10,14 +16,30 @@ const parse = (json) => JSON.parse(json, (_, value, context) =>
 async function request(path, options) {
   // A relative address would inherit a password from the page's own, which fetch() refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), options);
-  if (!response.ok) throw new Refusal((await response.json()).error.message);
+  if (!response.ok) throw new Refusal(await response.json());
   return response;
+}
+
+async function* linesOf(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = '';
+  for (let piece; !(piece = await reader.read()).done;) {
+    const lines = piece.value.split('\n');
+    lines[0] = rest + lines[0];
+    rest = lines.pop();
+    for (const line of lines) yield parse(line);
+  }
 }
 
 export const get = async (path) => parse(await (await request(path)).text());
 
-export const sql = async (text, signal) =>
-  parse(await (await request('v1/sql', {method: 'POST', body: text, signal})).text());
+// The reply is one line. Reading no further finds the error that ends a broken stream.
+export async function sql(text, signal, parameters = {}) {
+  const response = await request(`v1/sql?${new URLSearchParams(parameters)}`, {method: 'POST', body: text, signal});
+  const {value: reply} = await linesOf(response).next();
+  if (reply.error) throw new Refusal(reply);
+  return reply;
+}
 
 // Rows as objects.
 export async function select(text) {
@@ -29,15 +51,7 @@ export const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 export const quoteText = (text) => `'${text.replaceAll("'", "''")}'`;
 
 export async function* subscribe(parameters, signal) {
-  const response = await request(`v1/subscribe?${new URLSearchParams(parameters)}`, {signal});
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = '';
-  for (let piece; !(piece = await reader.read()).done;) {
-    const lines = piece.value.split('\n');
-    lines[0] = rest + lines[0];
-    rest = lines.pop();
-    yield* lines.map(parse);
-  }
+  yield* linesOf(await request(`v1/subscribe?${new URLSearchParams(parameters)}`, {signal}));
 }
 
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));

@@ -1,9 +1,10 @@
 // The panels about one table and the nodes that hold it.
 
 import {quoteName, quoteText, select} from './api.js';
-import {$, badge, bytes, color, compact, count, duration, element, table, time} from './dom.js';
+import {$, badge, bytes, color, compact, count, duration, element, note, show, table, time} from './dom.js';
 
 const SAMPLES_KEPT = 120;
+const ASIDE_LISTED = 20;
 
 class Tile {
   constructor(id, describe) {
@@ -20,15 +21,17 @@ class Tile {
     });
   }
 
+  // `value` is null if there is none, and undefined if it cannot be known.
   add(value) {
     const {data} = this.chart.data.datasets[0];
-    if (data.push({x: Date.now(), y: value}) > SAMPLES_KEPT) data.shift();
-    this.output.value = value === null ? '–' : this.describe(value);
+    if (data.push({x: Date.now(), y: value ?? null}) > SAMPLES_KEPT) data.shift();
+    show(this.output, value === undefined ? 'unavailable' : value === null ? '–' : this.describe(value));
     this.chart.update();
   }
 
   clear() {
     this.chart.data.datasets[0].data = [];
+    this.add(null);
   }
 }
 
@@ -38,29 +41,42 @@ const tiles = {
   records: new Tile('records', count),
   backlog: new Tile('backlog', bytes),
 };
+let tableName;
 let samples = [];
+let leaderless = 0;
+let clockAnswers = true;
+let asideListed = ASIDE_LISTED;
+
+export function showNoFigures() {
+  samples = [];
+  for (const tile of Object.values(tiles)) tile.add(undefined);
+}
+
+// Clears what was shown of another table. `name` is empty if there is none.
+export function showTable(name) {
+  if (name === tableName) return;
+  [tableName, samples, leaderless, clockAnswers, asideListed] = [name, [], 0, true, ASIDE_LISTED];
+  for (const tile of Object.values(tiles)) tile.clear();
+  for (const id of ['#holding', '#reasons']) note($(id), name ? '' : 'There is no table.');
+  for (const id of ['#feeds', '#aside']) show($(id));
+  $('#more').hidden = true;
+}
 
 // `status` is a row of millrace.tables, and `now` the node's clock.
 export function showFigures(status) {
-  if (samples[0]?.table !== status.table_name) {
-    samples = [];
-    for (const tile of Object.values(tiles)) tile.clear();
-  }
   const now = Date.parse(status.now);
   const records = Number(status.records);
-  samples = [...samples.slice(-3), {table: status.table_name, now, records}];
+  samples = leaderless ? [] : [...samples.slice(-3), {now, records}];
   const [first] = samples;
-  tiles.rate.add(now > first.now ? Math.max(0, 1000 * (records - first.records) / (now - first.now)) : null);
-  tiles.watermark.add(status.watermark && (now - Date.parse(status.watermark)) / 1000);
-  tiles.records.add(records);
-  tiles.backlog.add(Number(status.merge_backlog_bytes));
+  const rate = now > first?.now ? Math.max(0, 1000 * (records - first.records) / (now - first.now)) : null;
+  const ifLed = (value) => (leaderless ? undefined : value);
+  tiles.rate.add(ifLed(rate));
+  tiles.records.add(ifLed(records));
+  tiles.backlog.add(ifLed(Number(status.merge_backlog_bytes)));
+  tiles.watermark.add(clockAnswers ? status.watermark && (now - Date.parse(status.watermark)) / 1000 : undefined);
 }
 
-function groupBy(rows, column) {
-  const groups = new Map();
-  for (const row of rows) groups.set(row[column], [...groups.get(row[column]) ?? [], row]);
-  return groups;
-}
+const groupBy = (rows, column) => Map.groupBy(rows, (row) => row[column]);
 
 function nodePanel({node, zone, state}, replicas) {
   const leads = replicas.filter(({role}) => role === 'leader').length;
@@ -75,19 +91,19 @@ function nodePanel({node, zone, state}, replicas) {
 const isUp = (state) => !['down', 'lost'].includes(state);
 
 // Returns the nodes.
-export async function showNodes(tableName) {
+export async function showNodes() {
   const [nodes, replicas] = await Promise.all([
     select('SELECT * FROM millrace.nodes ORDER BY node'),
     select(`SELECT node, partition_id, role FROM millrace.replicas WHERE table_name = ${quoteText(tableName)} ORDER BY partition_id`),
   ]);
   const byNode = groupBy(replicas, 'node');
-  $('#nodes').replaceChildren(...nodes.map((node) => nodePanel(node, byNode.get(node.node) ?? [])));
+  show($('#nodes'), ...nodes.map((node) => nodePanel(node, byNode.get(node.node) ?? [])));
 
   const partitions = [...groupBy(replicas, 'partition_id').values()];
-  const leaderless = partitions.filter((some) => !some.some(({role}) => role === 'leader')).length;
+  leaderless = partitions.filter((some) => !some.some(({role}) => role === 'leader')).length;
   const short = partitions.filter((some) => some.some(({role}) => role === 'down' || role === 'recovering')).length;
-  $('#partitions').className = leaderless ? 'note bad' : 'note';
-  $('#partitions').textContent = `${partitions.length} partitions: ${leaderless} without a leader, ${short} short of a replica.`;
+  const summary = `${partitions.length} partitions: ${leaderless} without a leader, ${short} short of a replica.`;
+  note($('#partitions'), tableName ? summary : '', leaderless ? 'bad' : '');
 
   const up = nodes.filter(({state}) => isUp(state)).length;
   $('#health').className = `badge ${up === nodes.length ? 'good' : 'failed'}`;
@@ -95,26 +111,46 @@ export async function showNodes(tableName) {
   return nodes;
 }
 
-export async function showFeeds(tableName) {
-  const feeds = await select(`SELECT feed, state, progress, holds_watermark FROM millrace.feeds
-    WHERE table_name = ${quoteText(tableName)} ORDER BY holds_watermark DESC, state DESC, progress, feed LIMIT 200`);
-  const nameOf = ({feed}) => feed || 'unnamed writes';
-  const holding = feeds.filter((feed) => feed.holds_watermark).map(nameOf);
-  $('#holding').textContent = holding.length
-    ? `The watermark waits for ${holding.slice(0, 5).join(', ')}${holding.length > 5 ? ' and others' : ''}.`
-    : 'No feed holds the watermark.';
-  $('#feeds').replaceChildren(table([{name: 'feed'}, {name: 'state'}, {name: 'progress'}, {name: ''}],
-    feeds.map((feed) => [nameOf(feed), feed.state, time(feed.progress), feed.holds_watermark ? badge('provisional', 'holds') : ''])));
+// Rows about the table, or nothing if there is none or another was chosen meanwhile.
+async function selectForTable(query) {
+  const name = tableName;
+  const rows = name && await select(query);
+  return name === tableName && rows;
 }
 
-export async function showAside(tableName) {
+export async function showFeeds() {
+  const feeds = await selectForTable(`SELECT feed, state, progress, holds_watermark FROM millrace.feeds
+    WHERE table_name = ${quoteText(tableName)} ORDER BY holds_watermark DESC, state DESC, progress, feed LIMIT 200`);
+  if (!feeds) return;
+  clockAnswers = feeds[0]?.state !== 'unavailable';
+  if (!clockAnswers) {
+    note($('#holding'), 'The feeds are unavailable: the clock of the table has no majority.', 'bad');
+    return show($('#feeds'));
+  }
+  const holding = feeds.filter((feed) => feed.holds_watermark).map(({feed}) => feed);
+  note($('#holding'), holding.length
+    ? `The watermark waits for ${holding.slice(0, 5).join(', ')}${holding.length > 5 ? ' and others' : ''}.`
+    : 'No feed holds the watermark.');
+  const rows = feeds.map(({feed, state, progress, holds_watermark: holds}) =>
+    [feed, state, time(progress), holds ? badge('provisional', 'holds') : '']);
+  show($('#feeds'), rows.length ? table(['feed', 'state', 'progress', ''].map((name) => ({name})), rows) : '');
+}
+
+export async function showAside() {
   const recent = `FROM ${quoteName(`${tableName}_aside`)} WHERE aside_at > now() - interval '1 hour'`;
   const [reasons, newest] = await Promise.all([
-    select(`SELECT aside_reason AS reason, count(*) AS n ${recent} GROUP BY 1 ORDER BY 2 DESC`),
-    select(`SELECT * ${recent} ORDER BY aside_at DESC LIMIT 20`),
+    selectForTable(`SELECT aside_reason AS reason, count(*) AS n ${recent} GROUP BY 1 ORDER BY 2 DESC`),
+    selectForTable(`SELECT * ${recent} ORDER BY aside_at DESC LIMIT ${asideListed + 1}`),
   ]);
-  $('#reasons').textContent = `In the last hour: ${reasons.map(({reason, n}) => `${count(n)} ${reason}`).join(', ') || 'nothing'}.`;
-  const rows = newest.map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, ...record}) =>
+  if (!reasons || !newest) return;
+  note($('#reasons'), `In the last hour: ${reasons.map(({reason, n}) => `${count(n)} ${reason}`).join(', ') || 'nothing'}.`);
+  const rows = newest.slice(0, asideListed).map(({aside_at: at, aside_reason: reason, aside_feed: feed, aside_raw: raw, ...record}) =>
     [time(at), reason, feed, raw ?? record]);
-  $('#aside').replaceChildren(rows.length ? table(['at', 'reason', 'feed', 'record'].map((name) => ({name})), rows) : '');
+  show($('#aside'), rows.length ? table(['at', 'reason', 'feed', 'record'].map((name) => ({name})), rows, 30) : '');
+  $('#more').hidden = newest.length <= asideListed;
 }
+
+$('#more').onclick = () => {
+  asideListed += 100;
+  showAside().catch(() => {}); // The next poll reports it.
+};

@@ -1,5 +1,7 @@
 // Building the page. Everything from the cluster goes in as text, never as markup.
 
+import {recall, remember} from './address.js';
+
 export const $ = (selector) => document.querySelector(selector);
 
 export function element(tag, properties, ...children) {
@@ -13,26 +15,76 @@ export const color = (name) => getComputedStyle(document.body).getPropertyValue(
 export const isNumeric = (type) => /^(smallint|integer|bigint|numeric|real|double)/.test(type ?? '');
 export const textOf = (value) => (typeof value === 'object' && value !== null ? JSON.stringify(value) : String(value));
 
+// A long text opens on a click.
+function folded(text, lengthMax) {
+  if (text.length <= lengthMax && !text.includes('\n')) return text;
+  const start = text.slice(0, lengthMax).split('\n')[0];
+  return element('details', {}, element('summary', {}, `${start}…`), element('div', {}, text));
+}
+
 // `columns` have a name and perhaps a type. A value may be an element.
-export function table(columns, rows) {
+export function table(columns, rows, lengthMax = 60) {
   const align = columns.map(({type}) => (isNumeric(type) ? 'number' : ''));
   const cell = (value, index) => (value === null
     ? element('td', {className: `null ${align[index]}`}, 'null')
-    : element('td', {className: align[index]}, value instanceof Node ? value : textOf(value)));
+    : element('td', {className: align[index]}, value instanceof Node ? value : folded(textOf(value), lengthMax)));
   const names = columns.map(({name}, index) => element('th', {className: align[index]}, name));
   return element('table', {},
     element('thead', {}, element('tr', {}, ...names)),
     element('tbody', {}, ...rows.map((row) => element('tr', {}, ...row.map(cell)))));
 }
 
-// Keeps the choice if it is still there. Returns whether it changed.
-export function setChoices(select, choices) {
-  const before = select.value;
-  if (JSON.stringify([...select.options].map(({value}) => value)) === JSON.stringify(choices)) return false;
-  select.replaceChildren(...choices.map((choice) => new Option(choice, choice, false, choice === before)));
-  return select.value !== before;
+// Changes only what differs, so that the focus and the scroll position stay.
+function patch(parent, children) {
+  children.forEach((child, index) => {
+    const old = parent.childNodes[index];
+    if (old?.isEqualNode(child)) return;
+    if (!old) return parent.append(child);
+    if (old.nodeName !== child.nodeName || !(old instanceof Element)) return old.replaceWith(child);
+    for (const name of old.getAttributeNames()) if (!child.hasAttribute(name)) old.removeAttribute(name);
+    for (const {name, value} of child.attributes) old.setAttribute(name, value);
+    patch(old, [...child.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
+const waiting = new Map(); // What each container is to show next.
+
+const isInUse = (container) => container.matches(':active, :has(details[open])')
+  || (!getSelection().isCollapsed && getSelection().containsNode(container, true));
+
+function showWaiting() {
+  for (const [container, children] of waiting) {
+    container.classList.toggle('held', isInUse(container) && !container.matches(':active'));
+    if (isInUse(container)) continue;
+    waiting.delete(container);
+    patch(container, children);
+  }
+}
+for (const event of ['pointerup', 'selectionchange', 'toggle']) {
+  document.addEventListener(event, () => setTimeout(showWaiting), {capture: true});
+}
+
+// Replaces a container's children, as soon as the user is not pressing, selecting or reading something in it.
+export function show(container, ...children) {
+  waiting.set(container, children.map((child) => (child instanceof Node ? child : new Text(child))));
+  showWaiting();
+}
+
+export function note(container, text, kind = '') {
+  container.className = `note ${kind}`;
+  show(container, text);
+}
+
+// Keeps the choice if it is still there, or else takes the one in the page's address.
+export function setChoices(select, choices) {
+  if (JSON.stringify([...select.options].map(({value}) => value)) === JSON.stringify(choices)) return;
+  const chosen = choices.includes(select.value) ? select.value : recall(select.id);
+  select.replaceChildren(...choices.map((choice) => new Option(choice, choice, false, choice === chosen)));
+  select.onchange = () => remember(select.id, select.value);
+}
+
+export const precise = (number) => Number(number).toLocaleString('en', {maximumSignificantDigits: 12});
 export const count = (number) => Number(number).toLocaleString('en', {maximumFractionDigits: 0});
 export const compact = (number) => Number(number).toLocaleString('en', {notation: 'compact', maximumSignificantDigits: 3});
 

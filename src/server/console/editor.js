@@ -1,40 +1,50 @@
 // The SQL editor.
 
-import {sql} from './api.js';
-import {$, count, table} from './dom.js';
+import {recall, remember} from './address.js';
+import {Refusal, sql} from './api.js';
+import {$, count, note, table} from './dom.js';
 
 const ROWS_SHOWN = 1000;
+const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
 
 let running = null;
 
-function say(text, bad = false) {
-  $('#outcome').className = bad ? 'note bad' : 'note';
-  $('#outcome').textContent = text;
+const say = (text, kind) => note($('#outcome'), text, kind);
+
+function explain(error, text) {
+  if (running.signal.aborted) return `Cancelled. ${WHAT_STAYS}`;
+  if (!(error instanceof Refusal)) return 'The connection was lost, so it is not known how far the statements got.';
+  const {completed, message} = error;
+  if (!completed.length) return /\binsert\b.*\bselect\b/is.test(text) ? `${message}. ${WHAT_STAYS}` : message;
+  return `Failed after ${completed.length} of the statements (${completed.slice(-10).join(', ')}): ${message}. ${WHAT_STAYS}`;
 }
 
 async function run() {
   if (running) return;
   const {value, selectionStart, selectionEnd} = $('#sql');
+  const text = value.slice(selectionStart, selectionEnd) || value;
   running = new AbortController();
   $('#stop').hidden = false;
   $('#answer').replaceChildren();
   say('Running…');
   const began = performance.now();
   try {
-    const {columns, rows, warnings, command} = await sql(value.slice(selectionStart, selectionEnd) || value, running.signal);
-    if (columns.length) $('#answer').replaceChildren(table(columns, rows.slice(0, ROWS_SHOWN)));
+    const {columns, rows, more, warnings, command} = await sql(text, running.signal, {max_rows: ROWS_SHOWN});
+    if (columns.length) $('#answer').replaceChildren(table(columns, rows, command === 'EXPLAIN' ? Infinity : undefined));
     say([
-      `${command} in ${count(performance.now() - began)} ms`,
-      ...rows.length > ROWS_SHOWN ? [`the first ${count(ROWS_SHOWN)} rows are shown`] : [],
+      `${more ? `The first ${count(ROWS_SHOWN)} rows` : command} in ${count(performance.now() - began)} ms`,
       ...warnings.map(({message}) => message),
     ].join(' · '));
   } catch (error) {
-    say(running.signal.aborted ? 'Cancelled.' : error.message, true);
+    say(explain(error, text), 'bad');
   }
   running = null;
   $('#stop').hidden = true;
 }
 
+$('#sql').value = recall('sql') ?? $('#sql').value;
+// An address ends up in the browser's history, where no password belongs.
+$('#sql').oninput = ({target: {value}}) => remember('sql', /password|connection/i.test(value) ? '' : value);
 $('#run').onclick = run;
 $('#stop').onclick = () => running.abort();
 $('#sql').onkeydown = (event) => {

@@ -1,8 +1,9 @@
 // Keeps the page current. Each panel polls by itself, so one that waits for a partition holds up no other.
 
+import {remember} from './address.js';
 import {Refusal, get, select, sleep} from './api.js';
-import {showAside, showFeeds, showFigures, showNodes} from './cluster.js';
-import {$, element, setChoices} from './dom.js';
+import {showAside, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
+import {$, element, note, setChoices, show} from './dom.js';
 import './editor.js';
 import {showView} from './results.js';
 
@@ -13,8 +14,10 @@ let nodes = [];
 const chosenTable = () => tables.find(({table_name: name}) => name === $('#table').value);
 
 function showChoice() {
+  showTable($('#table').value);
+  if (chosenTable()) remember('table', $('#table').value);
   setChoices($('#view'), views.filter(({table}) => table === $('#table').value).map(({name}) => name));
-  showView(views.find(({name}) => name === $('#view').value), () => chosenTable()?.watermark);
+  showView(views.find(({name}) => name === $('#view').value));
 }
 
 function showTrouble(error) {
@@ -23,9 +26,10 @@ function showTrouble(error) {
   if (!error) return;
   $('#health').className = 'badge failed';
   $('#health').textContent = 'no news';
-  const others = nodes.filter(({http}) => http && http !== location.host).slice(0, 5)
-    .map(({http}) => element('a', {href: `${location.protocol}//${http}/`}, http));
-  $('#trouble').replaceChildren(error instanceof Refusal ? error.message : 'This node does not answer. Trying again.',
+  showNoFigures();
+  const others = nodes.map(({http_address: host}) => host).filter((host) => host && host !== location.host).slice(0, 5)
+    .map((host) => element('a', {href: `${location.protocol}//${host}/${location.hash}`}, host));
+  show($('#trouble'), error instanceof Refusal ? error.message : 'This node does not answer. Trying again.',
     others.length ? ' Other nodes:' : '', ...others);
 }
 
@@ -38,14 +42,17 @@ async function poll(millis, refresh, failed) {
   }
 }
 
-const noteIn = (selector) => (error) => {
-  if (error instanceof Refusal) $(selector).textContent = error.message;
+// An error takes the place of the figures in `stale`.
+const noteIn = (selector, stale) => (error) => {
+  if (!(error instanceof Refusal)) return;
+  note($(selector), error.message, 'bad');
+  if (stale) show($(stale));
 };
-const forTable = (show) => async () => chosenTable() && show($('#table').value);
 
 async function refreshTables() {
   tables = await select('SELECT now(), * FROM millrace.tables ORDER BY table_name');
   setChoices($('#table'), tables.map(({table_name: name}) => name));
+  showChoice();
   if (chosenTable()) showFigures(chosenTable());
 }
 
@@ -54,12 +61,12 @@ async function refreshViews() {
   showChoice();
 }
 
-$('#table').onchange = showChoice;
-$('#view').onchange = showChoice;
+for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', showChoice);
 
+showTable('');
 await refreshTables().catch(showTrouble);
 poll(1000, refreshTables, showTrouble);
 poll(3000, refreshViews, noteIn('#progress'));
-poll(1000, async () => { nodes = await showNodes($('#table').value); }, noteIn('#partitions'));
-poll(1000, forTable(showFeeds), noteIn('#holding'));
-poll(5000, forTable(showAside), noteIn('#reasons'));
+poll(1000, async () => { nodes = await showNodes(); }, noteIn('#partitions'));
+poll(1000, showFeeds, noteIn('#holding', '#feeds'));
+poll(5000, showAside, noteIn('#reasons', '#aside'));

@@ -1,25 +1,29 @@
 // A view's live chart and table.
 
-import {Refusal, sleep, subscribe} from './api.js';
-import {$, badge, color, compact, count, element, isNumeric, setChoices, table, textOf, time} from './dom.js';
+import {recall, remember} from './address.js';
+import {Refusal} from './api.js';
+import {$, badge, color, compact, count, element, note, precise, setChoices, show, table, time} from './dom.js';
+import {Follower} from './follower.js';
+import {matcher, searchFor} from './search.js';
+import {ROWS_SHOWN, greatest, keysOf, measuresOf} from './window.js';
 
-const WINDOWS_KEPT = 30;
-const GROUPS_KEPT = 50000;
-const ROWS_SHOWN = 100;
+const OPEN_DRAWN = 60;
+const GAP_DRAWN = 30;
+const GAP = '⋯';
 
-const sum = (values) => values.reduce((a, b) => a + b, 0);
 const COMBINERS = {
-  'sum of groups': sum,
-  'mean of groups': (values) => sum(values) / values.length,
-  'greatest group': (values) => values.reduce((a, b) => Math.max(a, b)),
-  'least group': (values) => values.reduce((a, b) => Math.min(a, b)),
+  'sum of groups': ({sum}) => sum,
+  'mean of groups': ({sum, count: rows}) => sum / rows,
+  'greatest group': ({most}) => most,
+  'least group': ({least}) => least,
 };
 
 let view = null;
-let windows = new Map(); // By their end.
+let follower = null;
+let followedSearch = ''; // The follower keeps only the rows that this finds.
+let wanted = () => true;
+let slots = []; // Of the chart: {label, window}
 let chosenEnd = null;
-let chosenGroup = null;
-let following = null;
 let drawing = false;
 
 // Stripes tell an open window from a final one without colour.
@@ -32,7 +36,10 @@ function fill(status) {
   return context.createPattern(context.canvas, 'repeat');
 }
 
-const ordered = () => [...windows.values()].sort((a, b) => Date.parse(a.end) - Date.parse(b.end));
+function choose(window) {
+  chosenEnd = window?.end ?? null;
+  redraw();
+}
 
 Chart.defaults.color = color('quiet');
 Chart.defaults.borderColor = color('line');
@@ -43,145 +50,156 @@ const chart = new Chart($('#chart canvas'), {
     animation: false,
     maintainAspectRatio: false,
     interaction: {mode: 'index', intersect: false},
-    plugins: {legend: false, tooltip: {callbacks: {footer: ([{dataIndex}]) => ordered()[dataIndex]?.status}}},
-    scales: {x: {grid: {display: false}, ticks: {maxRotation: 0, autoSkipPadding: 16}}, y: {ticks: {callback: compact}}},
-    onClick: (_, [bar]) => {
-      chosenEnd = bar ? ordered()[bar.index].end : null;
-      redraw();
+    plugins: {
+      legend: false,
+      tooltip: {callbacks: {label: ({raw}) => precise(raw), footer: ([bar]) => slots[bar?.dataIndex]?.window?.status}},
     },
+    scales: {x: {grid: {display: false}, ticks: {maxRotation: 0, autoSkipPadding: 16}}, y: {ticks: {callback: compact}}},
+    onClick: (_, [bar]) => choose(slots[bar?.index]?.window),
   },
 });
 
-const isBound = ({name}) => name === 'window_start' || name === 'window_end';
-const groupColumns = () => view.columns.filter((column) => column.identifies_group && !isBound(column));
-const groupOf = (row) => groupColumns().map(({name}) => `${name} ${textOf(row[name])}`).join(', ');
+// Each window without rows gets a slot too, but for a long run of them.
+function slotsFor(windows) {
+  const slide = view?.slide_seconds * 1000;
+  const hidden = new Set(windows.filter(({isOpen}) => isOpen).slice(0, -OPEN_DRAWN));
+  return windows.filter((window) => !hidden.has(window)).flatMap((window, index, drawn) => {
+    const last = Date.parse(drawn[index - 1]?.end);
+    const missing = index ? Math.round((Date.parse(window.end) - last) / slide) - 1 : 0;
+    const gap = missing > GAP_DRAWN || (index && hidden.has(windows[windows.indexOf(window) - 1]))
+      ? ['', GAP, '']
+      : Array.from({length: missing}, (_, n) => time(new Date(last + (n + 1) * slide).toISOString()));
+    return [...gap.map((label) => ({label})), {label: time(window.end), window}];
+  });
+}
 
 function height(window) {
-  const measure = $('#measure').value;
-  const combine = COMBINERS[$('#combine').value];
-  const rows = combine ? [...window.rows.values()] : [window.rows.get(chosenGroup) ?? {}];
-  const values = rows.map((row) => Number(measure ? row[measure] ?? NaN : 1)).filter(Number.isFinite);
-  if (values.length) return (combine ?? sum)(values);
+  if (!window || window.more) return null;
+  const summary = window.summary($('#measure').value, wanted);
+  if (summary.count) return COMBINERS[$('#combine').value](summary);
   return window.status === 'failed' ? 0 : null;
+}
+
+function describe(window, shown) {
+  const total = window.summary('', wanted).count;
+  const facts = [
+    window.unknown ? 'too many groups to follow until it is final: search for some'
+      : `${count(total)} ${total === 1 ? 'row' : 'rows'}${$('#search').value ? ' found' : ''}`,
+    shown < total && `the greatest ${ROWS_SHOWN} below`,
+    window.missingFeeds?.length && `closed without ${window.missingFeeds.join(', ')}`,
+    window.error?.message,
+  ];
+  return element('p', {id: 'window'}, badge(window.status), ' ',
+    element('b', {}, `${time(window.start)} to ${time(window.end)} UTC`),
+    element('span', {className: 'note'}, ` · ${facts.filter(Boolean).join(' · ')}`));
 }
 
 function drawRows(window) {
   $('#follow').hidden = chosenEnd === null;
-  $('#rows').className = `scroll ${window?.status ?? ''}`;
   if (!window) {
-    $('#window').replaceChildren(view ? 'No window has rows yet.' : 'This table has no view yet. Make one with CREATE MATERIALIZED VIEW.');
-    $('#rows').replaceChildren();
-    return;
+    const none = view ? 'No window has rows yet.' : 'There is no view yet. Make one with CREATE MATERIALIZED VIEW.';
+    return show($('#detail'), element('p', {id: 'window'}, none), element('div', {id: 'rows'}));
   }
-  const measure = $('#measure').value;
-  const rows = [...window.rows.values()].sort((a, b) => b[measure] - a[measure]).slice(0, ROWS_SHOWN);
-  const facts = [
-    window.rows.size >= GROUPS_KEPT ? `only its first ${count(GROUPS_KEPT)} groups are drawn` : `${count(window.rows.size)} rows`,
-    rows.length < window.rows.size && `the greatest ${ROWS_SHOWN} below`,
-    window.missingFeeds?.length && `closed without ${window.missingFeeds.join(', ')}`,
-    window.error?.message,
-  ];
-  $('#window').replaceChildren(badge(window.status), ' ', element('b', {}, `${time(window.start)} to ${time(window.end)} UTC`),
-    element('span', {className: 'note'}, ` · ${facts.filter(Boolean).join(' · ')}`));
-
-  const columns = view.columns.filter((column) => !isBound(column));
+  const rows = greatest(window.rows(wanted), $('#measure').value);
+  const columns = view.columns.filter(({role}) => role !== 'window');
   const shown = table(columns, rows.map((row) => columns.map(({name}) => row[name])));
-  shown.tBodies[0].onclick = ({target}) => chooseGroup(groupOf(rows[target.closest('tr').sectionRowIndex]));
-  $('#rows').replaceChildren(shown);
+  for (const line of keysOf(view).length ? shown.tBodies[0].rows : []) {
+    line.dataset.search = searchFor(rows[line.sectionRowIndex], keysOf(view));
+    line.tabIndex = line.sectionRowIndex ? -1 : 0;
+  }
+  show($('#detail'), describe(window, rows.length), element('div', {id: 'rows', className: `scroll ${window.status}`}, shown));
 }
 
-function chooseGroup(group) {
-  chosenGroup = group;
-  setChoices($('#combine'), [...Object.keys(COMBINERS), ...group ? [group] : []]);
-  if (group) $('#combine').value = group;
-  redraw();
-}
+const drawnWindows = () => slots.flatMap(({window}) => window ?? []);
+const shownWindow = () => drawnWindows().find(({end}) => end === chosenEnd)
+  ?? drawnWindows().findLast(({unknown, more}) => !unknown && !more) ?? drawnWindows().at(-1);
 
 function redraw() {
   if (drawing) return;
   drawing = true;
   setTimeout(() => {
     drawing = false;
-    const all = ordered();
-    chart.data.labels = all.map(({end}) => time(end));
+    slots = slotsFor(follower?.windows ?? []);
+    const statuses = slots.map(({window}) => window?.status ?? 'final');
+    chart.data.labels = slots.map(({label}) => label);
     Object.assign(chart.data.datasets[0], {
-      data: all.map(height),
-      backgroundColor: all.map(({status}) => fill(status)),
-      borderColor: all.map(({status}) => color(status)),
+      data: slots.map(({window}) => height(window)),
+      backgroundColor: statuses.map(fill),
+      borderColor: slots.map(({window}, index) => color(window?.end === chosenEnd ? 'text' : statuses[index])),
     });
     chart.update();
-    drawRows(windows.get(chosenEnd) ?? all.at(-1));
+    drawRows(shownWindow());
   }, 150);
 }
 
-// A final replaces its window. A revision has only the rows that changed.
-function apply(message) {
-  const known = windows.get(message.window_end);
-  const revises = ['provisional', 'incomplete'].includes(message.status) || (known?.more && known.status === message.status);
-  const rows = (revises && known?.rows) || new Map();
-  for (const row of message.removed) rows.delete(groupOf(row));
-  for (const row of message.rows) {
-    const group = groupOf(row);
-    if (rows.size < GROUPS_KEPT || rows.has(group)) rows.set(group, row);
-  }
-  const {window_start: start, window_end: end, status, more, error, missing_feeds: missingFeeds} = message;
-  windows.set(end, {start, end, status, more, error, missingFeeds, rows});
-  if (windows.size > WINDOWS_KEPT) windows.delete(ordered()[0].end);
+const listener = {
+  changed: redraw,
+  progressed({watermark, final_through: through, waiting_for: waiting}) {
+    note($('#progress'), `Watermark ${time(watermark)} · final through ${time(through)}${
+      waiting.length ? ` · waiting for ${waiting.slice(0, 5).join(', ')}` : ''}`);
+  },
+  failed(error) {
+    note($('#progress'), error instanceof Refusal ? error.message : 'The subscription was cut off. Trying again.', 'bad');
+  },
+};
+
+function follow(search) {
+  follower?.stop();
+  followedSearch = search;
+  follower = view && new Follower(view, matcher(search, keysOf(view)), listener);
+}
+
+// Looks among the rows at hand, if those are all that there are.
+function search() {
+  const text = $('#search').value.trim();
+  remember('search', text);
+  wanted = matcher(text, view ? keysOf(view) : []);
+  if (text !== followedSearch && (followedSearch || follower?.windows.some(({keepsAllRows}) => !keepsAllRows))) follow(text);
   redraw();
 }
 
-// Drops open windows that turned out to have no rows, and so got no final.
-function applyProgress({watermark, final_through: through, waiting_for: waiting}) {
-  for (const {end, status} of ordered()) {
-    if (['provisional', 'incomplete'].includes(status) && Date.parse(end) <= Date.parse(through)) windows.delete(end);
-  }
-  $('#progress').className = 'note';
-  $('#progress').textContent = `Watermark ${time(watermark)} · final through ${time(through)}${
-    waiting.length ? ` · waiting for ${waiting.slice(0, 5).join(', ')}` : ''}`;
-  redraw();
-}
-
-// Starts afresh after a failure, a chart's width before the watermark.
-async function follow(watermark, signal) {
-  while (!signal.aborted) {
-    try {
-      const history = (WINDOWS_KEPT - 5) * view.slide_seconds * 1000;
-      const start = watermark() ? {from: new Date(Date.parse(watermark()) - history).toISOString()} : {};
-      let first = true;
-      for await (const message of subscribe({view: view.name, ...start}, signal)) {
-        if (signal.aborted) return;
-        if (first) windows = new Map();
-        first = false;
-        if (message.type === 'error') throw new Refusal(message.error.message);
-        (message.type === 'window' ? apply : applyProgress)(message);
-      }
-    } catch (error) {
-      if (signal.aborted) return;
-      $('#progress').className = 'note bad';
-      $('#progress').textContent = error instanceof Refusal ? error.message : 'The subscription was cut off. Trying again.';
-    }
-    await sleep(2000);
-  }
-}
-
-// `next` is an entry of /v1/views, or nothing. `watermark` gives its table's newest.
-export function showView(next, watermark) {
-  if (following && JSON.stringify(next) === JSON.stringify(view)) return;
-  following?.abort();
-  following = new AbortController();
-  view = next;
-  windows = new Map();
+// `next` is an entry of /v1/views, or nothing.
+export function showView(next) {
+  if (JSON.stringify(next ?? null) === JSON.stringify(view)) return;
+  const isFirst = !view && next?.name === recall('view');
+  view = next ?? null;
   chosenEnd = null;
-  const measures = view?.columns.filter((column) => !column.identifies_group && isNumeric(column.type)) ?? [];
-  setChoices($('#measure'), measures.map(({name}) => name));
-  $('#progress').textContent = '';
-  chooseGroup(null);
-  if (view) follow(watermark, following.signal);
+  setChoices($('#measure'), view ? measuresOf(view) : []);
+  $('#search').value = isFirst ? recall('search') : '';
+  $('#search').hidden = !view || !keysOf(view).length;
+  note($('#progress'), '');
+  follow($('#search').value);
+  if (!view) return redraw();
+  remember('view', view.name);
+  search();
 }
 
-$('#measure').onchange = redraw;
-$('#combine').onchange = redraw;
-$('#follow').onclick = () => {
-  chosenEnd = null;
-  redraw();
+function searchForRow({target}) {
+  const line = target.closest('tr[data-search]');
+  if (!line || !getSelection().isCollapsed || target.closest('details')) return;
+  $('#search').value = line.dataset.search;
+  search();
+}
+
+redraw();
+setChoices($('#combine'), Object.keys(COMBINERS));
+for (const select of [$('#measure'), $('#combine')]) select.addEventListener('change', redraw);
+let typing;
+$('#search').oninput = () => {
+  clearTimeout(typing);
+  typing = setTimeout(search, 300);
+};
+$('#follow').onclick = () => choose(null);
+$('#detail').onclick = searchForRow;
+$('#detail').onkeydown = (event) => {
+  const next = {ArrowDown: event.target.nextElementSibling, ArrowUp: event.target.previousElementSibling}[event.key];
+  if (event.key === 'Enter') searchForRow(event);
+  if (!next?.dataset.search) return;
+  event.preventDefault();
+  next.focus();
+};
+$('#chart canvas').onkeydown = ({key}) => {
+  const step = {ArrowLeft: -1, ArrowRight: 1}[key];
+  const windows = drawnWindows();
+  if (step) choose(windows[Math.max(0, windows.indexOf(shownWindow()) + step)]);
 };

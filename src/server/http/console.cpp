@@ -31,6 +31,18 @@ constexpr unsigned char kMain[] = {
 constexpr unsigned char kResults[] = {
 #embed "../console/results.js"
 };
+constexpr unsigned char kAddress[] = {
+#embed "../console/address.js"
+};
+constexpr unsigned char kFollower[] = {
+#embed "../console/follower.js"
+};
+constexpr unsigned char kSearch[] = {
+#embed "../console/search.js"
+};
+constexpr unsigned char kWindow[] = {
+#embed "../console/window.js"
+};
 constexpr unsigned char kChart[] = {
 #embed "chart.min.js"
 };
@@ -44,6 +56,10 @@ const std::map<std::string_view, std::span<const unsigned char>> kFiles = {
     {"/console/editor.js", kEditor},
     {"/console/main.js", kMain},
     {"/console/results.js", kResults},
+    {"/console/address.js", kAddress},
+    {"/console/follower.js", kFollower},
+    {"/console/search.js", kSearch},
+    {"/console/window.js", kWindow},
     {"/console/chart.js", kChart},
 };
 

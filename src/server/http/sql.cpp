@@ -34,6 +34,14 @@ Task<std::string> read_sql(Connection& connection, InputCharge& charge) {
   co_return sql;
 }
 
+uint64_t rows_max_of(const Request& request) {
+  request.allow_parameters({"max_rows"});
+  const std::optional<std::string> given = request.parameter("max_rows");
+  const int64_t rows = given ? format::parse_integer(*given) : INT64_MAX;
+  if (rows < 0) throw Error(sqlstate::kInvalidParameter, "max_rows cannot be negative");
+  return rows;
+}
+
 // Runs a body's statements in turn, and answers with the last one's result.
 class SqlCall {
  public:
@@ -41,20 +49,28 @@ class SqlCall {
       : call_(call), session_(call.services.queries, call.user), body_(call.connection, {}) {}
 
   Task<> run() {
+    const std::optional<Error> error = co_await failure_of(answer());
+    if (!error) co_return co_await body_.finish();
+    const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
+    if (!call_.connection.has_responded()) {
+      if (completed_.empty()) throw Error(*error);
+      co_return co_await call_.connection.respond(response_for(*error), fmt::format("{{{}}}\n", members));
+    }
+    // The status is out. The stream is left unfinished, so that no client takes a part for the whole.
+    body_.out().append(fmt::format("],{}}}\n", members));
+    co_await body_.send();
+  }
+
+ private:
+  Task<> answer() {
     std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
         co_await watched(try_plain_insert(call_.services.runtime, session_, sql));
     if (!execution)
       execution = co_await start_last(co_await parse_sql(call_.services.runtime, std::move(sql), charge_));
-    const std::optional<Error> error = co_await failure_of(write_result(*execution));
-    if (!error) co_return co_await body_.finish();
-    if (!call_.connection.has_responded()) throw Error(*error);
-    // The status is out. The stream is left unfinished, so that no client takes a part for the whole.
-    body_.out().append(fmt::format("],\"error\":{}}}\n", to_json(*error)));
-    co_await body_.send();
+    co_await write_result(*execution);
   }
 
- private:
   // Gives up on `task` if the client does.
   template <class T>
   Task<T> watched(Task<T> task) {
@@ -74,6 +90,7 @@ class SqlCall {
       const auto execution = co_await start(statement);
       while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {
       }
+      completed_ += (completed_.empty() ? "" : ",") + format::to_json_string(execution->tag());
     }
     co_return co_await start(statements.back());
   }
@@ -108,14 +125,21 @@ class SqlCall {
       out.append(std::exchange(comma, ","));
       out.append(to_json(warning));
     }
-    out.append(fmt::format("],\"command\":{}}}\n", format::to_json_string(execution.tag())));
+    out.append(has_more_ ? "],\"more\":true}\n"
+                         : fmt::format("],\"command\":{}}}\n", format::to_json_string(execution.tag())));
   }
 
   Task<> write_rows(Execution& execution) {
     const auto writer =
         std::make_shared<const format::RowWriter>(format::RowWriter::json_arrays(execution.columns()));
     std::string_view comma;
-    while (const std::optional<Batch> batch = co_await watched(execution.next())) {
+    for (uint64_t rows_left = rows_max_; !has_more_;) {
+      std::optional<Batch> batch = co_await watched(execution.next());
+      if (!batch) break;
+      has_more_ = batch->rows > rows_left;
+      if (has_more_) batch = batch->slice(0, rows_left);
+      if (batch->rows == 0) break;
+      rows_left -= batch->rows;
       const size_t step = rows_to_encode(*batch);
       for (size_t row = 0; row < batch->rows; row += step) {
         body_.out().append(std::exchange(comma, ","));
@@ -130,6 +154,9 @@ class SqlCall {
   InputCharge charge_{call_.services.runtime};
   query::Session session_;
   BodyWriter body_;
+  uint64_t rows_max_ = rows_max_of(call_.request);
+  bool has_more_ = false;
+  std::string completed_;  // The tags of the statements that have ended, as JSON strings.
 };
 
 }  // namespace

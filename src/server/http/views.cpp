@@ -8,15 +8,21 @@
 namespace millrace::server::http {
 namespace {
 
+std::string_view role_of(const expr::Expr& output, const window::ViewPlan& plan) {
+  const std::set<uint32_t> used = expr::columns_used(output);
+  if (used.empty()) return "key";
+  if (*used.rbegin() < window::ViewPlan::kFirstKey) return "window";
+  return *used.rbegin() < window::ViewPlan::kFirstKey + plan.keys.size() ? "key" : "aggregate";
+}
+
 // A column that uses no aggregate stays the same from one revision of a row to the next.
 std::string describe_columns(const catalog::ViewDef& view, const window::ViewPlan& plan) {
-  const size_t first_state = window::ViewPlan::kFirstKey + plan.keys.size();
   std::string json;
   for (size_t index = 0; const Field& column : view.columns) {
-    const std::set<uint32_t> used = expr::columns_used(plan.outputs[index++]);
-    json += fmt::format(R"({}{{"name":{},"type":"{}","identifies_group":{}}})", json.empty() ? "" : ",",
-                        format::to_json_string(column.name), column.type.name(),
-                        used.lower_bound(first_state) == used.end());
+    const std::string_view role = role_of(plan.outputs[index++], plan);
+    json += fmt::format(R"({}{{"name":{},"type":"{}","role":"{}","identifies_group":{}}})",
+                        json.empty() ? "" : ",", format::to_json_string(column.name), column.type.name(),
+                        role, role != "aggregate");
   }
   return json;
 }
@@ -24,10 +30,11 @@ std::string describe_columns(const catalog::ViewDef& view, const window::ViewPla
 std::string describe(const catalog::ViewDef& view, const partition::TableDef& table) {
   using Seconds = std::chrono::duration<double>;
   const auto plan = from_bytes<window::ViewPlan>(view.plan);
-  return fmt::format(R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"columns":[{}]}})",
-                     format::to_json_string(view.name), format::to_json_string(table.name),
-                     Seconds(plan.window.size).count(), Seconds(plan.window.slide).count(),
-                     describe_columns(view, plan));
+  return fmt::format(
+      R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"shows_groups":{},"columns":[{}]}})",
+      format::to_json_string(view.name), format::to_json_string(table.name),
+      Seconds(plan.window.size).count(), Seconds(plan.window.slide).count(), shows_groups(plan),
+      describe_columns(view, plan));
 }
 
 std::string describe_all(const catalog::State& state, const std::string& user) {

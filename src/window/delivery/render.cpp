@@ -38,9 +38,10 @@ Rows match_rows(const Batch& before, const Batch& now) {
 struct Changes {
   Batch changed;
   Batch removed;
+  Batch replaced;  // What the changed rows were. Only if the rows do not show their groups.
 };
 
-Changes changes_between(const WindowResult& before, const WindowResult& now) {
+Changes changes_between(const View& view, const WindowResult& before, const WindowResult& now) {
   if (before.rows.rows == 0 || now.rows.rows == 0) return {now.rows, before.rows};
   const Rows matches = match_rows(before.keys, now.keys);
   const auto is_unchanged = [&](uint32_t row) {
@@ -52,16 +53,21 @@ Changes changes_between(const WindowResult& before, const WindowResult& now) {
     return true;
   };
   Rows changed;
+  Rows replaced;
+  const bool needs_replaced = !shows_groups(view.plan);
   std::vector<uint8_t> stays(before.rows.rows);
   for (uint32_t row = 0; row < now.rows.rows; ++row) {
     if (matches[row] != kNoRow) stays[matches[row]] = 1;
-    if (matches[row] == kNoRow || !is_unchanged(row)) changed.push_back(row);
+    if (matches[row] != kNoRow && is_unchanged(row)) continue;
+    changed.push_back(row);
+    if (matches[row] != kNoRow && needs_replaced) replaced.push_back(matches[row]);
   }
   Rows removed;
   for (uint32_t row = 0; row < stays.size(); ++row) {
     if (stays[row] == 0) removed.push_back(row);
   }
-  return {changed.size() == now.rows.rows ? now.rows : now.rows.take(changed), before.rows.take(removed)};
+  return {changed.size() == now.rows.rows ? now.rows : now.rows.take(changed), before.rows.take(removed),
+          before.rows.take(replaced)};
 }
 
 class JsonLine {
@@ -119,7 +125,7 @@ class JsonLine {
   Buffer out_;
 };
 
-Bytes window_json(const View& view, const Event& event) {
+Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
   JsonLine line("window", event);
   line.time("window_start", event.window.begin);
   line.time("window_end", event.window.end);
@@ -127,6 +133,7 @@ Bytes window_json(const View& view, const Event& event) {
   format::print_integer(line.field("revision"), event.revision);
   line.rows("rows", view.json, event.rows);
   line.rows("removed", view.json, event.removed);
+  if (replaced.rows > 0) line.rows("replaced", view.json, replaced);
   line.texts("missing_feeds", event.missing_feeds);
   if (event.error) {
     line.field("error").append(fmt::format(R"({{"code":{},"message":{}}})",
@@ -149,7 +156,7 @@ std::vector<EventPtr> render(const View& view, const Delivery& delivery) {
   const WindowResult& result = delivery.edition->result;
   Changes changes{result.rows};
   if (delivery.previous) {
-    changes = changes_between(delivery.previous->result, result);
+    changes = changes_between(view, delivery.previous->result, result);
     const bool is_same = changes.changed.rows == 0 && changes.removed.rows == 0;
     if (is_same && (delivery.previous->result.status == result.status || result.rows.rows == 0)) return {};
   }
@@ -167,7 +174,7 @@ std::vector<EventPtr> render(const View& view, const Delivery& delivery) {
                 .more = first + Event::kRowsMax < rows,
                 .error = result.error};
     if (!event.more) event.cursor = delivery.cursor.to_string();
-    if (delivery.json) event.json = window_json(view, event);
+    if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first));
     events.push_back(std::make_shared<Event>(std::move(event)));
   }
   return events;
