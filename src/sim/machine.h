@@ -75,6 +75,7 @@ class Machine {
   DiskFaults disk_faults;
 
   Volume& volume() { return disk_->volume; }
+  std::optional<Bytes>& witness() { return disk_->witness; }
   Volume copy_disk() const { return disk_->volume.copy(); }
   // These two kill the process. The witness stays, unless the power is lost too.
   void restore_disk(const Volume& copy);

@@ -12,13 +12,15 @@ constexpr uint64_t kLogHeadroomBytes = 1 << 20;
 
 }  // namespace
 
-Deployment::Deployment(sim::World& world, const Scenario& scenario)
-    : world_(world), scenario_(scenario), nodes_(scenario.nodes) {
-  for (size_t index = 0; index < size(); ++index) {
-    addresses_.push_back(fmt::format("n{}:1", index));
-    world.add_node(addresses_.back(), {.memory_bytes = scenario.memory_bytes});
-  }
-  for (size_t index = 0; index < size(); ++index) start(index);
+Deployment::Deployment(sim::World& world, const Scenario& scenario) : world_(world), scenario_(scenario) {
+  while (size() < scenario.nodes) add_node();
+}
+
+void Deployment::add_node() {
+  addresses_.push_back(fmt::format("n{}:1", size()));
+  world_.add_node(addresses_.back(), {.memory_bytes = scenario_.memory_bytes});
+  nodes_.emplace_back();
+  start(size() - 1);
 }
 
 void Deployment::start(size_t index) {
@@ -58,6 +60,14 @@ void Deployment::pause(size_t index) {
 
 void Deployment::resume(size_t index) {
   if (std::exchange(nodes_[index].paused, false)) machine(index).resume();
+}
+
+std::shared_ptr<const catalog::State> Deployment::newest_catalog() {
+  for (size_t index = 0; index < size(); ++index) {
+    if (node(index) && node(index)->catalog.state()->version > newest_catalog_->version)
+      newest_catalog_ = node(index)->catalog.state();
+  }
+  return newest_catalog_;
 }
 
 std::optional<size_t> Deployment::leader_of(consensus::GroupId group) const {

@@ -21,6 +21,8 @@ class Deployment {
   // Runs a client's task inside the node's process, so that it stops and ends with that.
   void spawn(size_t index, std::move_only_function<Task<>()> make);
 
+  // Starts a further node, empty.
+  void add_node();
   void start(size_t index);
   void pause(size_t index);
   void resume(size_t index);
@@ -28,6 +30,9 @@ class Deployment {
   // Rises with each start.
   uint64_t run(size_t index) const { return nodes_[index].run; }
 
+  // The newest that a node has been seen to have, and `readings` as that defines it.
+  std::shared_ptr<const catalog::State> newest_catalog();
+  partition::TablePtr table() { return catalog::find(newest_catalog()->tables, Scenario::kTable); }
   std::optional<size_t> leader_of(consensus::GroupId group) const;
   std::optional<size_t> index_of(const Address& address) const;
   // Whether all nodes but one have been down ever since `since`.
@@ -56,6 +61,7 @@ class Deployment {
   std::vector<Address> addresses_;
   std::vector<Slot> nodes_;
   std::vector<Metrics*> metrics_;
+  std::shared_ptr<const catalog::State> newest_catalog_ = std::make_shared<catalog::State>();
 };
 
 }  // namespace millrace::simulation

@@ -10,19 +10,41 @@ constexpr std::array kCrashSites = {"", "log/", ".component", "manifest"};
 }  // namespace
 
 // As an operator might replace disks one after another, the moment that the cluster says that it is whole.
-void Faults::choose_another_bad_disk() {
-  if (stage_.scenario.mild || !endings_.empty() || !stage_.nodes.damage().empty() ||
-      !stage_.nodes.trouble().empty())
-    return;
-  const bool was_wiped = std::exchange(just_wiped_, false);
-  if (!was_wiped && !stage_.random.chance(0.1)) return;
-  const size_t aimed = aim();
-  bad_disk_ = aimed != bad_disk_ ? aimed : other_than(bad_disk_);
-  copy_disk(bad_disk_);
-  if (std::exchange(just_damaged_, false)) ++stage_.counters["damage_repaired_under_faults"];
-  if (!was_wiped) return;
-  ++stage_.counters["disks_wiped_in_turn"];
-  wipe_disk(bad_disk_);
+Task<> Faults::keep_choosing_bad_disks() {
+  for (;; co_await stage_.operators.wait(100ms)) {
+    if (plot_.size() > 0 || (!just_wiped_ && !stage_.random.chance(0.1))) continue;
+    if (!co_await await_repair() || plot_.size() > 0) continue;
+    const size_t aimed = aim();
+    make_bad_disk(aimed != bad_disk_ ? aimed : other_than(bad_disk_));
+    if (std::exchange(just_damaged_, false)) ++stage_.counters["damage_repaired_under_faults"];
+    if (!std::exchange(just_wiped_, false)) continue;
+    ++stage_.counters["disks_wiped_in_turn"];
+    wipe_disk(bad_disk_);
+  }
+}
+
+// A disk that was changed while its node was down goes bad only as the node starts.
+Task<bool> Faults::await_repair() {
+  const std::pair before(bad_disk_, harms_);
+  if (harms_ == 0) co_return true;
+  const bool still_bad = !stage_.nodes.node(bad_disk_) || !stage_.nodes.damage().empty() ||
+                         machine(bad_disk_).disk_faults.read_failure_chance > 0;
+  if (still_bad || !(co_await stage_.operators.await_health(10s)).empty()) co_return false;
+  if (before == std::pair(bad_disk_, harms_)) harms_ = 0;
+  co_return harms_ == 0;
+}
+
+// Its copy may be from long ago, before any number of moves.
+void Faults::make_bad_disk(size_t node) {
+  spdlog::warn("n{} may now have a bad disk", node);
+  bad_disk_ = node;
+  if (!copies_.contains(node) || stage_.random.chance(0.5)) copy_disk(node);
+}
+
+void Faults::forget(size_t /*node*/) {
+  const uint64_t way = stage_.random.below(3);
+  if (way == 0 && old_machines_.contains(bad_disk_)) return return_to_old_machine(bad_disk_);
+  way == 1 ? restore_disk(bad_disk_) : wipe_disk(bad_disk_);
 }
 
 void Faults::lose_power(size_t node) {
@@ -63,6 +85,7 @@ void Faults::black_out_in_writes(size_t /*node*/) {
 
 void Faults::black_out_and_wipe(size_t node) {
   black_out(node);
+  ++harms_;
   machine(bad_disk_).wipe_disk();
 }
 
@@ -101,6 +124,7 @@ void Faults::jam_all_tables(size_t /*node*/) {
 }
 
 void Faults::fail_reads(size_t /*node*/) {
+  ++harms_;
   machine(bad_disk_).disk_faults.read_failure_chance = 0.2;
   afflict(bad_disk_, [this, node = bad_disk_] { machine(node).disk_faults.read_failure_chance = 0; });
 }
@@ -108,6 +132,7 @@ void Faults::fail_reads(size_t /*node*/) {
 void Faults::note_damage(std::string_view how, const std::optional<std::string>& path) {
   if (!path) return;
   spdlog::warn("n{}'s {} has {}", bad_disk_, *path, how);
+  ++harms_;
   just_damaged_ = true;
   for (const char* kind : {"log/", ".component", "manifest", "clock", "catalog"}) {
     if (path->contains(kind)) ++stage_.counters[fmt::format("damage_to_{}", kind)];
@@ -132,35 +157,76 @@ void Faults::spoil_sector(size_t /*node*/) {
 
 void Faults::wipe_disk(size_t /*node*/) {
   spdlog::warn("n{}'s disk is wiped", bad_disk_);
+  ++harms_;
   just_wiped_ = stage_.random.chance(0.7);
   machine(bad_disk_).wipe_disk();
   if (stage_.random.chance(0.3)) arm_crash(bad_disk_, "incoming/");  // As it catches up.
-  afflict(bad_disk_);
+  afflict(bad_disk_, [] {}, draw_restart_delay());
 }
 
-void Faults::copy_disk(size_t /*node*/) { copy_ = machine(bad_disk_).copy_disk(); }
+void Faults::copy_disk(size_t /*node*/) { copies_[bad_disk_] = machine(bad_disk_).copy_disk(); }
 
 void Faults::restore_disk(size_t /*node*/) {
   const bool reboots = stage_.random.chance(0.5);
+  spdlog::warn("n{}'s disk is old{}", bad_disk_, reboots ? ", after a reboot" : "");
   ++stage_.counters[reboots ? "old_disks_with_reboot" : "old_disks_without_reboot"];
+  ++harms_;
   if (reboots) machine(bad_disk_).lose_power();
-  machine(bad_disk_).restore_disk(copy_);
-  afflict(bad_disk_);
+  machine(bad_disk_).restore_disk(copies_.at(bad_disk_));
+  afflict(bad_disk_, [] {}, draw_restart_delay());
+}
+
+// The node is stopped, and started with its data on a machine that has no witness.
+void Faults::change_machine(size_t /*node*/) {
+  spdlog::warn("n{} moves to a new machine", bad_disk_);
+  sim::Machine& machine = this->machine(bad_disk_);
+  machine.kill();
+  old_machines_[bad_disk_] = {machine.copy_disk(), std::exchange(machine.witness(), std::nullopt)};
+  afflict(bad_disk_, [] {}, draw_restart_delay());
+}
+
+// Its disk is old there, and so is its witness. The machine that it leaves is the old one from then on.
+void Faults::return_to_old_machine(size_t /*node*/) {
+  if (!old_machines_.contains(bad_disk_)) return;
+  spdlog::warn("n{} returns to its old machine", bad_disk_);
+  ++stage_.counters["returns_to_an_old_machine"];
+  ++harms_;
+  sim::Machine& machine = this->machine(bad_disk_);
+  machine.kill();
+  const Hardware old = std::exchange(old_machines_[bad_disk_], {machine.copy_disk(), machine.witness()});
+  machine.restore_disk(old.disk);
+  machine.witness() = old.witness;
+  afflict(bad_disk_, [] {}, draw_restart_delay());
+}
+
+// Mostly short, so that the node is back while the rest of a plot lasts.
+Duration Faults::draw_restart_delay() {
+  return stage_.random.between(0s, stage_.random.chance(0.7) ? 500ms : 8s);
+}
+
+void Faults::swap_majority(size_t /*node*/) { begin_plot(plot_swap_majority(&Faults::forget)); }
+
+void Faults::swap_majority_on_old_machine(size_t /*node*/) {
+  begin_plot(plot_swap_majority_on_old_machine());
 }
 
 // One node misses some writes. Then, just as it returns, another that has them forgets them, and the rest go
 // down.
-void Faults::swap_majority(size_t /*node*/) {
+Task<> Faults::plot_swap_majority(void (Faults::*forget)(size_t node)) {
   const size_t behind = other_than(bad_disk_);
   copy_disk(bad_disk_);
-  machine(behind).kill();
-  afflict(behind, [this, behind] {
-    if (stage_.healed) return;
-    machine(bad_disk_).restore_disk(stage_.random.chance(0.5) ? copy_.copy() : sim::Volume());
-    for (size_t node = 0; node < stage_.nodes.size(); ++node) {
-      if (node != behind && node != bad_disk_) kill(node);
-    }
-  });
+  std::shared_ptr<void> away = keep_away(behind);
+  co_await stage_.operators.wait(stage_.random.between(0s, 4s));
+  (this->*forget)(bad_disk_);
+  for (size_t node = 0; node < stage_.nodes.size(); ++node) {
+    if (node != behind && node != bad_disk_) kill(node);
+  }
+}
+
+Task<> Faults::plot_swap_majority_on_old_machine() {
+  change_machine(bad_disk_);
+  co_await stage_.operators.wait(stage_.random.between(0s, 3s));
+  co_await plot_swap_majority(&Faults::return_to_old_machine);
 }
 
 }  // namespace millrace::simulation

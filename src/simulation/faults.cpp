@@ -1,12 +1,12 @@
 #include "simulation/faults.h"
 
+#include "base/handle.h"
 #include "catalog/change.h"
 
 namespace millrace::simulation {
 namespace {
 
-// The table that the scenario creates first.
-constexpr partition::TableId kTable = 1;
+constexpr partition::TableId kTable = Scenario::kTable;
 // Between mild faults, for the cluster to be whole again.
 constexpr Duration kRespite = 6s;
 
@@ -56,19 +56,35 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"wipe_disk", &Faults::wipe_disk, 3},
     {"copy_disk", &Faults::copy_disk, 2},
     {"restore_disk", &Faults::restore_disk, 3},
+    {"change_machine", &Faults::change_machine, 2},
+    {"return_to_old_machine", &Faults::return_to_old_machine, 2},
     {"swap_majority", &Faults::swap_majority, 3},
+    {"swap_majority_on_old_machine", &Faults::swap_majority_on_old_machine, 2},
     {"strand_leader", &Faults::strand_leader, 3},
     {"skew_clock", &Faults::skew_clock, 2},
+};
+
+const std::vector<Faults::Fault> Faults::kMoves = {{"grow", &Faults::grow, 1}, {"drain", &Faults::drain, 2}};
+
+const std::vector<Faults::Fault> Faults::kWildMoves = {
+    {"grow", &Faults::grow, 2},
+    {"drain", &Faults::drain, 4},
+    {"remove", &Faults::remove, 1},
+    {"move_there_and_back", &Faults::move_there_and_back, 4},
+    {"outlive_newcomers", &Faults::outlive_newcomers, 1},
 };
 
 Faults::Faults(Stage& stage)
     : stage_(stage),
       next_at_(stage.world.elapsed() + stage.random.between(0s, stage.scenario.fault_gap)),
       afflictions_(stage.nodes.size()),
+      next_move_at_(stage.world.elapsed() + stage.random.between(0s, 1s)),
       bad_disk_(stage.random.below(stage.nodes.size())),
       bad_clock_(stage.random.below(stage.nodes.size())) {
   stage.on_cue = [this](Stage::Cue cue) { on_cue(cue); };
+  stage.nodes.newest_catalog();  // While there are nodes to have one.
   copy_disk(bad_disk_);
+  if (!stage.scenario.mild) errands_.spawn(keep_choosing_bad_disks());
   if (!stage.scenario.retention) return;
   // Retention waits for a spell in which every partition has its majority, which constant faults seldom
   // allow.
@@ -87,7 +103,10 @@ void Faults::tick() {
     stage_.sound_since[node] = now;
   }
   if (stage_.healed) return;
-  choose_another_bad_disk();
+  if (stage_.scenario.moves && now >= std::max(next_move_at_, calm_until_)) {
+    next_move_at_ = now + stage_.random.between(0s, 8s);
+    begin(draw(stage_.scenario.mild ? kMoves : kWildMoves), aim());
+  }
   renew_ambushes();
   if (now < std::max(next_at_, calm_until_)) return;
   next_at_ = now + stage_.random.between(0s, 2 * stage_.scenario.fault_gap);
@@ -98,6 +117,8 @@ void Faults::heal() {
   spdlog::warn("healing");
   stage_.healed = true;
   ambushes_.clear();
+  plot_.cancel();
+  errands_.cancel();
   for (size_t node = 0; node < stage_.nodes.size(); ++node) machine(node).disk_faults.crash.reset();
   end_faults_due(Duration::max());
 }
@@ -105,9 +126,8 @@ void Faults::heal() {
 void Faults::end_faults_due(Duration now) {
   while (!endings_.empty() && endings_.begin()->first <= now) {
     auto [node, undo] = std::move(endings_.extract(endings_.begin()).mapped());
-    spdlog::warn("a fault of n{} ends", node);
     undo();
-    if (--afflictions_[node] == 0) stage_.sound_since[node] = stage_.world.elapsed();
+    relieve(node);
   }
 }
 
@@ -142,12 +162,15 @@ bool Faults::strike(size_t node) {
     return since && (since == 0s || stage_.world.elapsed() - *since > kRespite);
   };
   if (stage_.healed || (mild && !std::ranges::all_of(stage_.sound_since, is_rested))) return false;
-  const Fault& fault = draw(mild ? kMild : kWild);
+  begin(draw(mild ? kMild : kWild), node);
+  return true;
+}
+
+void Faults::begin(const Fault& fault, size_t node) {
   spdlog::warn("fault {} aimed at n{}", fault.name, node);
   ++stage_.counters[fmt::format("fault_{}", fault.name)];
   (this->*fault.begin)(node);
   stage_.nodes.note_ended_processes();
-  return true;
 }
 
 // A cue comes from inside a process, which a fault may destroy, so the fault follows as an event of its own.
@@ -193,6 +216,40 @@ void Faults::afflict(size_t node, Callback undo, std::optional<Duration> length)
   ++afflictions_[node];
   stage_.sound_since[node].reset();
   endings_.emplace(stage_.world.elapsed() + *length, std::pair(node, std::move(undo)));
+}
+
+void Faults::relieve(size_t node) {
+  spdlog::warn("a fault of n{} ends", node);
+  if (--afflictions_[node] == 0) stage_.sound_since[node] = stage_.world.elapsed();
+}
+
+std::shared_ptr<void> Faults::keep_away(size_t node) {
+  const uint64_t way = stage_.random.below(5);
+  spdlog::warn("n{} is {}", node, way == 0 ? "paused" : way == 1 ? "without power" : "killed");
+  way == 0 ? stage_.nodes.pause(node) : way == 1 ? machine(node).lose_power() : machine(node).kill();
+  ++afflictions_[node];
+  stage_.sound_since[node].reset();
+  return on_release([this, node] {
+    stage_.nodes.resume(node);
+    relieve(node);
+  });
+}
+
+void Faults::begin_plot(Task<> plot) {
+  if (plot_.size() == 0) plot_.spawn(run_plot(std::move(plot)));
+}
+
+// Other faults spoil most plots, so half of them are left in peace.
+Task<> Faults::run_plot(Task<> plot) {
+  const Duration calm_until = calm_until_;
+  if (stage_.random.chance(0.5)) calm_until_ = Duration::max();
+  co_await plot;
+  calm_until_ = std::min(calm_until_, calm_until);
+}
+
+void Faults::shuffle(std::vector<size_t>& nodes) {
+  for (size_t left = nodes.size(); left > 1; --left)
+    std::swap(nodes[left - 1], nodes[stage_.random.below(left)]);
 }
 
 size_t Faults::other_than(size_t node) {

@@ -31,6 +31,7 @@ std::string ViewSpec::create_statement() const {
 
 Scenario::Scenario(sim::Random& random)
     : mild(random.chance(1.0 / 3)),
+      moves(random.chance(0.5)),
       nodes(random.chance(0.6) ? 3 : 4 + random.below(2)),
       partitions(1 + random.below(4)),
       meters(static_cast<int32_t>(3 + random.below(30))),
@@ -38,7 +39,7 @@ Scenario::Scenario(sim::Random& random)
       speed(static_cast<int64_t>(1 + random.below(5))),
       feed_timeout(mild || random.chance(0.7) ? std::nullopt : std::optional(3s)),
       retention(mild || random.chance(0.85) ? std::nullopt : std::optional(kHeadStart + 10s)),
-      duration(retention ? 90s : random.between(10s, 30s)),
+      duration(retention ? 90s : random.between(10s, moves ? 45s : 30s)),
       fault_gap(random.between(500ms, 5s)),
       replace_after(mild || random.chance(0.5) ? 5min : 4s),
       memory_bytes(random.chance(0.8) ? 256 << 20 : 8 << 20),
@@ -66,9 +67,9 @@ Timestamp Scenario::kept_from(Duration elapsed) const {
 
 std::string Scenario::describe() const {
   std::string text =
-      fmt::format("{} faults for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s\n{}",
-                  mild ? "mild" : "wild", duration / 1s, nodes, feeds, speed, memory_bytes >> 20,
-                  replace_after / 1s, create_statement());
+      fmt::format("{} faults{} for {} s, {} nodes, {} feeds at speed {}, {} MiB, replacing after {} s\n{}",
+                  mild ? "mild" : "wild", moves ? " and moves" : "", duration / 1s, nodes, feeds, speed,
+                  memory_bytes >> 20, replace_after / 1s, create_statement());
   for (const ViewSpec& view : views) text += "\n" + view.create_statement();
   return text;
 }

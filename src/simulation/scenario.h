@@ -22,6 +22,8 @@ struct ViewSpec {
 };
 
 struct Scenario {
+  // The id of `readings`, which is created first.
+  static constexpr uint32_t kTable = 1;
   static constexpr int32_t kLoadMax = 1'000'000;
   static constexpr int32_t kFeeders = 4;
   // Event time starts this far behind the wall clock, and runs faster.
@@ -41,7 +43,8 @@ struct Scenario {
   // One node at a time is killed, paused or wholly or partly cut off, and finals must stay on time. Otherwise
   // anything goes.
   bool mild;
-  size_t nodes;
+  bool moves;    // Nodes are added, drained and removed.
+  size_t nodes;  // At first.
   uint32_t partitions;
   int32_t meters;
   size_t feeds;

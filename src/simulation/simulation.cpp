@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "catalog/client.h"
 #include "simulation/faults.h"
 #include "simulation/sql_clients.h"
 #include "simulation/subscriber.h"
@@ -43,9 +42,7 @@ class Run {
 
  private:
   void set_up() {
-    sim::Machine& console = stage_.world.add_client();
-    or_throw(stage_.world.run(catalog::found_cluster(console.emplace<Rpc>(console.runtime()),
-                                                     {.nodes = stage_.nodes.addresses()})));
+    stage_.operators.found_cluster();
     require(stage_.world.run_until([&] { return stage_.nodes.node(0)->ready(); }),
             "the cluster did not form");
 
@@ -66,6 +63,7 @@ class Run {
     run_until("every replica to be at work", kPatience, [&] { return stage_.nodes.trouble().empty(); });
     run_until("damage to be repaired", kPatience,
               [&] { return (stage_.nodes.damage() + stage_.nodes.trouble()).empty(); });
+    await_health();
     run_until("the administrator to finish", kPatience, [&] { return sql_.finished(); });
     last_end_ = floor_to(stage_.scenario.event_time(stage_.world.elapsed()), 1s) + kLongestWindow;
     feeds_.finish(last_end_ + kLongestWindow);
@@ -74,6 +72,15 @@ class Run {
       return std::ranges::all_of(subscribers_,
                                  [&](const Subscriber& one) { return one.final_through() >= last_end_; });
     });
+  }
+
+  void await_health() {
+    std::optional<std::string> troubles;
+    const auto ask = [&]() -> Task<> { troubles = co_await stage_.operators.await_health(kPatience); };
+    TaskScope asking;
+    asking.spawn(ask());
+    run_until("`status --wait` to end", 2 * kPatience, [&] { return troubles.has_value(); });
+    require(troubles->empty(), "`status --wait` failed:{}{}", *troubles, stage_.nodes.trouble());
   }
 
   void judge() {

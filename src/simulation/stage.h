@@ -5,6 +5,7 @@
 
 #include "simulation/deployment.h"
 #include "simulation/model.h"
+#include "simulation/operator.h"
 
 namespace millrace::simulation {
 
@@ -40,6 +41,7 @@ struct Stage {
   const Scenario scenario{random};
   Model model{scenario, world};
   Deployment nodes{world, scenario};
+  Operator operators{world, nodes};
 
   std::function<void(Cue)> on_cue = [](Cue) {};
   // Has every node read the latest records now.

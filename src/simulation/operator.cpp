@@ -1,0 +1,56 @@
+#include "simulation/operator.h"
+
+#include "catalog/client.h"
+#include "node/survey.h"
+
+namespace millrace::simulation {
+namespace {
+
+std::string troubles_of(const node::Survey& survey) {
+  std::string text = "\n  the cluster is not healthy";
+  for (const node::GroupHealth& group : survey.groups) {
+    if (!group.leader) text += fmt::format("\n  {} has no leader", group.name);
+    if (group.moving) text += fmt::format("\n  {} is moving", group.name);
+    for (const auto& [node, why] : group.absent)
+      text += fmt::format("\n  {} on {}: {}", group.name, node, why);
+  }
+  return text;
+}
+
+}  // namespace
+
+Operator::Operator(sim::World& world, const Deployment& nodes) : world_(world), nodes_(nodes) {}
+
+void Operator::found_cluster() {
+  or_throw(world_.run(catalog::found_cluster(rpc_, {.nodes = nodes_.addresses()})));
+}
+
+// The first to answer may be any node, however little it knows.
+std::vector<Address> Operator::draw_seeds() {
+  std::vector<Address> seeds = nodes_.addresses();
+  std::ranges::rotate(seeds, seeds.begin() + world_.random().below(seeds.size()));
+  return seeds;
+}
+
+Task<bool> Operator::administer(catalog::Administer request) {
+  try {
+    co_await catalog::administer(rpc_, draw_seeds(), std::move(request));
+    co_return true;
+  } catch (const Error&) {
+    co_return false;
+  }
+}
+
+Task<std::string> Operator::await_health(Duration limit) {
+  try {
+    for (const Duration deadline = world_.elapsed() + limit;; co_await wait(100ms)) {
+      const node::Survey survey = co_await node::survey(rpc_, draw_seeds());
+      if (survey.is_settled()) co_return "";
+      if (world_.elapsed() >= deadline) co_return troubles_of(survey);
+    }
+  } catch (const Error& error) {
+    co_return "\n  " + error.message();
+  }
+}
+
+}  // namespace millrace::simulation
