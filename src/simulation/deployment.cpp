@@ -143,6 +143,13 @@ void Deployment::check_log_sizes() const {
   }
 }
 
+void Deployment::check_agreement() const {
+  for (size_t index = 0; index < size(); ++index) {
+    require(machine(index).runtime().metrics()["raft_divergences_total"] == 0,
+            "n{} holds committed entries that its leader lacks", index);
+  }
+}
+
 Counters Deployment::counters() const {
   Counters totals;
   for (const Metrics* metrics : metrics_) {

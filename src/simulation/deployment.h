@@ -44,6 +44,8 @@ class Deployment {
   std::string damage() const;
   // Throws if a log has outgrown its limit.
   void check_log_sizes() const;
+  // Throws if a replica has found that its leader lacks entries which were committed.
+  void check_agreement() const;
   // Summed over all processes, past and present.
   Counters counters() const;
 

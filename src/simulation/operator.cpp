@@ -14,7 +14,8 @@ std::string troubles_of(const node::Survey& survey) {
     for (const auto& [node, why] : group.absent)
       text += fmt::format("\n  {} on {}: {}", group.name, node, why);
   }
-  return text;
+  for (const Address& node : survey.rejoining_nodes()) text += fmt::format("\n  {} is rejoining", node);
+  return survey.has_moves_ahead() ? text + "\n  moves lie ahead" : text;
 }
 
 }  // namespace
@@ -43,11 +44,8 @@ Task<bool> Operator::administer(catalog::Administer request) {
 
 Task<std::string> Operator::await_health(Duration limit) {
   try {
-    for (const Duration deadline = world_.elapsed() + limit;; co_await wait(100ms)) {
-      const node::Survey survey = co_await node::survey(rpc_, draw_seeds());
-      if (survey.is_settled()) co_return "";
-      if (world_.elapsed() >= deadline) co_return troubles_of(survey);
-    }
+    const node::Survey survey = co_await node::await_health(rpc_, draw_seeds(), limit);
+    co_return survey.is_settled() ? "" : troubles_of(survey);
   } catch (const Error& error) {
     co_return "\n  " + error.message();
   }

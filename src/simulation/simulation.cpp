@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "simulation/column_adder.h"
 #include "simulation/faults.h"
 #include "simulation/sql_clients.h"
 #include "simulation/subscriber.h"
@@ -46,7 +47,7 @@ class Run {
     require(stage_.world.run_until([&] { return stage_.nodes.node(0)->ready(); }),
             "the cluster did not form");
 
-    std::vector<std::string> statements = {stage_.scenario.create_statement()};
+    std::vector<std::string> statements = {stage_.scenario.create_statement(), ColumnAdder::kCreateStatement};
     for (size_t feed = 0; feed < stage_.scenario.feeds; ++feed) {
       statements.push_back(fmt::format("CALL open_feed('readings', '{}')", Feeds::name(feed)));
     }
@@ -87,6 +88,7 @@ class Run {
     const TimeRange all{Scenario::kFirstEventTime - 1min, last_end_};
     read_somewhere([&](size_t at) { return sql_.scan(at, all.begin); });
     stage_.model.close();
+    read_somewhere([&](size_t at) { return column_adder_.read_back(at); });
     for (const ViewSpec& view : stage_.scenario.views) {
       read_somewhere([&](size_t at) { return sql_.read_view(at, view, all); });
     }
@@ -128,9 +130,11 @@ class Run {
       if (faults_) faults_->tick();
       feeds_.tick();
       sql_.tick();
+      column_adder_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       stage_.world.run_until([&] { return (faults_ ? faults_->watch() : void()), false; }, kTick);
       stage_.nodes.check_log_sizes();
+      stage_.nodes.check_agreement();
       require(stage_.failure.empty(), "stopping");
     }
   }
@@ -138,6 +142,7 @@ class Run {
   Stage stage_;
   Feeds feeds_{stage_};
   SqlClients sql_{stage_, feeds_};
+  ColumnAdder column_adder_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
   Timestamp last_end_;

@@ -33,6 +33,26 @@ Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql) {
   co_return batches;
 }
 
+Task<std::optional<std::vector<Batch>>> attempt_sql(Stage& stage, size_t at, std::string sql) {
+  sim::Machine& machine = stage.nodes.machine(at);
+  try {
+    std::vector<Batch> batches = co_await run_sql(*stage.nodes.node(at), sql);
+    if (machine.running()) co_return batches;
+  } catch (const Error& error) {
+    ++stage.counters["statements_failed_" + error.code()];
+    spdlog::debug("{}: {}", sql, error.message());
+    // A restatement is asked for again and again while it cannot run, and only so many may wait.
+    const bool is_one_too_many = error.is(sqlstate::kLimitExceeded) && sql.starts_with("CALL restate");
+    // A node that is cut off from the catalog may not know of a view yet.
+    const bool excused = is_one_too_many || error.is(sqlstate::kUnavailable) ||
+                         error.is(sqlstate::kUndefinedTable) ||
+                         (!stage.scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
+    if (!excused && machine.running())
+      stage.fail(fmt::format("{} failed with {}: {}", sql, error.code(), error.message()));
+  }
+  co_return std::nullopt;
+}
+
 SqlClients::SqlClients(Stage& stage, const Feeds& feeds)
     : stage_(stage), feeds_(feeds), created_(stage.scenario.views.size()) {
   created_.front() = true;
@@ -80,27 +100,10 @@ Task<> SqlClients::act(size_t at) {
   }
 }
 
-Task<std::optional<std::vector<Batch>>> SqlClients::attempt(size_t at, std::string sql) {
-  sim::Machine& machine = stage_.nodes.machine(at);
-  try {
-    std::vector<Batch> batches = co_await run_sql(*stage_.nodes.node(at), sql);
-    if (machine.running()) co_return batches;
-  } catch (const Error& error) {
-    ++stage_.counters["statements_failed_" + error.code()];
-    spdlog::debug("{}: {}", sql, error.message());
-    // A node that is cut off from the catalog may not know of a view yet.
-    const bool excused = error.is(sqlstate::kUnavailable) || error.is(sqlstate::kUndefinedTable) ||
-                         (!stage_.scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
-    if (!excused && machine.running())
-      stage_.fail(fmt::format("{} failed with {}: {}", sql, error.code(), error.message()));
-  }
-  co_return std::nullopt;
-}
-
 Task<bool> SqlClients::scan(size_t at, Timestamp from) {
   const Model::Moment began = stage_.model.now();
   const auto batches =
-      co_await attempt(at, "SELECT meter, ts, load FROM readings WHERE ts >= " + literal(from));
+      co_await attempt_sql(stage_, at, "SELECT meter, ts, load FROM readings WHERE ts >= " + literal(from));
   if (!batches) co_return false;
   std::vector<Reading> rows;
   for (const Batch& batch : *batches) {
@@ -118,7 +121,8 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
   const Timestamp passed = stage_.watermarks.empty() ? kBeginningOfTime : stage_.watermarks.rbegin()->first;
   const Model::Moment began = stage_.model.now();
   const auto batches =
-      co_await attempt(at, fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}",
+      co_await attempt_sql(stage_, at,
+                           fmt::format("SELECT * FROM {} WHERE window_end >= {} AND window_end < {}",
                                        view.name, literal(ends.begin), literal(ends.end)));
   if (!batches) co_return false;
 
@@ -151,7 +155,7 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
 
 Task<> SqlClients::create_view(size_t at, size_t view) {
   stage_.on_cue(Stage::Cue::kChangingSchema);
-  if (co_await attempt(at, stage_.scenario.views[view].create_statement())) created_[view] = true;
+  if (co_await attempt_sql(stage_, at, stage_.scenario.views[view].create_statement())) created_[view] = true;
 }
 
 Task<> SqlClients::churn_schema(size_t at) {
@@ -164,7 +168,7 @@ Task<> SqlClients::churn_schema(size_t at) {
       "DROP MATERIALIZED VIEW IF EXISTS passing",
   };
   stage_.on_cue(Stage::Cue::kChangingSchema);
-  co_await attempt(at, stage_.random.pick(statements));
+  co_await attempt_sql(stage_, at, stage_.random.pick(statements));
 }
 
 // Once a run, and repeated until it is known to have happened.
@@ -178,7 +182,7 @@ Task<> SqlClients::restate(size_t at) {
   if (restated_) co_return;
   const std::string call =
       fmt::format("CALL restate('readings', {}, {})", literal(restating_->begin), literal(restating_->end));
-  if (!co_await attempt(at, call)) co_return;
+  if (!co_await attempt_sql(stage_, at, call)) co_return;
   restated_ = true;
   ++stage_.counters["restatements"];
   stage_.check([&] { stage_.model.end_restatement(); });

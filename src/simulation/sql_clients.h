@@ -9,6 +9,8 @@ namespace millrace::simulation {
 
 // Runs one statement on a node, and returns its rows. Throws as it fails.
 Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql);
+// Empty if it failed. That fails the run too, unless faults excuse it.
+Task<std::optional<std::vector<Batch>>> attempt_sql(Stage& stage, size_t at, std::string sql);
 
 class SqlClients {
  public:
@@ -24,8 +26,6 @@ class SqlClients {
   void judge_all() const;
 
  private:
-  // Empty if it failed in a way that faults excuse.
-  Task<std::optional<std::vector<Batch>>> attempt(size_t at, std::string sql);
   Task<> act(size_t at);
   Task<> scan_and_forget(size_t at, Timestamp from) { co_await scan(at, from); }
   Task<> create_view(size_t at, size_t view);
