@@ -16,9 +16,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import zip_longest
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
-import psycopg
+if TYPE_CHECKING:
+    import psycopg
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = Path(os.environ.get("MILLRACE_BIN", ROOT / "build/release/bin/millrace"))
@@ -190,6 +191,7 @@ class Node:
         return sum(int(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
 
     def connect(self, **options: Any) -> psycopg.Connection[Any]:
+        import psycopg   # Here, since the fault run needs only the standard library.
         options.setdefault("autocommit", True)
         return psycopg.connect(self.dsn, **options)
 

@@ -1,4 +1,4 @@
-"""Every kind of fault, on real processes under load. docs/promises.md says how to run longer."""
+"""Every kind of fault, on real processes under load. docs/testing.md says how to run longer."""
 
 import os
 import shutil
@@ -7,6 +7,7 @@ from pathlib import Path
 from faults.check import check
 from faults.history import Fault, History, Write
 from faults.local import fault_run
+from faults.moves import MOVES
 from faults.nemesis import FILES, KINDS
 
 SEED, SECONDS = 1, 150
@@ -24,6 +25,18 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
     assert {write.via for write in history.all(Write) if write.settled} == {"http", "insert", "native"}
     for rule in ("1: an acknowledged record is stored", "3: a final equals the recomputation",
                  "4: writes are refused without a majority", "5: a read sees what was acknowledged",
-                 "1: retention keeps what is recent", "1: retention removes what is old"):
+                 "1: retention keeps what is recent", "1: retention removes what is old",
+                 "1: a new column has the value that was acknowledged"):
         assert verdict.checks[rule], f"nothing tested that {rule}"
+    shutil.rmtree(directory)
+
+
+def test_the_promises_hold_while_replicas_move(tmp_path: Path) -> None:
+    directory = tmp_path / "run"
+    kinds = [*MOVES, "kill", "reboot", "pause", "isolate"]
+    history = History.load(fault_run(directory, 5, SEED, 0, kinds=kinds, moves=True))
+    verdict = check(history, enforce_delay="MILLRACE_ENFORCE_DELAY" in os.environ)
+    print(verdict)
+    assert not verdict.violations, f"the history, logs and data are in {directory}"
+    assert {fault.name for fault in history.all(Fault)} == {"grow", *kinds}
     shutil.rmtree(directory)

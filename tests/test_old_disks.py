@@ -1,9 +1,7 @@
 """Saved records outlast empty disks, old machines and moves back to former nodes, on real processes."""
 
-import os
-import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -54,24 +52,73 @@ def test_an_empty_disk_while_the_newer_nodes_are_given_up(impatient: Cluster) ->
     assert_holds(impatient, 10000)
 
 
-def test_a_return_to_an_old_machine_with_its_equally_old_witness(cluster: Cluster, tmp_path: Path) -> None:
+def holders(cluster: Cluster) -> list[int]:
+    addresses = [address for address, in cluster[-1].sql("SELECT node FROM millrace.replicas")]
+    return [number for number, node in enumerate(cluster.nodes) if node.address in addresses]
+
+
+def place_apart_from_the_catalog(cluster: Cluster) -> None:
+    """Puts the catalog on the last three of eight nodes, and a table of one partition on nodes 1 to 3."""
+    for undo in [], ["--undo"]:
+        for node in cluster.nodes[:5]:
+            cluster.run("drain", node.address, *undo)
+    cluster[-1].sql(TABLE.format(1))
+    while holders(cluster) != [1, 2, 3]:
+        cluster[-1].sql("DROP TABLE t")
+        cluster[-1].sql(TABLE.format(1))
+    cluster.await_health()
+
+
+@pytest.mark.parametrize("leaving, wiped", [([1, 2], []), ([1], [2])], ids=["sound disks", "an empty disk"])
+def test_a_move_back_when_a_replica_has_missed_the_move(make_cluster: Callable[..., Cluster],
+                                                        leaving: list[int], wiped: list[int]) -> None:
+    cluster = make_cluster(8, ["--memory", "256MiB", "--threads", 1])
+    cluster.form()
+    place_apart_from_the_catalog(cluster)
+
+    # The pauses stand in for a long copy, during which node 3 crashes.
+    for number in 1, 2:
+        cluster[number].pause()
+    for number in leaving:
+        assert cluster.begin_drain(cluster[number])
+    time.sleep(6)
+    cluster[3].kill()
+    for number in 1, 2:
+        cluster[number].resume()
+    for number in leaving:
+        cluster.run("drain", cluster[number].address)
+    save(cluster[-1], 1, 1000)
+
+    newcomers = [cluster[number] for number in holders(cluster) if number not in (1, 2, 3)]
+    for node in newcomers:
+        node.kill()
+    for number in wiped:
+        cluster[number].wipe()
+        cluster[number].start()
+    cluster[3].start()
+    for number in leaving:
+        cluster.run("drain", cluster[number].address, "--undo")
+    for node in newcomers:
+        assert cluster.begin_drain(node)
+    eventually(lambda: holders(cluster) == [1, 2, 3])
+    time.sleep(3)  # Long enough for a wrong election.
+    for node in newcomers:
+        node.start()
+    assert_holds(cluster, 1000)
+
+
+def test_a_return_to_an_old_machine_with_its_equally_old_witness(cluster: Cluster) -> None:
     first, moved, third = cluster.nodes
-    witness = Path(f"/dev/shm/millrace-{os.geteuid()}-{moved.address}")
     first.sql(TABLE.format(4))
     save(first, 1, 100)
-    moved.kill()
-    old_disk = shutil.copytree(moved.data, tmp_path / "old")
-    old_witness = witness.read_bytes()
-    moved.forget_witness()
+    moved.change_machine()
     moved.start()
     cluster.await_health()
     third.kill()
     save(first, 101, 200)
 
     first.kill()
-    moved.wipe()
-    shutil.move(old_disk, moved.data)
-    witness.write_bytes(old_witness)
+    moved.return_to_old_machine()
     moved.start()
     third.start()
     assert "No leader" in cluster.run("status", "--wait", 3, check=False).stdout

@@ -36,8 +36,9 @@ def judge(options: argparse.Namespace) -> None:
 
 def nemesis(options: argparse.Namespace) -> None:
     """Start a local cluster, break it for a while, and keep it running until Enter is pressed."""
-    from .local import breakable_cluster   # Here, since `record` and `check` need only the standard library.
-    with breakable_cluster(options.directory, options.nodes, options.seed, options.only) as breaker:
+    from .local import breakable_cluster   # Here, since `record` and `check` need only this folder.
+    with breakable_cluster(options.directory, options.nodes, options.seed, options.only,
+                           options.moves) as breaker:
         print("--http", ",".join(breaker.victims.client.addresses), flush=True)
         breaker.run(options.seconds)
         input("The faults are over. Press Enter to stop the cluster. ")
@@ -47,7 +48,7 @@ def run(options: argparse.Namespace) -> None:
     """Do nemesis, record and check in one."""
     from .local import fault_run
     options.histories = fault_run(options.directory, options.nodes, options.seed, options.seconds,
-                                  options.rate, options.only)
+                                  options.rate, options.only, options.moves)
     judge(options)
 
 
@@ -68,6 +69,8 @@ def main() -> None:
         commands[name].add_argument("directory", type=Path, help="new; for data, logs and the history")
         commands[name].add_argument("--nodes", type=int, default=3)
         commands[name].add_argument("--only", nargs="+", metavar="FAULT", help="use only these kinds")
+        commands[name].add_argument("--moves", action="store_true",
+                                    help="also add, drain, remove and replace nodes; needs five or more")
     for name in ("check", "run"):
         commands[name].add_argument("--enforce-delay", action="store_true",
                                     help="also fail if a final or a refusal comes later than promised")

@@ -6,7 +6,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 
-from .history import FEED_TIMEOUT_S, MAX_AHEAD_MS, Count, TableRead, Write
+from .history import FEED_TIMEOUT_S, MAX_AHEAD_MS, Count, NamedWrite, TableRead, Write
 from .ledger import Ledger
 from .verdict import Verdict
 
@@ -43,6 +43,15 @@ def check_outcomes(ledger: Ledger, verdict: Verdict) -> None:
         if repeats:
             verdict.expect("2: a record is not saved twice",
                            write.saved <= write.outcomes.count("stored") - repeats, write)
+
+
+def check_added_columns(ledger: Ledger, verdict: Verdict) -> None:
+    for write in ledger.history.all(NamedWrite):
+        if write.status == 200:
+            verdict.expect("1: a new column has the value that was acknowledged",
+                           write.stored == write.value, write)
+        elif write.status:
+            verdict.expect("6: an error says to try again", write.status in (429, 503), write)
 
 
 def check_lateness(ledger: Ledger, verdict: Verdict) -> None:

@@ -41,12 +41,12 @@ class Client:
         self._headers = {"Authorization": f"Basic {basic}"} if login else {}
 
     @contextmanager
-    def _request(self, node: int, path: str, body: str | None,
-                 seconds: float) -> Iterator[http.client.HTTPResponse]:
+    def _request(self, node: int, path: str, body: str | None, seconds: float,
+                 content_type: str = "text/plain") -> Iterator[http.client.HTTPResponse]:
         address = self.addresses[node]
         connection = (http.client.HTTPSConnection(address, timeout=seconds, context=self._tls) if self._tls
                       else http.client.HTTPConnection(address, timeout=seconds))
-        headers = {**self._headers, "Content-Type": "text/csv" if "/records" in path else "text/plain"}
+        headers = {**self._headers, "Content-Type": content_type}
         try:
             with closing(connection):
                 connection.request("GET" if body is None else "POST", path, body, headers)
@@ -54,8 +54,10 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             raise Failed(0, repr(error)) from error
 
-    def post(self, node: int, path: str, body: str, seconds: float) -> tuple[int, dict[str, Any]]:
-        with self._request(node, path, body, seconds) as reply:
+    def post(self, node: int, path: str, body: str, seconds: float,
+             records_type: str = "text/csv") -> tuple[int, dict[str, Any]]:
+        content_type = records_type if "/records" in path else "text/plain"
+        with self._request(node, path, body, seconds, content_type) as reply:
             return reply.status, json.loads(reply.read())
 
     def sql(self, node: int, statement: str, seconds: float = 15) -> list[list[Any]]:

@@ -215,6 +215,18 @@ class RecentFinal:
 
 
 @dataclass
+class NamedWrite:
+    """A record with `value` in a column that had been added, and what the table has there in the end."""
+    at: float
+    node: int
+    table: str
+    value: int
+    status: int   # 0 if no reply came.
+    error: str
+    stored: int | None = None
+
+
+@dataclass
 class Fault:
     start: float
     end: float
@@ -249,7 +261,7 @@ class Breakdown:
 
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RecentFinal,
-                                          Fault, Outage, Isolation, Breakdown)}
+                                          NamedWrite, Fault, Outage, Isolation, Breakdown)}
 E = TypeVar("E")
 
 

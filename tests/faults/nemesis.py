@@ -6,9 +6,11 @@ import errno
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
+
+from cluster import eventually
 
 from .history import Breakdown, Fault, Isolation, Outage, Recorder
 from .network import Link
@@ -18,7 +20,8 @@ PROCESS_FAULTS = ["kill", "reboot", "pause", "kill_all", "reboot_all", "kill_two
 NETWORK_FAULTS = ["isolate", "mute", "deafen", "cut_link", "cut_one_way", "isolate_all", "delay"]
 CLOCK_FAULTS = ["wrong_clock", "jumping_clock"]
 DISK_FAULTS = ["empty_disk", "old_disk", "old_disk_and_reboot", "flip_log", "flip_component", "flip_manifest",
-               "amnesia"]
+               "amnesia", "old_machine"]
+FORGETTING = ["empty_disk", "old_disk", "old_disk_and_reboot", "old_machine"]
 DEVICE_FAULTS = ["slow_disk", "full_disk", "failing_disk"]   # These leave the data as it is.
 KINDS = PROCESS_FAULTS + NETWORK_FAULTS + CLOCK_FAULTS + DISK_FAULTS + DEVICE_FAULTS
 FILES = {"flip_log": "log/*[0-9a-f]", "flip_component": "tables/**/*.component",
@@ -33,12 +36,16 @@ class Nemesis:
     The seed fixes which faults strike which nodes for how long. Faults are dealt from a shuffled deck.
     """
 
+    disk_faults = DISK_FAULTS
+
     def __init__(self, victims: Victims, recorder: Recorder, seed: int, kinds: list[str]) -> None:
         self.victims, self.recorder, self.kinds = victims, recorder, kinds
         self.random = random.Random(seed)
         self.damage = random.Random(seed)      # Draws whose number depends on what is on a disk.
         self.everyone = list(range(len(victims.nodes)))
         self.placement = set[frozenset[int]]()
+        self.placement_is_exact = True
+        self.made_at = time.time()
         self.deck: list[str] = []
         self.undealt = set(kinds)
         self.unvouched: set[int] = set()       # Rebooted or given a bad disk since the cluster was healthy.
@@ -49,19 +56,22 @@ class Nemesis:
     def run(self, seconds: float) -> None:
         """Goes on for longer if some kind of fault has not had its turn."""
         deadline = time.time() + seconds
-        self.heal()
-        while not (placement := self.victims.placement()):   # The clients have yet to create their table.
-            time.sleep(0.5)
-        self.placement = placement
+        self.begin()
         while time.time() < deadline or self.undealt:
             self.episode()
         self.heal()
+
+    def begin(self) -> None:
+        self.heal()
+        while not (holders := self.victims.holders()):   # The clients have yet to create their table.
+            time.sleep(0.5)
+        self.placement = set(holders.values())
 
     def episode(self) -> None:
         time.sleep(self.random.uniform(0.5, 4))
         names = self.deal(self.random.choice([1, 1, 2, 2, 3]))
         targets = self.random.sample(self.everyone, len(self.everyone))
-        if names[0] in DISK_FAULTS:
+        if names[0] in self.disk_faults:
             self.heal()
             targets.sort(key=lambda node: node != self.flipped)
         active = []
@@ -82,12 +92,12 @@ class Nemesis:
             self.deck += self.random.sample(self.kinds, len(self.kinds))
         names: list[str] = []
         for name in list(self.deck):
-            families = (DISK_FAULTS, CLOCK_FAULTS)
+            families = (self.disk_faults, CLOCK_FAULTS)
             if len(names) < count and not any(name in each and set(names) & set(each) for each in families):
                 names.append(name)
                 self.deck.remove(name)
                 self.undealt.discard(name)
-        return sorted(names, key=lambda name: name not in DISK_FAULTS)
+        return sorted(names, key=lambda name: name not in self.disk_faults)
 
     def heal(self) -> None:
         for node in self.everyone:
@@ -124,7 +134,7 @@ class Nemesis:
         in_doubt = any(not self.victims.has_pair(replicas - self.ailing, True) or self.may_wait(replicas)
                        for replicas in self.placement)
         now = "perhaps" if in_doubt else ""
-        if certain and any(lost):
+        if certain and (any(lost) if self.placement_is_exact else all(lost)):
             now = "all" if all(lost) else "some"
         if self.outage:
             self.recorder.add(Outage(self.outage[0], time.time(), self.outage[1]))
@@ -155,7 +165,7 @@ class Nemesis:
             return self.deposed(node, outward | inward)
         if fault.name in CLOCK_FAULTS:
             return self.shifted(fault, node)
-        if fault.name == "amnesia":
+        if fault.name in ("amnesia", "old_machine"):
             return self.amnesia(fault, node)
         if fault.name in DISK_FAULTS:
             return self.bad_disk(fault, node)
@@ -282,20 +292,44 @@ class Nemesis:
     @contextmanager
     def amnesia(self, fault: Fault, node: int) -> Iterator[None]:
         """Two replicas acknowledge writes alone. Then one is down, and the other has forgotten them."""
-        groups = sorted(sorted(replicas - {node}) for replicas in self.placement if node in replicas)
-        behind, holder = self.random.sample(self.random.choice(groups), 2)
-        disk = self.random.choice(["empty_disk", "old_disk", "old_disk_and_reboot"])
-        fault.nodes, fault.detail = [node, behind, holder], disk
-        if disk != "empty_disk":
-            self.copy_disk(node)
+        fault.detail = self.random.choice(FORGETTING) if fault.name == "amnesia" else fault.name
+        forget = self.prepare_to_forget(node, fault.detail)
+        _, behind, holder = self.choose_partition(node)
+        fault.nodes = [node, behind, holder]
         with ExitStack() as meanwhile:
             with self.watched(self.down([behind], reboot=False)):
                 time.sleep(3)
                 meanwhile.enter_context(self.watched(self.down([holder], reboot=False)))
-                with self.watched(self.down([node], reboot=disk == "old_disk_and_reboot")):
-                    self.swap_disk(node)
+                forget()
             time.sleep(3)
             yield
+
+    def choose_partition(self, node: int) -> tuple[int, int, int]:
+        """One that the node holds, and two of its other holders."""
+        holders = eventually(self.victims.holders)
+        partition = self.random.choice([each for each in sorted(holders) if node in holders[each]] or [0])
+        one, other = self.random.sample(sorted(holders[partition] - {node}), 2)
+        return partition, one, other
+
+    def prepare_to_forget(self, node: int, how: str) -> Callable[[], None]:
+        """Returns what restarts the node with the disk, or on the machine, that it has now."""
+        if how == "old_machine":
+            with self.watched(self.down([node], reboot=False)):
+                self.victims.nodes[node].change_machine()
+                self.unvouched.add(node)
+            self.heal()
+        elif how != "empty_disk":
+            self.copy_disk(node)
+
+        def forget() -> None:
+            with self.watched(self.down([node], reboot=how == "old_disk_and_reboot")):
+                if how == "old_machine":
+                    self.victims.nodes[node].return_to_old_machine()
+                    self.unvouched.add(node)
+                else:
+                    self.swap_disk(node)
+
+        return forget
 
     def copy_disk(self, node: int) -> None:
         data = self.victims.nodes[node].data

@@ -7,9 +7,9 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, Breakdown, Call, Count, Fault, History, Isolation, Outage, Progress,
-                      RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored, Subscription, TableRead,
-                      View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite, Outage,
+                      Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored, Subscription,
+                      TableRead, View, ViewRead, Window, Write)
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
 LATE = Record(3, 100_500, 0, 70)
@@ -49,6 +49,7 @@ class Story:
         self.recent_later = RecentRead(132.5, 132.6, 0, 1000, False, [(103_000, 500)])
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
+        self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
         self.extra: object = None
 
     def violated(self) -> str:
@@ -74,6 +75,8 @@ def test_an_honest_history_passes() -> None:
 @pytest.mark.parametrize("rule, doctor", [
     ("1: an acknowledged record is stored", change("stored", records=[A, B, LATE])),
     ("1: an acknowledged record is stored", change("stored", records=[A, B, C._replace(value=0), LATE])),
+    ("1: a new column has the value", change("named", stored=None)),
+    ("6: an error says to try again", change("named", status=400)),
     ("1: restate moves late records", change("stored", records=[A, B, C])),
     ("1: a record set aside is kept", change("stored", records=[A, B, C])),
     ("1: a record is set aside for a true reason", change("late", records=[A])),

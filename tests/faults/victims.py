@@ -5,29 +5,43 @@ from __future__ import annotations
 import struct
 import subprocess
 import time
+import zlib
+from contextlib import suppress
 from itertools import combinations
 from pathlib import Path
 
-from cluster import Cluster, Port
+from cluster import ROOT, Cluster, Port
 
-from .client import Client
+from .client import Client, Failed
 from .history import Breakdown, Recorder
 from .network import Network
 
 SHIM_SETTINGS = ["clock_shift_s", "sync_ms", "sync_errno", "free_bytes"]
+FOUNDERS, REPLACE_AFTER_S = 3, 10
+
+
+def build_shim() -> Path:
+    """It is kept, so that a machine without a compiler can be given it."""
+    source = Path(__file__).with_name("shim.c")
+    shim = ROOT / f"build/fault-shim-{zlib.crc32(source.read_bytes()):08x}.so"
+    if not shim.exists():
+        shim.parent.mkdir(exist_ok=True)
+        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", shim, source], check=True)
+    return shim
 
 
 class Victims:
-    def __init__(self, directory: Path, size: int, recorder: Recorder) -> None:
-        self.cluster = Cluster(directory, size, ["--threads", 1, "--memory", "512MiB"])
+    def __init__(self, directory: Path, size: int, recorder: Recorder, moves: bool) -> None:
+        """With `moves`, only the founders start, and a node that is silent is soon replaced."""
+        self._founders = FOUNDERS if moves else size
+        replacing = ["--replace-after", REPLACE_AFTER_S] if moves else []
+        self.cluster = Cluster(directory, size, ["--threads", 1, "--memory", "512MiB", *replacing])
         self.nodes = self.cluster.nodes
         self.client = Client([node.http_address for node in self.nodes])
         self.paused: set[int] = set()
         self._recorder = recorder
         self._fronts = [Port() for _ in self.nodes]
-        self._shim = directory / "shim.so"
-        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", self._shim,
-                        Path(__file__).with_name("shim.c")], check=True)
+        self._shim = build_shim()
         self.network = Network([port.number for port in self._fronts],
                                [int(node.address.split(":")[1]) for node in self.nodes], self._pids)
         for number, (node, front) in enumerate(zip(self.nodes, self._fronts)):
@@ -38,7 +52,7 @@ class Victims:
             self._shim_file(number).write_bytes(bytes(8 * len(SHIM_SETTINGS)))
 
     def form(self) -> None:
-        self.cluster.form()
+        self.cluster.form(founders=self._founders)
 
     def _pids(self) -> dict[int, int]:
         return {number: process.pid for number, node in enumerate(self.nodes) if (process := node.process)}
@@ -68,14 +82,21 @@ class Victims:
     def has_pair(self, replicas: frozenset[int], both_ways: bool) -> bool:
         return any(self.can_talk(one, other, both_ways) for one, other in combinations(replicas, 2))
 
-    def placement(self) -> set[frozenset[int]]:
-        """The sets of nodes that hold a partition."""
-        numbers = {node.address: number for number, node in enumerate(self.nodes)}
-        partitions: dict[int, set[int]] = {}
+    def _number(self, address: str) -> int:
+        return [node.address for node in self.nodes].index(address)
+
+    def holders(self, via: int = 0) -> dict[int, frozenset[int]]:
+        """The nodes that hold each partition. Empty if `via` cannot tell."""
+        partitions: dict[int, frozenset[int]] = {}
         replicas = "SELECT partition_id, node FROM millrace.replicas WHERE table_name = 'readings'"
-        for partition, address in self.client.sql(0, replicas):
-            partitions.setdefault(partition, set()).add(numbers[address])
-        return {frozenset(nodes) for nodes in partitions.values()}
+        with suppress(Failed):
+            for partition, address in self.client.sql(via, replicas):
+                partitions[partition] = partitions.get(partition, frozenset()) | {self._number(address)}
+        return partitions
+
+    def nodes_that_are(self, state: str) -> list[int]:
+        lines = self.cluster.run("status").stdout.splitlines()
+        return [self._number(line.split()[0]) for line in lines if f"up, {state}" in line]
 
     def close(self) -> None:
         """Keeps the data directories, as evidence."""
