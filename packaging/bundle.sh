@@ -17,6 +17,10 @@ cat >"$root/millrace" <<'EOF'
 #!/bin/sh
 root=$(dirname "$(readlink -f "$0")")
 [ -d /usr/share/zoneinfo ] || export TZDIR="$root/zoneinfo"
+# This OpenSSL looks for the system's authorities where Debian keeps them.
+for authorities in /etc/pki/tls/certs/ca-bundle.crt /etc/ssl/ca-bundle.pem /etc/ssl/certs/ca-certificates.crt; do
+  [ -d /usr/lib/ssl/certs ] || [ ! -f "$authorities" ] || export SSL_CERT_FILE="${SSL_CERT_FILE:-$authorities}"
+done
 LD_LIBRARY_PATH="$root/lib" exec "$root/lib/millrace" "$@"
 EOF
 chmod +x "$root/millrace"

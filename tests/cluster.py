@@ -112,6 +112,7 @@ class Node:
         self.log = directory.with_suffix(".log")
         self.arguments = ["--data", self.data, "--listen", self.address, "--sql", self.sql_address,
                           "--http", self.http_address, *arguments]
+        self.launcher = ["setpriv", "--pdeathsig", "KILL"]
         self.environment: dict[str, str] = {}
         self.process: subprocess.Popen[bytes] | None = None
         self.forget_witness()
@@ -121,7 +122,7 @@ class Node:
         assert self.process is None
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", PROGRAM, "node", *map(str, self.arguments)],
+                [*self.launcher, PROGRAM, "node", *map(str, self.arguments)],
                 stdout=log, stderr=log, env=os.environ | self.environment)
         eventually(self._listens)
 

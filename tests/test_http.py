@@ -188,6 +188,9 @@ def test_requests_may_be_pipelined_and_malformed_ones_end_the_connection(node: N
     assert re.findall(rb"HTTP/1.1 (\d+)", answer) == [b"200", b"200", b"404", b"400"]
     assert b"<html" not in answer
     assert exchange(node, b"GET /health HTTP/1.0\r\n\r\n").endswith(b'{"status":"ok"}\n')
+    assert exchange(node, post.replace(b"1.1", b"1.0\r\nExpect: 100-continue")).startswith(b"HTTP/1.1 200")
+    assert exchange(node, b"GET http://localhost/health HTTP/1.0\r\n\r\n").startswith(b"HTTP/1.1 200")
+    assert exchange(node, b"GET http://elsewhere.invalid/ HTTP/1.0\r\n\r\n").startswith(b"HTTP/1.1 403")
     assert exchange(node, b"GET /" + b"x" * (1 << 20)).startswith(b"HTTP/1.1 400")
 
 

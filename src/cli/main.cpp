@@ -17,7 +17,7 @@ void set_up_process() {
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, "millrace");  // The nodes of a local cluster are started as /proc/self/exe.
 
-  // A node keeps every component open.
+  // The number of connections that a node takes follows this limit.
   if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
     setrlimit(RLIMIT_NOFILE, &files);

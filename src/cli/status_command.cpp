@@ -60,16 +60,18 @@ void print_health(const node::Survey& survey) {
 }
 
 std::string describe(const partition::ClockReading& reading) {
-  if (!reading.marks.watermark) return "no watermark yet";
-  const Timestamp watermark = *reading.marks.watermark;
-  std::string text =
-      fmt::format("watermark {:%F %T} UTC, {} s behind the clock",
-                  fmt::gmtime(std::chrono::floor<std::chrono::seconds>(watermark).time_since_epoch().count()),
-                  (reading.now - watermark) / 1s);
+  std::string text = "no watermark yet";
+  if (const std::optional<Timestamp> watermark = reading.marks.watermark) {
+    text = fmt::format(
+        "watermark {:%F %T} UTC, {} s behind the clock",
+        fmt::gmtime(std::chrono::floor<std::chrono::seconds>(*watermark).time_since_epoch().count()),
+        (reading.now - *watermark) / 1s);
+  }
   if (!reading.holding_feeds.empty())
     text += fmt::format(", held by feed {}", fmt::join(reading.holding_feeds, ", "));
   if (!reading.unavailable.empty())
     text += fmt::format(", waiting for {} partitions", reading.unavailable.size());
+  if (!reading.retention_held_by.empty()) text += "; retention is held back by " + reading.retention_held_by;
   return text;
 }
 

@@ -2,10 +2,10 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/container/static_vector.hpp>
 
+#include "runtime/connect.h"
 #include "runtime/endpoint.h"
 #include "runtime/socket_owner.h"
 
@@ -15,7 +15,6 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kGreetingTimeout = 10s;
 // A failure to connect is reported this much later, which paces callers that retry at once.
 constexpr Duration kRedialPause = 20ms;
@@ -58,26 +57,30 @@ void Link::with_stream(Action action) {
   tls_ ? action(*tls_) : action(socket_);
 }
 
-void Link::dial(const Address& address, TlsContext tls, std::optional<uid_t> account) {
+void Link::dial(Resolver& resolver, const Address& address, TlsContext tls, std::optional<uid_t> account) {
   dialled_ = true;
   context_ = std::move(tls);
   account_ = account;
   const Result<HostPort> target = parse_address(address);
   if (!target) return fail_after(kRedialPause, target.error().message());
 
-  ErrorCode not_numeric;
-  const auto ip = asio::ip::make_address(target->host, not_numeric);
-  if (!not_numeric) return connect({{ip, target->port}});
-  fail_after(kGreetingTimeout, "its name was not found in time");
-  const auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(
-      target->host, std::to_string(target->port), tcp::resolver::numeric_service,
-      then([this, resolver](const auto& found) { connect({found.begin(), found.end()}); }));
+  resolver.resolve(
+      target->host, [self = shared_from_this(), port = target->port](Result<Resolver::Addresses> found) {
+        if (self->closed_) return;
+        found ? self->connect(*found, port) : self->fail_after(kRedialPause, found.error().message());
+      });
 }
 
-void Link::connect(const std::vector<tcp::endpoint>& endpoints) {
-  fail_after(kConnectTimeout, "connecting timed out");
-  asio::async_connect(socket_, endpoints, then([this](const auto&) { on_connected(); }));
+void Link::connect(const Resolver::Addresses& addresses, uint16_t port) {
+  std::vector<tcp::endpoint> endpoints;
+  for (const asio::ip::address& address : addresses) endpoints.emplace_back(address, port);
+  connect_to_any(socket_.get_executor(), std::move(endpoints),
+                 [self = shared_from_this()](Result<Socket> socket) {
+                   if (self->closed_) return;
+                   if (!socket) return self->fail_after(kRedialPause, socket.error().message());
+                   self->socket_ = std::move(*socket);
+                   self->on_connected();
+                 });
 }
 
 void Link::on_connected() {
@@ -90,9 +93,10 @@ void Link::on_connected() {
     return fail("nothing listens there");
   }
   // The greeting has a password in it.
-  if (!context_ && !peer_is_local()) return fail("another machine needs TLS: pass --ca-file", true);
+  if (!context_ && !peer_is_local()) return fail("another machine needs TLS: pass --ca-file", Blame::kSetup);
   if (account_ && listener_owner(remote) != account_) {
-    return fail_after(kRedialPause, "nodes of different accounts need a --secret-file", true);
+    return fail_after(kRedialPause, "nodes of different accounts need a --secret-file",
+                      Blame::kSetupIfRepeated);
   }
   tune(socket_);
   fail_after(kGreetingTimeout, "no greeting");
@@ -143,27 +147,29 @@ void Link::close() {
   std::ignore = socket_.close(ignored);
 }
 
-void Link::fail_after(Duration delay, std::string why, bool notable) {
+void Link::fail_after(Duration delay, std::string why, Blame blame) {
   deadline_.expires_after(delay);
-  deadline_.async_wait([self = shared_from_this(), why = std::move(why), notable](ErrorCode cancelled) {
-    if (!cancelled) self->fail(why, notable);
+  deadline_.async_wait([self = shared_from_this(), why = std::move(why), blame](ErrorCode cancelled) {
+    if (!cancelled) self->fail(why, blame);
   });
 }
 
 void Link::on_error(ErrorCode error) {
   if (greeted_) return fail(error.message());
   if (!dialled_ || (!tls_ && !started_)) return fail_after(kRedialPause, error.message());
+  const bool is_hang_up = error.category() != asio::error::get_ssl_category();
   const std::string_view advice =
       tls_ ? "check that both ends run one release, and have the same secret or its authority"
            : "it may run an older release";
   fail_after(kRedialPause,
-             fmt::format("{} ({}); {}", tls_ ? "TLS failed" : "it hung up", error.message(), advice), true);
+             fmt::format("{} ({}); {}", tls_ ? "TLS failed" : "it hung up", error.message(), advice),
+             is_hang_up ? Blame::kSetupIfRepeated : Blame::kSetup);
 }
 
-void Link::fail(std::string_view why, bool notable) {
+void Link::fail(std::string_view why, Blame blame) {
   if (closed_) return;
   close();
-  events_.on_failure(*this, why, notable);
+  events_.on_failure(*this, why, blame);
 }
 
 void Link::set_quiet(bool quiet) {
@@ -198,6 +204,7 @@ void Link::read() {
 void Link::on_read(size_t count) {
   const size_t placed = frame_ ? std::min(count, frame_->size - message_.size()) : 0;
   read_bytes_ += count;
+  heard_at_ = std::chrono::steady_clock::now();
   message_.extend(placed);
   staging_.extend(count - placed);
 
@@ -225,10 +232,11 @@ bool Link::begin_frame(std::string_view header) {
   frame_ = FrameHeader();
   std::memcpy(&*frame_, header.data(), sizeof(FrameHeader));
   if (frame_->protocol != FrameHeader().protocol || frame_->size > Network::kMessageBytesMax) {
-    fail("it is not the --listen port of a node", dialled_);
+    fail("it is not the --listen port of a node", dialled_ ? Blame::kSetup : Blame::kOutage);
   } else if (frame_->version != FrameHeader().version) {
     send({});  // Its header tells the peer as much.
-    fail_after(kRedialPause, "it runs another release; upgrade all nodes and clients together", true);
+    fail_after(kRedialPause, "it runs another release; upgrade all nodes and clients together",
+               Blame::kSetup);
   } else if (frame_->size > kStrangerBytesMax && !events_.may_be_large(*this)) {
     fail("it has not logged in");
   } else {
@@ -242,7 +250,7 @@ void Link::deliver() {
   const FrameHeader frame = *std::exchange(frame_, std::nullopt);
   Bytes message = std::exchange(message_, {}).share();
   if (checksum(message.view(), frame.size) != frame.checksum)
-    return fail("a message failed its checksum", true);
+    return fail("a message failed its checksum", Blame::kSetup);
   if (std::exchange(greeted_, true)) return events_.on_message(*this, std::move(message));
   deadline_.cancel();
   events_.on_greeting(*this, std::move(message));

@@ -9,6 +9,7 @@
 
 #include "base/network.h"
 #include "base/time.h"
+#include "runtime/resolver.h"
 #include "runtime/tls.h"
 
 namespace millrace {
@@ -19,20 +20,26 @@ class Link : public std::enable_shared_from_this<Link> {
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
+  // What a failure points to.
+  enum class Blame : uint8_t {
+    kOutage,
+    kSetup,
+    kSetupIfRepeated,  // A peer that is killed at the wrong moment does the same, but only once.
+  };
+
   // None is called from within a call to the link, nor after close().
   struct Events {
     std::function<void(Link&, Bytes)> on_greeting;
     std::function<void(Link&, Bytes)> on_message;
     std::function<bool(Link&)> may_be_large;  // The message that is arriving.
-    // `notable` if it points to a mistake in the setup, rather than to a peer that is down.
-    std::function<void(Link&, std::string_view why, bool notable)> on_failure;
+    std::function<void(Link&, std::string_view why, Blame)> on_failure;
   };
 
   Link(Socket socket, const Events& events);
 
   // `tls` may be null. An accepted link uses it only if the peer starts TLS. With `account`, nothing is
   // sent to a port that another account listens on.
-  void dial(const Address& address, TlsContext tls, std::optional<uid_t> account);
+  void dial(Resolver& resolver, const Address& address, TlsContext tls, std::optional<uid_t> account);
   void accept(TlsContext tls);
   void send(Bytes message);
   void close();
@@ -45,6 +52,8 @@ class Link : public std::enable_shared_from_this<Link> {
   bool rouse();
 
   uint64_t read_bytes() const { return read_bytes_; }
+  // When it was made, or last read anything.
+  std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
   size_t queued_bytes() const { return queued_bytes_; }
   bool encrypted() const { return tls_.has_value(); }
   bool peer_has_certificate();
@@ -67,13 +76,13 @@ class Link : public std::enable_shared_from_this<Link> {
   template <class Action>
   void with_stream(Action action);
 
-  void connect(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  void connect(const Resolver::Addresses& addresses, uint16_t port);
   void on_connected();
   void secure(boost::asio::ssl::stream_base::handshake_type side);
   void start();
-  void fail_after(Duration delay, std::string why, bool notable = false);
+  void fail_after(Duration delay, std::string why, Blame blame = Blame::kOutage);
   void on_error(ErrorCode error);
-  void fail(std::string_view why, bool notable = false);
+  void fail(std::string_view why, Blame blame = Blame::kOutage);
 
   void set_wake_bytes(int bytes);
   void read();
@@ -98,6 +107,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool quiet_ = false;
   int wake_bytes_ = 1;
   uint64_t read_bytes_ = 0;
+  std::chrono::steady_clock::time_point heard_at_ = std::chrono::steady_clock::now();
   Buffer staging_;                    // Bytes read, but not yet placed in a message.
   std::optional<FrameHeader> frame_;  // Of the message that is arriving.
   Buffer message_;

@@ -25,12 +25,17 @@ void sync_names(const fs::path& directory) {
   if (fsync(file.number()) != 0) throw_io_error("sync", directory.native());
 }
 
-// The parent is synced even if the directory exists, since whoever made it may not have got that far.
+// The parent is synced even if the directory exists, since whoever made it may not have got that far. One
+// that may only be entered cannot be opened, so then its whole file system is.
 fs::path make_durably(const fs::path& directory) {
   if (std::error_code error; !fs::exists(directory.parent_path(), error))
     make_durably(directory.parent_path());
   if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) throw_io_error("create", directory.native());
-  sync_names(directory.parent_path());
+  if (access(directory.parent_path().c_str(), R_OK) == 0) {
+    sync_names(directory.parent_path());
+  } else if (syncfs(Descriptor(directory, O_RDONLY | O_DIRECTORY).number()) != 0) {
+    throw_io_error("sync", directory.native());
+  }
   return directory;
 }
 
@@ -140,7 +145,8 @@ class PosixDisk final : public Disk {
   uint64_t free_bytes() override {
     struct statvfs status{};
     if (fstatvfs(lock_.number(), &status) != 0) throw_io_error("measure", root_.native());
-    return status.f_bavail * status.f_frsize;
+    // One that has no size, such as ramfs, is never full.
+    return status.f_blocks == 0 ? uint64_t{1} << 50 : status.f_bavail * status.f_frsize;
   }
 
   std::optional<Bytes> read_witness() override { return witness_.value().read(); }

@@ -1,13 +1,11 @@
 #include "runtime/system_runtime.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <fstream>
 #include <random>
 
 #include "runtime/cpu_meter.h"
@@ -39,20 +37,6 @@ void await_signal(asio::signal_set& signals, std::function<void()> handler) {
 }
 
 }  // namespace
-
-size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
-                                                         : std::thread::hardware_concurrency();
-}
-
-size_t usable_memory_bytes() {
-  size_t bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  for (const char* path : {"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}) {
-    if (size_t limit = 0; std::ifstream(path) >> limit) bytes = std::min(bytes, limit);
-  }
-  return bytes;
-}
 
 // In the order of construction. Callbacks that never ran may own timers, files and memory, so the loop and
 // the pools, which hold those callbacks, are destroyed before the rest.

@@ -3,6 +3,7 @@
 
 #include "base/runtime.h"
 #include "base/task.h"
+#include "runtime/limits.h"
 #include "runtime/tcp_network.h"
 
 namespace millrace {
@@ -15,9 +16,6 @@ struct RuntimeOptions {
   size_t memory_bytes = 0;       // Zero for half of the memory that the process may use.
   void (*after_work)() = [] {};  // Called on a worker after each job.
 };
-
-size_t usable_cores();
-size_t usable_memory_bytes();
 
 // A process may have several, each run by its own thread.
 class SystemRuntime final : public Runtime {

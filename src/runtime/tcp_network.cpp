@@ -19,6 +19,10 @@ using asio::ip::tcp;
 
 constexpr std::string_view kVisitorPrefix = "visitor#";
 constexpr int kCollectTurnsMax = 32;
+// A link that has been silent this long can be closed to make room. A client that waits for an answer pings
+// more often, and one that does not dials again when it needs to.
+constexpr Duration kStrangerSilence = 250ms;
+constexpr Duration kVisitorSilence = 2s;
 
 // The dialler's greeting. Its messages follow without waiting for the answer, which is a Refusal.
 struct Hello {
@@ -34,6 +38,7 @@ class TcpNetwork final : public Network {
   TcpNetwork(asio::io_context& io, Metrics& metrics, NetworkOptions options)
       : io_(io),
         options_(std::move(options)),
+        resolver_(io),
         accept_pause_(io),
         links_open_(metrics["network_links"]),
         links_broken_(metrics["network_links_broken_total"]),
@@ -130,7 +135,7 @@ class TcpNetwork final : public Network {
   void remove_link(Link* link) {
     if (!link) return;
     link->close();
-    quiet_.erase(link);
+    for (auto* links : {&quiet_, &strangers_, &visiting_}) links->erase(link);
     links_.erase(link);
     --links_open_;
   }
@@ -149,31 +154,52 @@ class TcpNetwork final : public Network {
   Link* dial(const Address& to) {
     Link* link = add_link(tcp::socket(io_), to);
     link->send(to_bytes(Hello{self(), to, options_.credentials}));
-    link->dial(to, options_.tls, account_);
+    link->dial(resolver_, to, options_.tls, account_);
     return link;
   }
 
+  // False if `links` are at their limit, and none has been silent for long enough to be closed.
+  bool make_room(const std::unordered_set<Link*>& links, size_t limit, Duration silence_min) {
+    if (links.size() < limit) return true;
+    Link* const quietest = *std::ranges::min_element(links, {}, &Link::heard_at);
+    if (std::chrono::steady_clock::now() - quietest->heard_at() < silence_min) return false;
+    on_failure(*quietest, "it was idle while the port was full", Link::Blame::kOutage);
+    return true;
+  }
+
+  size_t strangers_max() const { return std::max<size_t>(options_.guests_max / 4, 1); }
+  size_t visitors_max() const { return std::max<size_t>(options_.guests_max - strangers_max(), 1); }
+
+  void accept_later() {
+    accept_pause_.expires_after(50ms);
+    accept_pause_.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled) accept();
+    });
+  }
+
   void accept() {
+    if (!make_room(strangers_, strangers_max(), kStrangerSilence)) return accept_later();
     acceptor_->async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (error == asio::error::operation_aborted) return;
       if (!error) {
-        add_link(std::move(socket), "")->accept(options_.tls);
+        Link* const link = add_link(std::move(socket), "");
+        strangers_.insert(link);
+        link->accept(options_.tls);
         return accept();
       }
       warn(fmt::format("cannot accept a connection: {}", error.message()));
-      accept_pause_.expires_after(100ms);
-      accept_pause_.async_wait([this](boost::system::error_code cancelled) {
-        if (!cancelled) accept();
-      });
+      accept_later();
     });
   }
 
   void on_greeting(Link& link, Bytes greeting) {
     try {
       if (links_.at(&link).peer.empty()) return admit(link, from_bytes<Hello>(std::move(greeting)));
-      if (const auto refusal = from_bytes<Refusal>(std::move(greeting))) on_failure(link, *refusal, true);
+      suspected_.erase(links_.at(&link).peer);
+      if (const auto refusal = from_bytes<Refusal>(std::move(greeting)))
+        on_failure(link, *refusal, Link::Blame::kSetup);
     } catch (const Error& error) {
-      on_failure(link, error.message(), true);
+      on_failure(link, error.message(), Link::Blame::kSetup);
     }
   }
 
@@ -188,14 +214,18 @@ class TcpNetwork final : public Network {
   }
 
   void admit(Link& link, Hello hello) {
-    const Refusal refusal = refusal_for(link, hello);
+    const bool is_node = options_.tls ? link.peer_has_certificate() : !hello.from.empty();
+    // A node that dialled another name for this one would take whatever came over this link to be from that
+    // name. So it is a visitor, like a client, and gets only answers.
+    const bool is_visitor = hello.from.empty() || hello.to != self();
+    Refusal refusal = refusal_for(link, hello);
+    if (!refusal && is_visitor && !make_room(visiting_, visitors_max(), kVisitorSilence))
+      refusal = fmt::format("it has {} clients already", visiting_.size());
     link.send(to_bytes(refusal));
     if (refusal) return link.close_soon();
 
-    // A node that dialled another name for this one would take whatever came over this link to be from that
-    // name. So it is a visitor, like a client, and gets only answers.
-    const bool is_node = options_.tls ? link.peer_has_certificate() : !hello.from.empty();
-    const bool is_visitor = hello.from.empty() || hello.to != self();
+    strangers_.erase(&link);
+    if (is_visitor) visiting_.insert(&link);
     const Address name = is_visitor ? fmt::format("{}{}", kVisitorPrefix, ++visitors_) : hello.from;
     if (const auto old = peers_.find(name); old != peers_.end() && old->second.accepted) drop_peer(name);
 
@@ -216,11 +246,17 @@ class TcpNetwork final : public Network {
     return !peer.empty() && receiver_.is_trusted(peer);
   }
 
-  void on_failure(Link& link, std::string_view why, bool notable) {
+  void on_failure(Link& link, std::string_view why, Link::Blame blame) {
     const Address peer = links_.at(&link).peer;
+    bool notable = blame == Link::Blame::kSetup;
     if (peer.empty()) {
       if (notable) warn(fmt::format("refused a connection: {}", why));
       return remove_link(&link);
+    }
+    if (blame == Link::Blame::kSetupIfRepeated) {
+      notable = !suspected_.insert(peer).second;
+    } else {
+      suspected_.erase(peer);
     }
     if (notable) {
       warn(fmt::format("cannot link to {}: {}", peer, why));
@@ -250,6 +286,7 @@ class TcpNetwork final : public Network {
   std::optional<tcp::acceptor> acceptor_;
   // Without TLS, only this account's programs are taken for nodes. They could read the data directory anyway.
   std::optional<uid_t> account_;
+  Resolver resolver_;
   asio::steady_timer accept_pause_;
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   const Link::Events events_{
@@ -258,6 +295,9 @@ class TcpNetwork final : public Network {
   std::unordered_map<Link*, KnownLink> links_;
   std::unordered_map<Address, Peer> peers_;
   std::unordered_set<Link*> quiet_;
+  std::unordered_set<Link*> strangers_;  // Accepted, and not yet admitted.
+  std::unordered_set<Link*> visiting_;
+  std::unordered_set<Address> suspected_;  // Their last dial failed with Blame::kSetupIfRepeated.
   uint64_t visitors_ = 0;
   std::chrono::steady_clock::time_point next_warning_at_;
   Metrics::Value& links_open_;

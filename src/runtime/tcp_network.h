@@ -3,6 +3,7 @@
 
 #include "base/metrics.h"
 #include "base/network.h"
+#include "runtime/limits.h"
 #include "runtime/tls.h"
 
 namespace boost::asio {
@@ -19,6 +20,9 @@ struct NetworkOptions {
   // under one account.
   TlsContext tls;
   Credentials credentials;  // A client's.
+  // Accepted links, not counting those of nodes. A quarter may be strangers that have yet to say who they
+  // are, and the rest are for clients. When either kind has no room, its quietest link makes way.
+  size_t guests_max = port_connections_max();
 };
 
 // Throws Error if it cannot listen.

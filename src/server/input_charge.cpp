@@ -10,14 +10,21 @@ constexpr size_t kLargeBytes = size_t{1} << 20;
 
 struct Share {
   std::string_view gauge;
+  std::string_view refusals;
   size_t fraction;  // Of the node's memory.
 };
 
 Share share_of(InputKind kind, size_t bytes) {
-  if (kind == InputKind::kLongRecord) return {R"(client_input_bytes{of="long_records"})", 16};
-  if (kind == InputKind::kCompressionWindow) return {R"(client_input_bytes{of="compression_windows"})", 16};
-  return bytes > kLargeBytes ? Share{"large_statement_bytes", 10}
-                             : Share{R"(client_input_bytes{of="messages"})", 16};
+  if (kind == InputKind::kLongRecord)
+    return {R"(client_input_bytes{of="long_records"})", R"(client_input_refusals_total{of="long_records"})",
+            16};
+  if (kind == InputKind::kCompressionWindow) {
+    return {R"(client_input_bytes{of="compression_windows"})",
+            R"(client_input_refusals_total{of="compression_windows"})", 16};
+  }
+  if (bytes > kLargeBytes)
+    return {"large_statement_bytes", R"(client_input_refusals_total{of="large_statements"})", 10};
+  return {R"(client_input_bytes{of="messages"})", R"(client_input_refusals_total{of="messages"})", 16};
 }
 
 [[noreturn]] void refuse() {
@@ -33,12 +40,15 @@ void InputCharge::release() {
 bool InputCharge::try_set(size_t bytes) {
   if (bytes <= kFreeBytes) return release(), true;
   if (std::cmp_equal(bytes, bytes_)) return true;
-  const auto [gauge, fraction] = share_of(kind_, bytes);
+  const auto [gauge, refusals, fraction] = share_of(kind_, bytes);
   Metrics::Value& share = runtime_.metrics()[gauge];
   const size_t others = share - (&share == share_ ? bytes_ : 0);
   if (std::cmp_greater(bytes, bytes_) && others > 0 &&
-      others + bytes > runtime_.memory().limit_bytes() / fraction)
+      others + bytes > runtime_.memory().limit_bytes() / fraction) {
+    ++runtime_.metrics()[refusals];
     return false;
+  }
+  if (&share != share_ || bytes_ == 0) trial_ = {};
   release();
   share_ = &share;
   share += bytes_ = static_cast<int64_t>(bytes);
@@ -47,6 +57,20 @@ bool InputCharge::try_set(size_t bytes) {
 
 void InputCharge::set(size_t bytes) {
   if (!try_set(bytes)) refuse();
+}
+
+Task<> InputCharge::wait_and_judge(Signal& wake) {
+  constexpr size_t kReceivedBytesMin = 16 << 10;
+  const Metrics::Value& refusals = runtime_.metrics()[share_of(kind_, bytes_).refusals];
+  if (!trial_.refusals_before) trial_.refusals_before = refusals;
+  const Instant began_at = runtime_.now();
+  const bool has_sent = co_await wake.wait_for(kTrialTime - trial_.waited);
+  trial_.waited += runtime_.now() - began_at;
+  if (has_sent) co_return;
+  const Trial ended = std::exchange(trial_, {});
+  if (ended.received_bytes >= kReceivedBytesMin || refusals == ended.refusals_before) co_return;
+  throw Error(kTooMuchInput,
+              "the request was arriving too slowly while others needed its memory; send it again");
 }
 
 // Waiters look at random moments, so each is as likely as any other to be next.

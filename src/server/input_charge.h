@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/runtime.h"
-#include "base/task.h"
+#include "server/running.h"
 
 namespace millrace::server {
 
@@ -30,13 +30,39 @@ class InputCharge {
   void set(size_t bytes);
   Task<> wait_to_set(size_t bytes);
 
+  // Runs `read`, which waits for the client. Throws kTooMuchInput if the client sends next to nothing for
+  // some seconds, while it holds room that others are refused. Tell note_received() of what it does send.
+  template <class T>
+  Task<T> await_sender(Task<T> read) {
+    return bytes_ == 0 ? std::move(read) : watch(std::move(read));
+  }
+  void note_received(size_t bytes) { trial_.received_bytes += bytes; }
+
  private:
+  // A sender is judged each time that it has been waited for this long in all.
+  static constexpr Duration kTrialTime = 5s;
+
+  struct Trial {
+    Duration waited{};
+    size_t received_bytes = 0;
+    std::optional<int64_t> refusals_before;
+  };
+
+  template <class T>
+  Task<T> watch(Task<T> read) {
+    Signal wake(runtime_);
+    Running reading(std::move(read), wake);
+    while (!reading.done()) co_await wait_and_judge(wake);
+    co_return reading.take();
+  }
+  Task<> wait_and_judge(Signal& wake);
   void release();
 
   Runtime& runtime_;
   InputKind kind_;
   Metrics::Value* share_ = nullptr;
   int64_t bytes_ = 0;
+  Trial trial_;
 };
 
 }  // namespace millrace::server

@@ -1,8 +1,10 @@
 #include "server/server.h"
 
 #include <csignal>
+#include <set>
 
 #include "feed/client.h"
+#include "runtime/limits.h"
 #include "server/http/port.h"
 #include "server/pg/port.h"
 #include "server/remote.h"
@@ -24,31 +26,59 @@ class Server::Impl {
   }
 
  private:
-  // On each port. More wait in the listen queue.
-  int64_t connections_max() const {
+  // A port's connections.
+  struct Crowd {
+    std::set<Socket*> sockets;
+    Metrics::Value& count;
+    Signal one_left;
+  };
+
+  size_t connections_max() const {
     constexpr size_t kMemoryForEach = 128 << 10;
-    return std::min<int64_t>(10'000, services_.runtime.memory().limit_bytes() / kMemoryForEach);
+    return std::min(port_connections_max(), services_.runtime.memory().limit_bytes() / kMemoryForEach);
+  }
+
+  // Closes the connection that has been idle longest, or waits for one to be idle or to end.
+  Task<> make_room(Crowd& crowd) const {
+    constexpr Duration kIdleMin = 1s;
+    const auto idle_since = [](const Socket* socket) { return socket->idle_since().value_or(kNoDeadline); };
+    while (crowd.sockets.size() >= connections_max()) {
+      Socket* const idlest = *std::ranges::min_element(crowd.sockets, {}, idle_since);
+      if (idle_since(idlest) <= services_.runtime.now() - kIdleMin) {
+        idlest->set_idle(false);
+        idlest->hang_up();
+      }
+      co_await crowd.one_left.wait_for(100ms);
+    }
   }
 
   template <class Port>
   Task<> accept_forever(Listener& listener, Port& port, std::string_view name) {
-    Metrics::Value& open =
-        services_.runtime.metrics()[fmt::format("client_connections{{port=\"{}\"}}", name)];
+    Runtime& runtime = services_.runtime;
+    Crowd crowd{.count = runtime.metrics()[fmt::format("client_connections{{port=\"{}\"}}", name)],
+                .one_left = Signal(runtime)};
+    TaskScope connections;
     while (true) {
-      while (open >= connections_max()) co_await sleep(services_.runtime, 100ms);
-      tasks_.spawn(serve(port, co_await listener.accept(), open));
+      std::unique_ptr<Socket> socket = co_await listener.accept();
+      co_await make_room(crowd);
+      connections.spawn(serve(port, std::move(socket), crowd));
     }
   }
 
   template <class Port>
-  Task<> serve(Port& port, std::unique_ptr<Socket> socket, Metrics::Value& open) {
-    ++open;
+  Task<> serve(Port& port, std::unique_ptr<Socket> socket, Crowd& crowd) {
+    crowd.sockets.insert(socket.get());
+    ++crowd.count;
+    socket->set_idle(true);
     try {
       co_await failure_of(port.serve(*socket));
+      socket->set_idle(true);
       co_await socket->close_gently();
     } catch (const Disconnected&) {  // NOLINT(bugprone-empty-catch): how most connections end.
     }
-    --open;
+    crowd.sockets.erase(socket.get());
+    --crowd.count;
+    crowd.one_left.notify();
   }
 
   Services services_;

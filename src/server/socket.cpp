@@ -1,5 +1,6 @@
 #include "server/socket.h"
 
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -39,6 +40,10 @@ class TcpSocket final : public Socket {
     std::ignore = socket_.non_blocking(true, error);
     std::ignore = socket_.set_option(tcp::no_delay(true), error);
     std::ignore = socket_.set_option(tcp::socket::keep_alive(true), error);
+    // A peer that has vanished is noticed in two minutes, and not in the kernel's two hours.
+    for (const auto& [option, value] : {std::pair(TCP_KEEPIDLE, 60), {TCP_KEEPINTVL, 10}, {TCP_KEEPCNT, 6}}) {
+      setsockopt(descriptor(), IPPROTO_TCP, option, &value, sizeof value);
+    }
     asio::ip::address peer = socket_.remote_endpoint(error).address();
     if (peer.is_v6() && peer.to_v6().is_v4_mapped())
       peer = make_address_v4(asio::ip::v4_mapped, peer.to_v6());
@@ -51,6 +56,10 @@ class TcpSocket final : public Socket {
     pollfd watch{.fd = descriptor(), .events = POLLRDHUP};
     return ::poll(&watch, 1, 0) > 0;
   }
+
+  void set_idle(bool idle) override { idle_since_ = idle ? std::optional(runtime_.now()) : std::nullopt; }
+  std::optional<Instant> idle_since() const override { return idle_since_; }
+  void hang_up() override { ::shutdown(descriptor(), SHUT_RDWR); }
 
   Task<bool> starts_with_tls(Instant deadline) override {
     constexpr char kHandshakeRecord = 0x16;
@@ -181,6 +190,7 @@ class TcpSocket final : public Socket {
   tcp::socket socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   bool from_loopback_ = false;
+  std::optional<Instant> idle_since_;
   size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };
 

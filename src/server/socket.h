@@ -28,6 +28,12 @@ class Socket {
   // Whether the peer has closed its end. Does not wait.
   virtual bool hung_up() = 0;
 
+  // While a connection has no session and no request, a full port may close it to take another.
+  virtual void set_idle(bool idle) = 0;
+  virtual std::optional<Instant> idle_since() const = 0;
+  // Makes whatever waits for the peer throw Disconnected.
+  virtual void hang_up() = 0;
+
   // Waits for the first byte, and leaves it unread.
   virtual Task<bool> starts_with_tls(Instant deadline) = 0;
   virtual Task<> accept_tls(TlsContext context, Instant deadline) = 0;

@@ -6,6 +6,7 @@
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -213,17 +214,46 @@ TEST(NetworkTest, ADiallerOfAnotherReleaseIsToldSo) {
   EXPECT_TRUE(log.contains("another release")) << log;
 }
 
-// The first release reads a greeting that it does not know, and hangs up.
-TEST(NetworkTest, HangingUpWithoutAGreetingIsReported) {
+// The first release reads a greeting that it does not know, and hangs up. So does a node that is killed.
+TEST(NetworkTest, HangingUpWithoutAGreetingIsReportedIfItIsRepeated) {
   boost::asio::io_context io;
   auto older = listen_on(io, "127.0.0.1:0");
   const Address address = fmt::format("127.0.0.1:{}", older.local_endpoint().port());
-  const std::jthread hanging_up([&] {
-    std::array<char, 1> first{};
-    older.accept().read_some(boost::asio::buffer(first));
-  });
-  const std::string log = logged_by([&] { EXPECT_EQ(identity(address, {}), "refused"); });
+  SystemRuntime runtime;
+  Rpc rpc(runtime);
+  const auto dial = [&] {
+    const std::jthread hanging_up([&] {
+      std::array<char, 1> first{};
+      older.accept().read_some(boost::asio::buffer(first));
+    });
+    EXPECT_FALSE(runtime.run(rpc.call(address, Echo{}, 30s)));
+  };
+  EXPECT_EQ(logged_by(dial), "");
+  const std::string log = logged_by(dial);
   EXPECT_TRUE(log.contains("older release")) << log;
+}
+
+TEST(NetworkTest, IdleLinksMakeWayWhenThePortIsFull) {
+  SystemRuntime server({.network = {.listen = "127.0.0.1:0", .guests_max = 8}});
+  Rpc serving(server);
+  const auto echoing =
+      serving.serve<Echo>([](Caller, Echo echo) -> Task<Echo::Reply> { co_return {"", echo.payload}; });
+  const std::jthread running([&] { server.run(); });
+  const auto stopping = on_release([&] { server.stop(); });
+
+  boost::asio::io_context io;
+  std::vector<boost::asio::ip::tcp::socket> strangers;
+  for (int i = 0; i < 6; ++i) strangers.emplace_back(io).connect(resolve_address(serving.self()));
+  std::deque<SystemRuntime> clients(7);
+  std::deque<Rpc> rpcs(clients.begin(), clients.end());
+  for (size_t i = 0; i < clients.size(); ++i) {
+    for (int tries = 0; !clients[i].run(rpcs[i].call(serving.self(), Echo{}, 30s)); ++tries) {
+      ASSERT_LT(tries, 100);
+      clients[i].run(sleep(clients[i], 100ms));
+    }
+  }
+  EXPECT_EQ(identity(serving.self(), {.listen = "127.0.0.1:0"}), "node");
+  EXPECT_LE(server.metrics()["network_links"], 8 + 1);
 }
 
 TEST(NetworkTest, AShortSecretIsRefused) { EXPECT_THROW(Authority("short"), Error); }

@@ -16,6 +16,16 @@ namespace beast = boost::beast;
 constexpr uint32_t kHeadBytesMax = 256 << 10;  // Room for a cursor for each of some thousand views.
 constexpr Duration kIdleTime = 10min;
 
+// A target may be a whole address, whose host then replaces the header's (RFC 9112, 3.2.2).
+std::string origin_form(std::string_view target, Request& request) {
+  const size_t scheme_end = target.find("://");
+  if (target.starts_with('/') || scheme_end == std::string_view::npos) return std::string(target);
+  target.remove_prefix(scheme_end + 3);
+  const std::string& host = request.headers["host"] = target.substr(0, target.find_first_of("/?"));
+  target.remove_prefix(host.size());
+  return fmt::format("{}{}", target.starts_with('/') ? "" : "/", target);
+}
+
 }  // namespace
 
 // Beast's parser, which does no I/O, with the head going into a Request and the body into a Buffer.
@@ -115,23 +125,25 @@ Task<Request> Connection::read_request() {
     input_ = {};
     parsed_ = 0;
   }
+  socket_.set_idle(true);
   state_ = State::kReading;
   keep_alive_ = false;
   const Instant deadline = runtime_.now() + kIdleTime;
   for (size_t head_bytes = 0; !parser_->is_header_done();) {
     const size_t unparsed = input_.size() - parsed_;
-    if (!co_await receive(kHeadReadBytes, deadline)) throw Disconnected();
+    if (!co_await head_charge_.await_sender(receive(kHeadReadBytes, deadline))) throw Disconnected();
     head_bytes += std::max(input_.size() - parsed_, unparsed) - unparsed;
     head_charge_.set(2 * head_bytes);  // The buffer grows by doubling.
   }
+  socket_.set_idle(false);
   Request request = std::move(parser_->request);
   if (!request.header("transfer-encoding").empty() && !parser_->chunked()) {
     throw Error(sqlstate::kProtocolViolation, "the only transfer encoding is chunked");
   }
   keep_alive_ = parser_->keep_alive() && parser_->understands_chunks;
-  owes_continue_ = !request.header("expect").empty();
+  owes_continue_ = !request.header("expect").empty() && parser_->understands_chunks;
   parser_->eager(true);
-  request.set_target(parser_->target);
+  request.set_target(origin_form(parser_->target, request));
   co_return request;
 }
 

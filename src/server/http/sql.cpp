@@ -22,7 +22,8 @@ Task<std::string> read_sql(Connection& connection, InputCharge& charge) {
   constexpr size_t kPieceBytes = size_t{16} << 10;
 
   std::string sql;
-  for (Bytes piece; !(piece = co_await connection.read_body(kPieceBytes)).empty();) {
+  for (Bytes piece; !(piece = co_await charge.await_sender(connection.read_body(kPieceBytes))).empty();) {
+    charge.note_received(piece.size());
     sql += piece.view();
     charge.set(sql.capacity());
     if (sql.size() > query::Statement::kTextBytesMax) {

@@ -117,6 +117,7 @@ Task<> Port::converse(Wire& wire) {
     co_await authenticate(wire, user, deadline);
   wire.send('R').number(kAuthenticated);
   wire.admit_large_messages();
+  wire.socket().set_idle(false);
 
   // Clients that are given no database ask for the one named after the user.
   if (const std::string database = take("database");

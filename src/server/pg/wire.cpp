@@ -53,10 +53,16 @@ Task<bool> Wire::receive(size_t bytes_max, Instant deadline) {
   if (taken_ > 0) std::memmove(input_.data(), input_.data() + taken_, input_.size() - taken_);
   input_.truncate(input_.size() - std::exchange(taken_, 0));
   if (input_.empty() && input_.capacity() > 2 * bytes_max) input_ = {};
-  broken_ = true;                  // If the charge is refused, the rest of the message is never read.
-  charge_.set(2 * input_.size());  // The buffer grows by doubling.
-  broken_ = false;
-  return socket_.read(input_, bytes_max, deadline);
+  try {
+    const size_t before = input_.size();
+    charge_.set(2 * before);  // The buffer grows by doubling.
+    const bool received = co_await charge_.await_sender(socket_.read(input_, bytes_max, deadline));
+    charge_.note_received(input_.size() - before);
+    co_return received;
+  } catch (const Error&) {
+    broken_ = true;  // The rest of the message is never read.
+    throw;
+  }
 }
 
 Task<Message> Wire::read(Instant deadline, bool typed) {
