@@ -43,6 +43,31 @@ def test_a_mended_file_can_be_sent_whole(meters: Meters, shared_cluster: Cluster
     assert meters.count() == 101 and [state for _, state in feeds(meters)] == ["closed"]
 
 
+def test_a_failed_load_holds_the_watermark_only_if_partly_in(meters: Meters, shared_cluster: Cluster) -> None:
+    def failure(text: str) -> str:
+        failed = shared_cluster.run("feed", meters.table, "--name", "o'clock", input=text, check=False)
+        assert failed.returncode == 1
+        return failed.stderr
+
+    misspelt = f"meter,ts,wk\n1,{at(0)},1\n"
+    assert "close_feed" not in failure(misspelt)
+    assert feeds(meters) == [("o'clock", "closed")]
+    partly_good = "meter,ts\n" + "".join(f"{meter},{at(0)}\n" for meter in range(100_000)) + "one,\n"
+    for text in (partly_good, misspelt):
+        advice = failure(text)
+        assert "o'clock stays open" in advice and feeds(meters) == [("o'clock", "open")]
+    meters.node.sql(advice[advice.index("CALL"):])
+    assert feeds(meters) == [("o'clock", "closed")]
+
+
+def test_an_interrupted_load_names_its_feed(meters: Meters, shared_cluster: Cluster) -> None:
+    command = [str(PROGRAM), "feed", meters.table, "--cluster", shared_cluster.addresses, "--name", "north"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as feeder:
+        eventually(lambda: feeds(meters) == [("north", "open")])
+        feeder.terminate()
+        assert feeder.stderr and f"close_feed('{meters.table}', 'north')" in feeder.stderr.read()
+
+
 def test_rows_set_aside_fail_the_command_unless_expected(meters: Meters, shared_cluster: Cluster) -> None:
     records = ndjson([reading(1, 0), reading(1, 0, 2)])
     failed = shared_cluster.run("feed", meters.table, input=records, check=False)

@@ -70,6 +70,37 @@ def test_a_heading_finds_its_column_in_any_case(load: Load, meters: Meters) -> N
     assert meters.node.sql(f"SELECT zählerstand, extra FROM {meters.table}") == [(Decimal("5120.5"), None)]
 
 
+EXPORT = """Zählpunkt-Export
+Zähler;Datum;Uhrzeit;Leistung (kW);Status
+7;25.10.2026;01:30;1.250,5;W
+7;25.10.2026;02:30;0,4;W
+7;25.10.2026;02:30;0,4;W
+7;25.10.2026;03:30;n.v.;F
+"""
+
+
+def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Meters) -> None:
+    options = [("zone", "Europe/Berlin")]
+    for needed in [[("skip_lines", "1")], [("column", "meter=Zähler")],
+                   [("column", "ts=Datum"), ("column", "ts=Uhrzeit"), ("column", "kw=Leistung (kW)")],
+                   [("date_order", "dmy")], [("decimal", "comma")], [("null", "n.v.")]]:
+        assert needed[0][0] in str(load(EXPORT, *options)).replace("-", "_")
+        options += needed
+    for _ in range(2):
+        assert load(EXPORT, *options, ("ignore", "status")) is None
+        saved = f"SELECT ts::text, kw::float8 FROM {meters.table} WHERE extra IS NULL ORDER BY ts"
+        assert meters.node.sql(saved) == [("2026-10-24 23:30:00+00", 1250.5), ("2026-10-25 00:30:00+00", 0.4),
+                                          ("2026-10-25 01:30:00+00", 0.4), ("2026-10-25 02:30:00+00", None)]
+
+
+def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) -> None:
+    with meters.node.connect() as connection:
+        connection.execute("SET TIME ZONE 'Europe/Berlin'")
+        with connection.cursor().copy(f"COPY {meters.table} (ts, meter) FROM STDIN CSV") as copy:
+            copy.write("".join(f"2026-10-25 {hour}:30,{meter}\n" for hour in (1, 2, 2) for meter in (7, 8)))
+    assert meters.count() == 6
+
+
 @pytest.mark.parametrize("place", ["memory", "disk"])
 def test_a_resend_is_a_duplicate_however_its_values_are_held(cluster: Cluster, place: str) -> None:
     meters = Meters(cluster[0], ", open_column = 'extra'", view=False, partitions=1)

@@ -1,5 +1,6 @@
 // millrace feed
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -29,7 +30,8 @@ struct Options {
   std::vector<std::string> files;
   std::string name;
   std::string format = "auto";
-  std::string epoch;
+  format::Options values;
+  format::Conventions conventions{.spelling = format::Conventions::Spelling::kFlag};
   std::string on_error = "error";
   bool hold = false;
   bool keep_open = false;
@@ -106,36 +108,80 @@ class Feeder {
   // Returns the exit status.
   Task<int> run() {
     co_await table_.open(options_.table);
+    client_.runtime.on_interrupt([this] { exit_interrupted(); });
     if (::isatty(STDERR_FILENO) != 0) background_.spawn(show_progress());
 
     const std::optional<Error> error = co_await server::failure_of(send_all());
-    if (upload_) co_await upload_->drain();
+    const bool all_answered = !upload_ || !co_await server::failure_of(upload_->drain());
     background_.cancel();
     print_summary();
-    if (error) throw Error(*error);
-    if (!options_.keep_open) co_await tell_clock(partition::close_feed);
+    if (error) {
+      const bool holds = co_await settle_feed_after(*error, all_answered && tally_[Outcome::kSaved] == 0);
+      throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
+    }
+    if (!options_.keep_open) co_await tell_clock(&Feeder::close_feed);
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
  private:
+  enum class Feed : uint8_t { kUntouched, kOpened, kTakenOver };
+
   // A stream's requests end this often, so that its progress moves.
   static constexpr Duration kRequestTime = 500ms;
   static constexpr uint64_t kCausesMax = 10;
 
   // Waits for a majority, as records do.
-  Task<> tell_clock(decltype(&partition::open_feed) action) {
+  Task<> tell_clock(Task<> (Feeder::*action)()) {
     for (;; co_await sleep(table_.router().runtime(), 100ms)) {
       try {
-        co_return co_await action(table_.router(), table_.definition()->id, options_.name);
+        co_return co_await (this->*action)();
       } catch (const Error& error) {
         if (!error.is(sqlstate::kUnavailable)) throw;
       }
     }
   }
 
+  Task<> open_feed() {
+    const auto feeds = co_await partition::list_feeds(table_.router(), read_under_->id);
+    const bool was_open = std::ranges::any_of(feeds, [&](const partition::FeedStatus& feed) {
+      return feed.feed == options_.name && feed.state == "open";
+    });
+    // A try that failed may have opened it all the same.
+    if (feed_ == Feed::kUntouched) feed_ = was_open ? Feed::kTakenOver : Feed::kOpened;
+    co_await partition::open_feed(table_.router(), read_under_->id, options_.name);
+  }
+
+  Task<> close_feed() { return partition::close_feed(table_.router(), read_under_->id, options_.name); }
+
+  // The watermark should wait only for a load that is partly in, which may be an earlier run's. Returns
+  // whether it does.
+  Task<bool> settle_feed_after(Error error, bool saved_nothing) {
+    if (feed_ == Feed::kUntouched || error.is(sqlstate::kUndefinedTable)) co_return false;
+    if (feed_ == Feed::kTakenOver || !saved_nothing || options_.keep_open) co_return true;
+    co_return (co_await server::failure_of(close_feed())).has_value();
+  }
+
+  std::string how_to_release() const {
+    const auto quoted = [](const std::string& text) { return absl::StrReplaceAll(text, {{"'", "''"}}); };
+    return fmt::format(
+        "\nThe feed {} stays open and holds the watermark of {}, so finals wait. To finish the load, send it "
+        "again "
+        "with that --name. To give it up, run in SQL: CALL close_feed('{}', '{}')",
+        options_.name, options_.table, quoted(options_.table), quoted(options_.name));
+  }
+
+  // Rows may be in flight, and the cluster may be what the user got tired of waiting for.
+  [[noreturn]] void exit_interrupted() const {
+    constexpr int kInterrupted = 130;
+    print_summary();
+    fmt::print(stderr, "millrace: interrupted{}\n", feed_ == Feed::kUntouched ? "" : how_to_release());
+    std::_Exit(kInterrupted);
+  }
+
   Task<> send_all() {
     read_under_ = table_.definition();
-    co_await tell_clock(partition::open_feed);
+    partition::check_feed_name(options_.name);
+    co_await tell_clock(&Feeder::open_feed);
     for (const std::string& file : options_.files) {
       const auto input = std::make_shared<const Input>(file);
       const bool endless = options_.files.size() == 1 && file == "-" && !total_bytes_ && !options_.hold;
@@ -146,17 +192,12 @@ class Feeder {
     co_await end_request();
   }
 
-  format::Options value_options() const {
-    format::Options values;
-    if (!options_.epoch.empty()) values.epoch = format::parse_epoch_unit(options_.epoch);
-    return values;
-  }
-
   Task<> send(std::shared_ptr<const Input> input, bool endless) {
     format::ReadOptions reading = server::read_options_for(*read_under_);
     reading.syntax = kSyntaxes.at(options_.format);
     reading.keep_invalid = options_.on_error == "aside";
-    reading.values = value_options();
+    reading.values = options_.values;
+    reading.conventions = options_.conventions;
     server::RecordStream stream(client_.runtime, std::move(reading),
                                 [&](size_t bytes) { return read(input, bytes, endless); });
     while (std::optional<format::Records> records = co_await stream.next()) {
@@ -184,7 +225,7 @@ class Feeder {
   void begin_request() {
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, options_.name, {.named_fields = value_options()}),
+                    feeds_.begin(read_under_, options_.name, {.named_fields = options_.values}),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
 
@@ -219,8 +260,11 @@ class Feeder {
     fmt::print("{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
                tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
-    if (tally_.set_aside() > 0)
-      fmt::print(stderr, "{}; see {}_aside\n", tally_.describe_aside(), options_.table);
+    if (tally_.set_aside() == 0) return;
+    fmt::print(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table,
+               tally_[Outcome::kConflict] > 0
+                   ? format::advise_on_conflicts(options_.values, options_.conventions)
+                   : "");
   }
 
   const Options& options_;
@@ -228,6 +272,7 @@ class Feeder {
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
   partition::TablePtr read_under_;
   feed::Client feeds_{table_.router()};
+  Feed feed_ = Feed::kUntouched;
   std::optional<server::Upload> upload_;
   Instant began_ = client_.runtime.now();
   Instant request_began_;
@@ -246,6 +291,26 @@ int run_feed(Options options) {
   return client.runtime.run(feeder.run());
 }
 
+void add_input_options(CLI::App& app, const std::shared_ptr<Options>& options) {
+  for (const format::InputOption& input : format::input_options()) {
+    const auto set = [options, &input](const std::vector<std::string>& values) {
+      try {
+        for (const std::string& value : values) input.set(value, options->values, options->conventions);
+      } catch (const Error& error) {
+        throw CLI::ValidationError(format::flag_for(input.name), error.message());
+      }
+    };
+    app.add_option_function<std::vector<std::string>>(format::flag_for(input.name), set,
+                                                      std::string(input.help))
+        ->option_text(std::string(input.value))
+        ->group("How the input is written")
+        ->expected(1)
+        ->allow_extra_args(false)
+        ->multi_option_policy(input.repeats ? CLI::MultiOptionPolicy::TakeAll
+                                            : CLI::MultiOptionPolicy::Throw);
+  }
+}
+
 const Command kCommand(
     "feed", "Send CSV or NDJSON from files or standard input to a table",
     [](CLI::App& app) -> Command::Action {
@@ -259,8 +324,6 @@ const Command kCommand(
       app.add_option("--format", options->format, "For input that is not what it starts like")
           ->check(CLI::IsMember(kSyntaxes))
           ->capture_default_str();
-      app.add_option("--epoch", options->epoch, "The unit of timestamps that are numbers")
-          ->check(CLI::IsMember({"s", "ms", "us"}));
       app.add_option("--on-error", options->on_error,
                      "With aside, invalid rows are set aside too, and that is no failure")
           ->check(CLI::IsMember({"error", "aside"}))
@@ -269,11 +332,13 @@ const Command kCommand(
                    "Hold progress until standard input ends, as for a file that is not in time order");
       app.add_flag("--keep-open", options->keep_open,
                    "Leave the feed open, so that the watermark waits for its next load");
+      add_input_options(app, options);
       app.footer(
           "Progress is held until the last file is in, so files may be in any order. Sending a record again "
           "is safe.\n"
           "Exits with 1 if a row is invalid or was set aside.\n\nExamples:\n"
           "  millrace feed readings monday.csv tuesday.csv.gz\n"
+          "  millrace feed readings export.csv --zone Europe/Berlin --date-order dmy --decimal comma\n"
           "  tail -F readings.ndjson | millrace feed readings --name north");
       options->client.add_to(app);
       return [options] { return run_feed(*options); };

@@ -123,10 +123,12 @@ Task<> Reader::discover() {
     const auto start = starts.contains(partition) ? std::optional(starts.at(partition)) : std::nullopt;
     positions_.insert_or_assign(partition, Position{Trail(start), std::nullopt, runtime_.now()});
   }
-  co_await blocking(runtime_, [consumer = consumer_, mine, starts] {
-    consumer->assign(mine, starts);
-    return true;
-  });
+  co_await blocking(
+      runtime_, [consumer = consumer_, scout = scout_, topics = settings_.topics, mine, starts] {
+        scout->list_partitions(topics);  // Or its first look would wait up to a second to learn of them.
+        consumer->assign(mine, starts);
+        return true;
+      });
   discovered_.insert(found.begin(), found.end());
   status_.partitions = positions_.size();
 }

@@ -20,7 +20,10 @@ struct CopyOptions {
   char quote = '"';
   char escape = '"';
   std::string null_text = "\\N";
-  std::string table;  // COPY FROM only.
+  // COPY FROM only.
+  std::string table;
+  std::vector<uint32_t> key;  // Of a stream table, by place among the fields.
+  std::optional<size_t> event_time;
 };
 
 // Destroying it cancels the statement. After an exception, or after destroying a task that it returned, only

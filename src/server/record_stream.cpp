@@ -65,7 +65,10 @@ Task<std::optional<format::Records>> RecordStream::next() {
 }
 
 format::ReadOptions read_options_for(const partition::TableDef& table) {
-  format::ReadOptions options{.schema = table.schema, .open_column = table.options.open_column};
+  format::ReadOptions options{.schema = table.schema,
+                              .open_column = table.options.open_column,
+                              .key = table.key,
+                              .event_time = table.event_time};
   for (const uint32_t column : table.key) options.schema[column].not_null = true;
   return options;
 }

@@ -39,6 +39,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       .syntax = static_cast<Syntax>(data[0] % 7), .schema = kSchema, .keep_invalid = (data[1] & 1) != 0};
   if ((data[1] & 2) != 0) options.open_column = kSchema.size() - 1;
   if ((data[1] & 4) != 0) options.values.epoch = EpochUnit::kMillis;
+  if (options.syntax < Syntax::kCopyCsv && (data[0] & 0x80) != 0) {
+    options.conventions = {.spelling = Conventions::Spelling::kFlag,
+                           .skip_lines = 1,
+                           .sources = {{kSchema[1].name, "x"}, {kSchema[1].name, "y"}},
+                           .null_words = {"?"},
+                           .decimal_comma = (data[0] & 0x40) != 0};
+  }
   const std::string_view input(reinterpret_cast<const char*>(data) + 2, size - 2);
   const auto whole = read(options, input, size);
   const auto cut = read(options, input, 1 + data[1] / 8);

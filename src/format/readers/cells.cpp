@@ -1,6 +1,7 @@
 #include "format/readers/cells.h"
 
 #include <simdjson.h>
+#include <xxhash.h>
 
 #include <ranges>
 
@@ -19,6 +20,55 @@ bool spans_lines(std::string_view text) { return trim(text).find_first_of("\r\n"
 bool is_json(std::string_view text) {
   simdjson::dom::parser parser;
   return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
+}
+
+// "-1.234,5" gives "-1234.5". Nothing unless any points are between groups of three digits.
+std::optional<std::string> with_decimal_point(std::string_view text) {
+  text = trim(text);
+  const size_t comma = std::min(text.find(','), text.size());
+  const size_t first_digit = text.find_first_not_of("+-");
+  std::string number;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != '.') {
+      number += at == comma ? '.' : text[at];
+      continue;
+    }
+    const bool after_group =
+        at > first_digit && (at < first_digit + 4 ? text[first_digit] != '0' : text[at - 4] == '.');
+    const bool before_group = at + 4 == comma || (at + 4 < comma && text[at + 4] == '.');
+    if (!after_group || !before_group) return std::nullopt;
+  }
+  return number;
+}
+
+bool can_parse(std::string_view text, Type type, const Options& options) try {
+  ColumnBuilder value(type);
+  ValueParser(type, options).append(text, value);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+// Names the option under which a value could have been read, if there is one.
+std::string advice_on(std::string_view text, Type type, const ReadOptions& options) {
+  const Conventions& said = options.conventions;
+  if (said.spelling == Conventions::Spelling::kHasNoOptions || type.id == TypeId::kText ||
+      type.id == TypeId::kJsonb)
+    return "";
+  if (std::ranges::none_of(text, is_digit) || text.starts_with('#'))
+    return said.advise("if that means no value", "null", fmt::format("'{}'", printable(trim(text), 40)));
+  if (is_number(type)) {
+    const std::optional<std::string> number = with_decimal_point(text);
+    const bool helps =
+        options.syntax == Syntax::kCsv && text.contains(',') && number && can_parse(*number, type, {});
+    return helps && !said.decimal_comma ? said.advise("if that is a decimal comma", "decimal", "comma") : "";
+  }
+  if (options.values.date_order != DateOrder::kNone || can_parse(text, type, {})) return "";
+  for (const DateOrder order : {DateOrder::kDmy, DateOrder::kMdy, DateOrder::kYmd}) {
+    if (can_parse(text, type, {.date_order = order}))
+      return said.advise("to say which comes first", "date_order", "dmy, mdy or ymd");
+  }
+  return "";
 }
 
 }  // namespace
@@ -46,6 +96,21 @@ Cells::Cells(const ReadOptions& options)
       cells_(block_rows_ * width_) {
   readers_.reserve(width_);
   for (const Field& field : options.schema) readers_.push_back({ValueParser(field.type, options.values)});
+  if (options.event_time && options.values.zone != absl::UTCTimeZone())
+    local_times_.emplace(options.values, options.conventions);
+}
+
+bool Cells::is_null_word(std::string_view text) const {
+  const std::vector<std::string>& words = options_.conventions.null_words;
+  return !words.empty() && std::ranges::find(words, trim(text)) != words.end();
+}
+
+Error Cells::undeclared_field(std::string_view name) const {
+  const Conventions& said = options_.conventions;
+  const std::string field = printable(name, 100);
+  return {kUndeclaredField, "field \"{}\" is not a column, and the table has no open_column{}{}", field,
+          said.advise("if it is one by another name", "column", fmt::format("'COLUMN={}'", field)),
+          said.advise("to leave it out", "ignore", fmt::format("'{}'", field))};
 }
 
 std::string_view Cells::keep(std::string_view text) {
@@ -59,14 +124,35 @@ std::string_view Cells::keep(std::string_view text) {
 }
 
 void Cells::add_undeclared(std::string_view name, std::string_view json) {
-  if (!options_.open_column) {
-    return reject(
-        Error(kUndeclaredField, "field \"{}\" is not a column, and the table has no open_column", name));
-  }
+  if (!options_.open_column) return reject(undeclared_field(name));
   undeclared_.put(undeclared_.empty() ? '{' : ',');
   print_json_string(undeclared_, name);
   undeclared_.put(':');
   undeclared_.append(json);
+}
+
+void Cells::add_part(size_t part, std::string_view text) {
+  parts_.resize(options_.conventions.sources.size());
+  if (!parts_[part].empty())
+    return reject(
+        Error(kRepeatedField, "field \"{}\" is given twice", options_.conventions.sources[part].field));
+  if (!is_null_word(text)) parts_[part] = trim(text);
+}
+
+void Cells::join_parts() {
+  const std::vector<size_t>& columns = names_.source_columns();
+  for (size_t first = 0; first < parts_.size(); ++first) {
+    std::string_view& cell = cells_[rows_ * width_ + columns[first]];
+    if (parts_[first].empty() || cell.data() != nullptr) continue;
+    joined_.clear();
+    for (size_t part = 0; part < parts_.size(); ++part) {
+      if (columns[part] != columns[first]) continue;
+      if (parts_[part].empty())
+        return reject(Error("23502", "field \"{}\" is missing", options_.conventions.sources[part].field));
+      joined_.append(joined_.empty() ? "" : " ").append(parts_[part]);
+    }
+    cell = keep(joined_);
+  }
 }
 
 void Cells::reject(Error cause) {
@@ -90,13 +176,40 @@ void Cells::fill_open_column() {
 void Cells::end_unusual_record(std::string_view raw) {
   if (raw.size() > kRecordBytesMax)
     fault_ = Error(sqlstate::kLimitExceeded, "the record is longer than 1 MiB");
+  if (!parts_.empty()) join_parts();
   if (!undeclared_.empty()) fill_open_column();
   if (!fault_) return;
   std::ranges::fill(std::span(cells_).subspan(rows_ * width_, width_), std::string_view());
   faults_.emplace(rows_, Fault{std::move(*fault_), std::nullopt});
 }
 
-void Cells::parse(std::string_view cell, size_t column) {
+// Rewrites a column's cells as they would have been without the conventions.
+void Cells::follow_conventions(size_t column) {
+  const bool has_comma = options_.conventions.decimal_comma && is_number(options_.schema[column].type);
+  for (size_t row = 0; row < rows_; ++row) {
+    std::string_view& cell = cells_[row * width_ + column];
+    if (is_null_word(cell)) cell = {};
+    if (!has_comma || find_any(cell, 0, ',', '.') == cell.size()) continue;
+    if (const std::optional<std::string> number = with_decimal_point(cell)) {
+      cell = keep(*number);
+    } else if (std::ranges::any_of(cell, is_digit)) {
+      Error cause(sqlstate::kInvalidText, "\"{}\" has a decimal point, where a comma was expected",
+                  printable(cell, 40));
+      faults_.try_emplace(row, Fault{std::move(cause), column});
+    }
+  }
+}
+
+uint64_t Cells::series_of(size_t row) const {
+  uint64_t hash = 0;
+  for (const uint32_t column : options_.key) {
+    const std::string_view text = column == options_.event_time ? "" : trim(cells_[row * width_ + column]);
+    hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
+  }
+  return hash;
+}
+
+void Cells::parse(std::string_view cell, size_t row, size_t column) {
   const Type type = options_.schema[column].type;
   ColumnBuilder& out = builder_[column];
   Reader& reader = readers_[column];
@@ -109,7 +222,9 @@ void Cells::parse(std::string_view cell, size_t column) {
   } else if (type.id == TypeId::kTimestamp) {
     const std::optional<int64_t> micros = parse_iso_timestamp(cell, options_.values.zone);
     if (micros) reader.same_minute.learn(cell, *micros, options_.values.zone == absl::UTCTimeZone());
-    out.add(micros ? *micros : parse_timestamp(cell, options_.values));
+    const int64_t time = micros ? *micros : parse_timestamp(cell, options_.values);
+    const bool placed = local_times_ && column == options_.event_time;
+    out.add(placed ? local_times_->place(cell, time, [&] { return series_of(row); }) : time);
   } else if (column == options_.open_column) {
     out.add_string(normalize_jsonb_fields(cell));
   } else {
@@ -122,12 +237,13 @@ void Cells::parse(std::string_view cell, size_t column) {
 [[gnu::noinline]] void Cells::convert_cell(size_t row, size_t column) {
   const std::string_view cell = cells_[row * width_ + column];
   try {
-    if (cell.data() != nullptr) return parse(cell, column);
+    if (cell.data() != nullptr) return parse(cell, row, column);
     if (options_.schema[column].not_null)
       faults_.try_emplace(row,
                           Fault{Error("23502", "the value is missing, and the column is NOT NULL"), column});
   } catch (const Error& cause) {
-    faults_.try_emplace(row, Fault{cause, column});
+    const std::string advice = advice_on(cell, options_.schema[column].type, options_);
+    faults_.try_emplace(row, Fault{Error(cause.code(), "{}{}", cause.message(), advice), column});
   }
   builder_[column].add_null();
 }
@@ -204,11 +320,15 @@ Error Cells::located(size_t row, const Fault& fault) const {
   const std::string column =
       fault.column ? fmt::format(", column \"{}\"", options_.schema[*fault.column].name) : "";
   return Error(fault.cause.code(), "line {}{}: {}", origins_[row].line, column,
-               printable(fault.cause.message()));
+               printable(fault.cause.message(), 600));
 }
 
 void Cells::convert_block() {
-  for (size_t column = 0; column < width_; ++column) convert_column(column);
+  const Conventions& said = options_.conventions;
+  for (size_t column = 0; column < width_; ++column) {
+    if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
+    convert_column(column);
+  }
   for (const auto& [row, fault] : faults_) {
     if (!options_.keep_invalid) throw located(row, fault);
     if (may_hide_records(row, fault)) {

@@ -6,6 +6,8 @@
 
 #include "column/builder.h"
 #include "format/parse.h"
+#include "format/readers/field_names.h"
+#include "format/readers/local_times.h"
 #include "format/readers/plain_values.h"
 #include "format/readers/record_reader.h"
 #include "format/scan.h"
@@ -27,6 +29,12 @@ class Cells {
  public:
   explicit Cells(const ReadOptions& options);
 
+  const FieldNames& names() const { return names_; }
+  // What it holds from one step to the next.
+  size_t remembered_bytes() const { return local_times_ ? local_times_->memory_bytes() : 0; }
+  bool is_null_word(std::string_view text) const;
+  Error undeclared_field(std::string_view name) const;
+
   // Bounds the memory of a step, however short the records and however wide the table.
   bool full() const {
     return (converted_rows_ + rows_) * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax;
@@ -34,22 +42,26 @@ class Cells {
 
   // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null, and is
   // otherwise padded like a Buffer.
-  std::span<std::string_view> begin_record() {
+  [[gnu::always_inline]] std::span<std::string_view> begin_record() {
     const auto record = std::span(cells_).subspan(rows_ * width_, width_);
     std::ranges::fill(record, std::string_view());
     undeclared_.truncate(0);
+    parts_.clear();
     fault_.reset();
     return record;
   }
 
   // Gives the record a field that is not a column. `json` is its value.
   void add_undeclared(std::string_view name, std::string_view json);
+  // Gives it one of the fields that are joined to fill a column. `text` must last until the record ends.
+  void add_part(size_t part, std::string_view text);
   // Makes the record invalid. The first cause is kept.
   void reject(Error cause);
   bool rejected() const { return fault_.has_value(); }
   // A record that is begun but never ended, because it is blank or not whole yet, leaves no trace.
   void end_record(uint64_t line, std::string_view raw) {
-    if (raw.size() > kRecordBytesMax || !undeclared_.empty() || fault_) end_unusual_record(raw);
+    if (raw.size() > kRecordBytesMax || !undeclared_.empty() || !parts_.empty() || fault_)
+      end_unusual_record(raw);
     origins_[rows_++] = {line, raw};
     if (rows_ == block_rows_) convert_block();
   }
@@ -91,12 +103,15 @@ class Cells {
 
   void end_unusual_record(std::string_view raw);
   void fill_open_column();
+  void join_parts();
+  void follow_conventions(size_t column);
   void convert_block();
   void convert_column(size_t column);
   template <class Slot, class ReadPlain>
   void convert_column(size_t column, ReadPlain read_plain);
   void convert_cell(size_t row, size_t column);
-  void parse(std::string_view cell, size_t column);
+  void parse(std::string_view cell, size_t row, size_t column);
+  uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;
   Error located(size_t row, const Fault& fault) const;
 
@@ -104,6 +119,8 @@ class Cells {
   size_t width_;
   size_t block_rows_;
   std::vector<Reader> readers_;
+  FieldNames names_{options_.schema, options_.conventions};
+  std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
 
   // Of the step.
   Records records_;
@@ -120,6 +137,8 @@ class Cells {
 
   // Of the record that has been begun.
   Buffer undeclared_;
+  std::string joined_;
+  std::vector<std::string_view> parts_;  // By source, once it has one.
   std::optional<Error> fault_;
 };
 

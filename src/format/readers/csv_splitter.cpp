@@ -1,10 +1,11 @@
 // CSV as people and spreadsheets save it.
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
 #include "format/print.h"
-#include "format/readers/field_names.h"
 #include "format/readers/plain_line.h"
 #include "format/readers/splitter.h"
 
@@ -15,8 +16,9 @@ bool is_blank(std::string_view text) {
   return text.empty() || (is_space(text.front()) && trim(text).empty());
 }
 
-// The candidate that the first line has most of, outside quotes.
-char detect_delimiter(std::string_view text) {
+// The candidate that cuts the first line into `fields`, if those are known; or else that it has most of,
+// outside quotes.
+char detect_delimiter(std::string_view text, size_t fields) {
   constexpr std::string_view kCandidates = ",;\t|";
   std::array<size_t, kCandidates.size()> counts{};
   bool quoted = false;
@@ -25,6 +27,10 @@ char detect_delimiter(std::string_view text) {
     if (c == '\n' || c == '\r') break;
     if (quoted) continue;
     if (const size_t which = kCandidates.find(c); which != std::string_view::npos) ++counts[which];
+  }
+  // A comma may also be in numbers, so it is tried last.
+  for (size_t which = counts.size(); fields > 1 && which-- > 0;) {
+    if (counts[which] == fields - 1) return kCandidates[which];
   }
   return kCandidates[std::ranges::max_element(counts) - counts.begin()];
 }
@@ -35,7 +41,8 @@ class CsvSplitter final : public Splitter {
 
   size_t split(std::string_view text, bool last) override {
     if (row_fields_ == 0) [[unlikely]] {
-      if (header_.empty()) return split_header(text, last);
+      if (header_.empty() && said_.header.empty()) return split_header(text, last);
+      if (header_.empty() && !take_stated_header(text, last)) return 0;
       if (!settle_row_fields(text, last)) return 0;
     }
     const std::span<std::string_view> record = cells_.begin_record();
@@ -53,7 +60,7 @@ class CsvSplitter final : public Splitter {
   void check_end() const override {
     // Such a heading is a timestamp, and the rows have run into the header.
     const auto is_value = [](const Heading& heading) {
-      return !heading.column && std::ranges::count_if(heading.name, is_digit) >= 8;
+      return heading.is_undeclared() && std::ranges::count_if(heading.name, is_digit) >= 8;
     };
     if (row_fields_ == 0 && std::ranges::any_of(header_, is_value)) refuse_endless_header(1);
   }
@@ -61,16 +68,17 @@ class CsvSplitter final : public Splitter {
   bool has_lines() const override { return !header_.empty(); }
 
  private:
-  struct Heading {
+  struct Heading : FieldUse {
     std::string name;
-    std::optional<size_t> column;
     bool is_text = false;
   };
 
-  bool is_blank_row() const { return std::ranges::all_of(fields_, is_blank) && !unclosed_; }
+  [[gnu::always_inline]] bool is_blank_row() const {
+    return std::ranges::all_of(fields_, is_blank) && !unclosed_;
+  }
 
-  size_t split_header(std::string_view text, bool last) {
-    if (!delimiter_stated_) delimiter_ = detect_delimiter(text);
+  [[gnu::noinline]] size_t split_header(std::string_view text, bool last) {
+    if (!delimiter_stated_) delimiter_ = detect_delimiter(text, 0);
     const size_t end = cut_fields(text);
     const size_t next = after_line_end(text, end, last);
     if (next == 0) return 0;
@@ -83,10 +91,22 @@ class CsvSplitter final : public Splitter {
     return next;
   }
 
+  // False if the first row has yet to come.
+  [[gnu::noinline]] bool take_stated_header(std::string_view text, bool last) {
+    text.remove_prefix(std::min(text.find_first_not_of("\r\n"), text.size()));
+    if (!last && find_any(text, 0, '\n', '\r') == text.size()) return false;
+    if (!delimiter_stated_) delimiter_ = detect_delimiter(text, said_.header.size());
+    fields_.assign(said_.header.begin(), said_.header.end());
+    if (is_blank_row()) throw Error(sqlstate::kInvalidParameter, "the header that was given names no field");
+    read_header(fmt::format("{}", fmt::join(said_.header, ",")));
+    spaced_ = false;
+    return true;
+  }
+
   // Some programs end every row with a separator. In any other file, a spare field shows that a value has
   // been cut in two, even if the spare one is empty. So unless the first row is as wide as the header, the
   // narrowest of the first few decides. False if that takes more of the input.
-  bool settle_row_fields(std::string_view text, bool last) {
+  [[gnu::noinline]] bool settle_row_fields(std::string_view text, bool last) {
     constexpr size_t kSampleRows = 10;
     constexpr size_t kSampleBytes = size_t{64} << 10;
     const bool sample_whole = last || text.size() > kSampleBytes;
@@ -107,13 +127,17 @@ class CsvSplitter final : public Splitter {
   }
 
   // Fills fields_, and returns where the record's text ends. An empty field without quotes is NULL.
-  size_t cut_fields(std::string_view text) {
+  [[gnu::always_inline]] size_t cut_fields(std::string_view text) {
     quoted_lines_ = 0;
     unclosed_ = false;
     if (!spaced_) {  // Most lines have as many fields as the last.
       const PlainLine line = cut_plain_line(text, delimiter_, '"', fields_);
       if (line.size > 0 && unquote(fields_, '"', line.marks)) return line.size;
     }
+    return cut_any_fields(text);
+  }
+
+  [[gnu::noinline]] size_t cut_any_fields(std::string_view text) {
     fields_.clear();
     for (size_t at = 0;; ++at) {
       if (spaced_ && !fields_.empty() && text.substr(at).starts_with(' ')) ++at;
@@ -165,35 +189,50 @@ class CsvSplitter final : public Splitter {
     spaced_ = fields_.size() > 1 &&
               std::ranges::all_of(std::span(fields_).subspan(1),
                                   [](std::string_view field) { return field.starts_with(' '); });
-    const FieldNames names(options_.schema);
-    std::vector<bool> given(options_.schema.size());
     std::set<std::string_view> undeclared;
     for (const std::string_view field : fields_) {
-      const auto column = names.column_of(field);
-      if (column ? given[*column] : !is_blank(field) && !undeclared.insert(trim(field)).second) {
-        throw Error(kRepeatedField, "line {}: the header names \"{}\" twice", line_,
-                    column ? options_.schema[*column].name : printable(trim(field)));
+      const FieldUse use = cells_.names().use_of(field);
+      const auto is_alike = [&](const Heading& other) {
+        return other.column == use.column && other.part == use.part;
+      };
+      if (use.is_undeclared() ? !is_blank(field) && !undeclared.insert(trim(field)).second
+                              : !use.ignored && std::ranges::any_of(header_, is_alike)) {
+        throw Error(kRepeatedField, "line {}: the header names \"{}\" twice{}", line_, printable(trim(field)),
+                    said_.advise("with that line skipped", "header", "NAME,..."));
       }
-      if (column) given[*column] = true;
-      header_.push_back(
-          {std::string(trim(field)), column, column && options_.schema[*column].type.id == TypeId::kText});
+      header_.push_back({use, std::string(trim(field)),
+                         use.column && options_.schema[*use.column].type.id == TypeId::kText});
     }
-    check_header(given, raw);
+    check_header(raw);
   }
 
-  void check_header(const std::vector<bool>& given, std::string_view raw) const {
-    for (size_t column = 0; column < given.size(); ++column) {
-      if (given[column] || !options_.schema[column].not_null) continue;
-      throw Error(kBadRecord,
-                  "line {}: the header lacks column \"{}\"; the first line must name the columns, or be "
-                  "JSON, and is \"{}\"",
-                  line_, options_.schema[column].name, printable(raw, 60));
+  void check_header(std::string_view raw) const {
+    const auto lacks = [&](std::string_view what, std::string_view name, std::string_view advice) {
+      return Error(kBadRecord,
+                   "line {}: the header lacks {} \"{}\"; the first line must name the columns, or be JSON, "
+                   "and is \"{}\"{}{}{}",
+                   line_, what, name, printable(raw, 60), advice,
+                   said_.advise("if the header comes later", "skip_lines", "N"),
+                   said_.advise("if there is none", "header", "NAME,..."));
+    };
+    const auto has = [&](auto use, size_t value) { return std::ranges::count(header_, value, use) > 0; };
+    const std::vector<size_t>& sourced = cells_.names().source_columns();
+    for (size_t source = 0; source < sourced.size(); ++source) {
+      if (!has(&Heading::part, source) && !has(&Heading::column, sourced[source]))
+        throw lacks("field", said_.sources[source].field, "");
+    }
+    for (size_t column = 0; column < options_.schema.size(); ++column) {
+      const auto& [name, type, not_null] = options_.schema[column];
+      if (!not_null || has(&Heading::column, column) || std::ranges::count(sourced, column) > 0) continue;
+      const std::string_view condition = type.id == TypeId::kTimestamp
+                                             ? "for each field that has its date or time"
+                                             : "if it has another name";
+      throw lacks("column", name, said_.advise(condition, "column", name + "=FIELD"));
     }
     if (options_.open_column || options_.keep_invalid) return;
     for (const Heading& heading : header_) {
-      if (heading.column || heading.name.empty()) continue;
-      throw Error(kUndeclaredField, "line {}: field \"{}\" is not a column, and the table has no open_column",
-                  line_, printable(heading.name));
+      if (heading.is_undeclared() && !heading.name.empty())
+        throw Error(kUndeclaredField, "line {}: {}", line_, cells_.undeclared_field(heading.name).message());
     }
   }
 
@@ -221,17 +260,28 @@ class CsvSplitter final : public Splitter {
       const std::string_view field = fields_[index];
       if (heading.column) [[likely]] {
         if (heading.is_text || !is_blank(field)) record[*heading.column] = field;
-      } else if (heading.name.empty()) {
-        if (!field.empty())
-          cells_.reject(Error(kBadRecord, "field {} has a value, but no name in the header", index + 1));
-      } else if (field.data() != nullptr) {
-        cells_.add_undeclared(heading.name, to_json_string(field));
+      } else {
+        add_other(heading, index, field);
       }
     }
   }
 
-  char delimiter_ = ',';
-  bool delimiter_stated_ = false;
+  // For a field that does not fill a column alone.
+  [[gnu::noinline]] void add_other(const Heading& heading, size_t index, std::string_view field) {
+    if (heading.part) return cells_.add_part(*heading.part, field);
+    if (heading.ignored || field.data() == nullptr || cells_.is_null_word(field)) return;
+    if (!heading.name.empty()) {
+      json_.truncate(0);
+      print_json_string(json_, field);
+      cells_.add_undeclared(heading.name, json_.view());
+    } else if (!field.empty()) {
+      cells_.reject(Error(kBadRecord, "field {} has a value, but no name in the header", index + 1));
+    }
+  }
+
+  const Conventions& said_ = options_.conventions;
+  char delimiter_ = said_.delimiter.value_or(',');
+  bool delimiter_stated_ = said_.delimiter.has_value();
   bool spaced_ = false;  // The header has a space after each delimiter, so rows are taken to have one too.
   std::vector<Heading> header_;  // Without the empty ones at its end.
   size_t header_fields_ = 0;     // With those.
@@ -239,6 +289,7 @@ class CsvSplitter final : public Splitter {
 
   // Of the record being cut.
   std::vector<std::string_view> fields_;
+  Buffer json_;
   size_t quoted_lines_ = 0;
   bool unclosed_ = false;
 };

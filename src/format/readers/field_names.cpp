@@ -43,9 +43,33 @@ std::string_view cut_as_identifier(std::string_view name) {
 
 }  // namespace
 
-FieldNames::FieldNames(const Schema& schema) : schema_(schema) {
+FieldNames::FieldNames(const Schema& schema, const Conventions& conventions) : schema_(schema) {
   folded_.reserve(schema.size());
   for (const Field& column : schema) folded_.push_back(fold(column.name));
+  for (const Conventions::Source& source : conventions.sources) {
+    const std::optional<size_t> column = column_of(source.column);
+    if (!column)
+      throw Error(sqlstate::kInvalidParameter, "there is no column \"{}\"", excerpt(source.column));
+    source_columns_.push_back(*column);
+  }
+  const auto state = [&](std::string_view field, FieldUse use) {
+    if (!stated_.emplace(fold(field), use).second)
+      throw Error(sqlstate::kInvalidParameter, "field \"{}\" is given two uses", excerpt(field));
+  };
+  for (size_t index = 0; const size_t column : source_columns_) {
+    const bool alone = std::ranges::count(source_columns_, column) == 1;
+    state(conventions.sources[index].field, alone ? FieldUse{.column = column} : FieldUse{.part = index});
+    ++index;
+  }
+  for (const std::string& field : conventions.ignored_fields) state(field, {.ignored = true});
+}
+
+FieldUse FieldNames::use_of(std::string_view field) const {
+  if (const auto stated = stated_.empty() ? stated_.end() : stated_.find(fold(field));
+      stated != stated_.end())
+    return stated->second;
+  const std::optional<size_t> column = column_of(field);
+  return std::ranges::count(source_columns_, column) > 0 ? FieldUse{} : FieldUse{.column = column};
 }
 
 std::optional<size_t> FieldNames::column_of(std::string_view field) const {

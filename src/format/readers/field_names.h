@@ -1,21 +1,40 @@
 // Which column a CSV heading or a JSON key means.
 #pragma once
 
+#include <map>
+
 #include "column/type.h"
+#include "format/readers/conventions.h"
 
 namespace millrace::format {
 
+// With nothing set, the field is undeclared.
+struct FieldUse {
+  std::optional<size_t> column;  // That it fills alone.
+  std::optional<size_t> part;  // Its place among the conventions' sources, if it fills a column with others.
+  bool ignored = false;
+
+  bool is_undeclared() const { return !column && !part && !ignored; }
+};
+
 class FieldNames {
  public:
-  explicit FieldNames(const Schema& schema);
+  // Throws kInvalidParameter if the conventions name a column that is not there, or use a field twice.
+  explicit FieldNames(const Schema& schema, const Conventions& conventions = {});
 
   // The column so named, or else the first whose name is spelt alike: but for case, Unicode's other forms of
   // the same letters, space around it, underscores for spaces and hyphens, and what SQL cuts off a long name.
   std::optional<size_t> column_of(std::string_view field) const;
+  // Likewise, but what the conventions say comes first.
+  FieldUse use_of(std::string_view field) const;
+  // For each of the conventions' sources.
+  const std::vector<size_t>& source_columns() const { return source_columns_; }
 
  private:
   const Schema& schema_;
-  std::vector<std::string> folded_;  // By column.
+  std::vector<std::string> folded_;         // By column.
+  std::map<std::string, FieldUse> stated_;  // By folded name.
+  std::vector<size_t> source_columns_;
 };
 
 }  // namespace millrace::format

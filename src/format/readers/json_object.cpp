@@ -111,10 +111,10 @@ JsonObjectReader::Key* JsonObjectReader::expected_key(const Key& before, std::st
   constexpr size_t kKeptKeyBytesMax = 200;
   auto found = keys_.find(std::string(quoted_tail));
   if (found == keys_.end()) {
-    Key key{std::string(quoted_tail), load_block(quoted_tail.data()), std::string(name),
-            names_.column_of(name)};
+    Key key{cells_.names().use_of(name), std::string(quoted_tail), load_block(quoted_tail.data()),
+            std::string(name)};
     key.is_number = key.column && is_number(options_.schema[*key.column].type);
-    key.is_jsonb = !key.column || options_.schema[*key.column].type.id == TypeId::kJsonb;
+    key.is_jsonb = key.column ? options_.schema[*key.column].type.id == TypeId::kJsonb : !key.part;
     if (keys_.size() > options_.schema.size() + kUndeclaredKeysMax || quoted_tail.size() > kKeptKeyBytesMax)
       return unkept_ = std::move(key);
     found = keys_.emplace(quoted_tail, std::move(key)).first;
@@ -171,13 +171,19 @@ size_t JsonObjectReader::read_flat_value(std::string_view text, size_t at, const
     if (!key.is_jsonb) value = {value.data() + 1, value.size() - 2};
   } else if (is_word) {
     if (value != "null" && value != "true" && value != "false") return 0;
-    if (first == 'n' && key.column) value = {};
+    if (first == 'n' && !key.is_undeclared()) value = {};
   } else if (!(key.is_number && is_digit(first)) && !is_json_number(value)) {
     return 0;
   }
-  if (!key.column) return cells_.add_undeclared(key.name, value), end;
+  if (!key.column) return add_other(key, value), end;
   record_[*key.column] = value;
   return std::exchange(filled_in_[*key.column], serial_) == serial_ ? 0 : end;
+}
+
+// For a field that does not fill a column alone.
+void JsonObjectReader::add_other(const Key& key, std::string_view value) {
+  if (key.part) return cells_.add_part(*key.part, value);
+  if (!key.ignored) cells_.add_undeclared(key.name, value);
 }
 
 void JsonObjectReader::read(std::string_view text) {
@@ -205,7 +211,7 @@ void JsonObjectReader::read(std::string_view text) {
     }
     before = key;
     if (!key->column) {
-      cells_.add_undeclared(key->name, raw_json(field.value()));
+      add_other(*key, key->part ? cell_of(field.value(), {key->name}) : raw_json(field.value()));
     } else if (std::exchange(filled_in_[*key->column], serial_) == serial_) {
       throw Error(kRepeatedField, "field \"{}\" is given twice", key->name);
     } else {

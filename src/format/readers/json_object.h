@@ -6,7 +6,6 @@
 #include <unordered_map>
 
 #include "format/readers/cells.h"
-#include "format/readers/field_names.h"
 
 namespace millrace::format {
 
@@ -30,11 +29,10 @@ class JsonObjectReader {
   void read(std::string_view text);
 
  private:
-  struct Key {
+  struct Key : FieldUse {
     std::string quoted_tail;  // As it was written, after its opening quote.
     Block head{};             // Of that.
     std::string name;
-    std::optional<size_t> column;
     bool is_number = false;
     bool is_jsonb = false;
     Key* follower = nullptr;  // In the last record that had it. Most senders keep to one order.
@@ -43,6 +41,7 @@ class JsonObjectReader {
   void begin_record();
   size_t read_flat_members(std::string_view text);
   size_t read_flat_value(std::string_view text, size_t at, const Key& key);
+  void add_other(const Key& key, std::string_view value);
   void read_object(std::string_view text);
   std::string_view cell_of(simdjson::ondemand::value& value, const Field& field);
   // `rest` follows a key's opening quote. Null if that is not the key that came next last time.
@@ -51,7 +50,6 @@ class JsonObjectReader {
 
   const ReadOptions& options_;
   Cells& cells_;
-  FieldNames names_{options_.schema};
   simdjson::ondemand::parser parser_;
   std::unordered_map<std::string, Key> keys_;  // By quoted_tail.
   Key start_;                                  // Its follower is the first.

@@ -15,8 +15,8 @@ struct PlainLine {
 
 // Cuts the first line of `text` at each `delimiter`, if that fills `fields` exactly, and counts `mark` in it:
 // the quote or the escape. An empty field has no data().
-inline PlainLine cut_plain_line(std::string_view text, char delimiter, char mark,
-                                std::span<std::string_view> fields) {
+[[gnu::always_inline]] inline PlainLine cut_plain_line(std::string_view text, char delimiter, char mark,
+                                                       std::span<std::string_view> fields) {
   constexpr size_t kStepBytes = 64;
   PlainLine line;
   size_t count = 0;

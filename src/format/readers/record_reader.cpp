@@ -45,7 +45,10 @@ uint64_t Records::row_number(size_t batch_row) const {
 
 class RecordReader::Impl {
  public:
-  explicit Impl(ReadOptions options) : options_(std::move(options)) {}
+  explicit Impl(ReadOptions options) : options_(std::move(options)) {
+    if (options_.syntax == Syntax::kDetect && !options_.conventions.header.empty())
+      options_.syntax = Syntax::kCsv;
+  }
 
   void push(Bytes chunk) { input_.push(std::move(chunk)); }
 
@@ -61,7 +64,7 @@ class RecordReader::Impl {
   }
 
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
-  size_t window_bytes() const { return input_.window_bytes(); }
+  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
 
   bool has_much_to_do() const {
     return !starved_ || input_.is_compressed() || input_.unread_bytes() + rest().size() > kLittleBytes;
@@ -92,13 +95,31 @@ class RecordReader::Impl {
 
   bool start() {
     while (rest().starts_with(kByteOrderMark)) taken_ += kByteOrderMark.size();
-    const bool sure = last_ || rest().size() > kRecordBytesMax;
-    if (rest().size() < 4 && !sure) return false;
+    if (rest().size() < 4 && !last_) return false;
     refuse_other_encodings(rest());
+    if (!skip_preamble()) return false;
+    const bool sure = last_ || rest().size() > kRecordBytesMax;
     const auto syntax = options_.syntax == Syntax::kDetect ? detect_syntax(rest(), sure) : options_.syntax;
     if (!syntax) return false;
+    const Conventions& said = options_.conventions;
+    if (syntax != Syntax::kCsv && (said.decimal_comma || said.delimiter || !said.header.empty()))
+      throw Error(sqlstate::kInvalidParameter, "a header, a delimiter and a decimal comma apply only to CSV");
     options_.syntax = *syntax;
     splitter_ = make_splitter(*syntax);
+    return true;
+  }
+
+  // False if that takes more of the input.
+  bool skip_preamble() {
+    for (; preamble_lines_ < options_.conventions.skip_lines && !(last_ && rest().empty());
+         ++preamble_lines_) {
+      const size_t end = find_any(rest(), 0, '\n', '\r');
+      if (end == rest().size() && (last_ || end > kRecordBytesMax))
+        refuse_endless_header(preamble_lines_ + 1);
+      const size_t next = after_line_end(rest(), end, last_);
+      if (next == 0) return false;
+      taken_ += next;
+    }
     return true;
   }
 
@@ -155,6 +176,7 @@ class RecordReader::Impl {
   bool last_ = false;    // text_ holds the end of the input.
   bool starved_ = true;  // rest() holds no whole record.
   bool skipping_line_ = false;
+  size_t preamble_lines_ = 0;
   Cells cells_{options_};
   std::unique_ptr<Splitter> splitter_;
 };

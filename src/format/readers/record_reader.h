@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "column/column.h"
-#include "format/options.h"
+#include "format/readers/conventions.h"
 
 namespace millrace::format {
 
@@ -37,7 +37,11 @@ struct ReadOptions {
   Schema schema;  // For the COPY syntaxes, in the order of the fields.
   // Collects undeclared fields. Without it, they make a record invalid.
   std::optional<size_t> open_column;
+  // If the records are a stream table's: the columns of its key, and the event time among them.
+  std::vector<uint32_t> key;
+  std::optional<size_t> event_time;
   Options values;
+  Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
 };
@@ -63,6 +67,7 @@ struct Records {
 // however well it compresses. Use it from one thread at a time.
 class RecordReader {
  public:
+  // Throws kInvalidParameter if the conventions do not fit the schema.
   explicit RecordReader(ReadOptions options);
   ~RecordReader();
 
@@ -78,8 +83,8 @@ class RecordReader {
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 
-  // What it holds besides a step's text: the start of a record whose end has yet to come, and what undoing
-  // the compression takes.
+  // What it holds besides a step's text: the start of a record whose end has yet to come, and what it has to
+  // remember of earlier input, which is mostly the window of its compression.
   size_t unfinished_bytes() const;
   size_t window_bytes() const;
 

@@ -28,7 +28,7 @@ class Splitter {
  protected:
   const ReadOptions& options_;
   Cells& cells_;
-  uint64_t line_ = 1;
+  uint64_t line_ = 1 + options_.conventions.skip_lines;
 };
 
 std::unique_ptr<Splitter> make_csv_splitter(const ReadOptions& options, Cells& cells);

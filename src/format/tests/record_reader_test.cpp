@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include <random>
+#include <regex>
 
 #include "format/parse.h"
 #include "format/pg_binary.h"
@@ -270,6 +271,95 @@ TEST(RecordReader, AnEpochInACoarserUnitThanWasSaidIsRefused) {
   options.values.epoch = EpochUnit::kMicros;
   EXPECT_THAT(read(options, "ts\n1770022800\n"), HasSubstr("epoch unit"));
   EXPECT_THAT(read(options, "ts\n1770022800000\n"), HasSubstr("epoch unit"));
+}
+
+using Given = std::vector<std::pair<std::string_view, std::string_view>>;
+
+// For a stream table of (meter, ts, kw), as `millrace feed` reads it.
+ReadOptions told(const Given& given) {
+  ReadOptions options{.schema = {{"meter", {TypeId::kText}, true},
+                                 {"ts", {TypeId::kTimestamp}, true},
+                                 {"kw", {TypeId::kNumeric}}},
+                      .key = {0, 1},
+                      .event_time = 1,
+                      .conventions = {.spelling = Conventions::Spelling::kFlag}};
+  for (const auto& [name, value] : given)
+    std::ranges::find(input_options(), name, &InputOption::name)
+        ->set(value, options.values, options.conventions);
+  return options;
+}
+
+TEST(Conventions, AFileIsReadAsToldAndOtherwiseTheErrorNamesTheOption) {
+  const Given joined = {{"column", "ts=Date"}, {"column", "ts=Time"}};
+  const std::tuple<std::string_view, Given, std::string_view> cases[] = {
+      {"meter;ts;kw\na;2026-02-03 09:00;1.234,5\n", {{"decimal", "comma"}}, "--decimal comma"},
+      {"\"Export\r\n\r\nmeter,ts,kw\r\na,2026-02-03 09:00,1234.5", {{"skip_lines", "2"}}, ""},
+      {"# 1 row\n{\"meter\":\"a\",\"ts\":\"2026-02-03 09:00\",\"kw\":1234.5}",
+       {{"skip_lines", "1"}},
+       "--skip-lines"},
+      {"a;2026-02-03 09:00;1234.5\n", {{"header", "meter,ts,kw"}}, "--header"},
+      {"a 2026-02-03T09:00 1234.5", {{"header", "meter,ts,kw"}, {"delimiter", " "}}, ""},
+      {"ID,ts,kw\na,2026-02-03 09:00,1234.5\n", {{"column", "meter=id"}}, "--column meter=FIELD"},
+      {"meter,ts,kw,KWH/hh \na,2026-02-03 09:00,7,1234.5\n",
+       {{"column", "kw=KWH/hh"}, {"ignore", "kw"}},
+       "--ignore 'KWH/hh'"},
+      {"Time,meter,Date,kw\n09:00,a,2026-02-03,1234.5\n", joined, "--column ts=FIELD"},
+      {R"({"Time":"09:00","meter":"a","Date":"2026-02-03","kw":1234.5})", joined, "--column"},
+      {R"({"Time":"09:00","meter":"a","Date":"2026\/02\/03","kw":1234.5})", joined, "--column"},
+  };
+  for (const auto& [input, given, advice] : cases) {
+    EXPECT_EQ(read(told(given), input), R"(1:["a","2026-02-03T09:00:00Z",1234.5])") << input;
+    EXPECT_THAT(read(told({}), input), AllOf(testing::StartsWith("line "), HasSubstr(advice)));
+  }
+  EXPECT_THAT(read(told({}), "meter,ts,kw\na,2026-02-03,?\n"), HasSubstr("--null '?'"));
+  EXPECT_EQ(
+      read(told({{"null", "?"}, {"null", "-999"}}), "meter,ts,kw\na,2026-02-03, ?\nb,2026-02-03,-999\n"),
+      R"(1:["a","2026-02-03T00:00:00Z",null] 2:["b","2026-02-03T00:00:00Z",null])");
+}
+
+TEST(Conventions, WhatDoesNotFitThemIsRefused) {
+  const std::tuple<std::string_view, Given, std::string_view> cases[] = {
+      {"meter,Date,Time\na,2026-02-03,\n",
+       {{"column", "ts=Date"}, {"column", "ts=Time"}},
+       "\"Time\" is missing"},
+      {"meter,ts\n", {{"column", "kw=Load"}}, "lacks field \"Load\""},
+      {"meter,ts\n", {{"column", "load=kw"}}, "no column \"load\""},
+      {"x\nmeter,ts\na,soon\n", {{"skip_lines", "1"}}, "line 3"},
+      {"xmeter,tsa,2026-02-03", {{"skip_lines", "1"}}, "line ends"},
+      {R"({"kw":1.234})", {{"decimal", "comma"}}, "only to CSV"},
+  };
+  for (const auto& [input, given, words] : cases) EXPECT_THAT(read(told(given), input), HasSubstr(words));
+  for (const std::string number : {"1.5", "0.125", "1234.567", "1.23,4", "1,234.5", ".125", "1.234.56"})
+    EXPECT_THAT(read(told({{"decimal", "comma"}}), "meter;ts;kw\na;2026-02-03;" + number),
+                HasSubstr("point"));
+  for (const std::string_view zone : {"UTC+2", " 02:00", "+25:00", "Mars"})
+    EXPECT_THROW(told({{"zone", zone}}), Error);
+}
+
+// Rows are given as "a0130": a meter, and its local time on that day. Gives the same in UTC, or the error.
+std::string in_utc(std::string_view zone, std::string_view day, std::string_view rows) {
+  std::string input = "meter,ts\n";
+  for (size_t at = 0; at < rows.size(); at += 6)
+    input += fmt::format("{},{} {}:{}\n", rows[at], day, rows.substr(at + 1, 2), rows.substr(at + 3, 2));
+  const std::string result = read(told({{"zone", zone}}), input);
+  return std::regex_replace(result, std::regex(R"re(\d+:\["(.)","[\d-]+T(..):(..):00Z",null\])re"), "$1$2$3");
+}
+
+TEST(LocalTimes, AnHourThatComesTwiceIsTwoHours) {
+  const auto berlin = [](std::string_view rows) { return in_utc("Europe/Berlin", "2026-10-25", rows); };
+  EXPECT_EQ(berlin("a0130 a0200 a0230 a0200 a0230 a0300"), "a2330 a0000 a0030 a0100 a0130 a0200");
+  EXPECT_EQ(berlin("a0100 b0100 a0200 b0200 a0200 b0200"), "a2300 b2300 a0000 b0000 a0100 b0100");
+  EXPECT_EQ(berlin("a0100 a0240 a0210 a0300 b0100 b0200 b0300"), "a2300 a0040 a0110 a0200 b2300 b0000 b0200");
+  EXPECT_EQ(in_utc("Europe/London", "2026-10-25", "a0030 a0100 a0100"), "a2330 a0000 a0100");
+  EXPECT_EQ(in_utc("Australia/Lord_Howe", "2026-04-05", "a0115 a0145 a0145"), "a1415 a1445 a1515");
+  EXPECT_EQ(in_utc("+01:00", "2026-10-25", "a0200"), "a0100");
+  for (const std::string_view unclear : {"a0200", "a0300 a0200", "a0100 a0200 a0200 a0200",
+                                         "a0100 a0200 a0300 a0300", "a0100 a0245 a0300 a0215"}) {
+    EXPECT_THAT(berlin(unclear), HasSubstr("comes twice")) << unclear;
+  }
+  EXPECT_THAT(in_utc("Europe/Berlin", "2026-03-29", "a0130 a0230"), HasSubstr("went forward"));
+  EXPECT_EQ(read(told({{"zone", "Europe/Berlin"}}), "meter,ts\na,2026-10-25 02:00+01\n"),
+            R"(1:["a","2026-10-25T01:00:00Z",null])");
 }
 
 TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {

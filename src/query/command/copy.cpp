@@ -99,6 +99,10 @@ class CopyIn : public Execution {
 
 Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uint32_t> listed,
                            CopyOptions options) {
+  for (uint32_t field = 0; target.stream && field < listed.size(); ++field) {
+    if (std::ranges::count(target.stream->key, listed[field]) > 0) options.key.push_back(field);
+    if (listed[field] == target.stream->event_time) options.event_time = field;
+  }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   co_return std::make_unique<CopyIn>(std::move(writer), target.columns(), std::move(listed),
                                      std::move(options));

@@ -41,6 +41,15 @@ std::optional<Syntax> syntax_of(const Request& request) {
   return std::nullopt;
 }
 
+void take_input_options(const Request& request, format::ReadOptions& options) {
+  options.conventions.spelling = format::Conventions::Spelling::kParameter;
+  for (const format::InputOption& option : format::input_options()) {
+    if (!option.repeats && !request.parameter(option.name)) continue;
+    for (const std::string& value : request.parameter_list(option.name))
+      option.set(value, options.values, options.conventions);
+  }
+}
+
 feed::Progress progress_of(const Request& request, const format::Options& options) {
   const std::optional<std::string> text = request.parameter("progress");
   if (!text) return {};
@@ -111,6 +120,7 @@ class RecordsCall {
   RecordsCall(const Call& call, partition::TablePtr table, const format::ReadOptions& options)
       : call_(call),
         expects_aside_(options.keep_invalid),
+        advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
         table_(std::move(table)),
         stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
         upload_(call.services.runtime,
@@ -136,7 +146,9 @@ class RecordsCall {
       response = response_for(*error);
     } else if (!error && tally.set_aside() > 0) {
       response.status = expects_aside_ ? 207 : 422;
-      if (!expects_aside_) error = Error("22000", "{}", tally.describe_aside());
+      if (!expects_aside_)
+        error = Error("22000", "{}{}", tally.describe_aside(),
+                      tally[Outcome::kConflict] > 0 ? advice_on_conflicts_ : "");
     }
     co_await reply(std::move(response), std::move(error));
   }
@@ -217,6 +229,7 @@ class RecordsCall {
 
   const Call& call_;
   bool expects_aside_;
+  std::string advice_on_conflicts_;
   bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
   Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};
@@ -230,7 +243,9 @@ class RecordsCall {
 
 Task<> post_records(const Call& call, std::string table_name) {
   const Request& request = call.request;
-  request.allow_parameters({"feed", "progress", "on_error", "epoch"});
+  std::vector<std::string_view> known = {"feed", "progress", "on_error"};
+  for (const format::InputOption& option : format::input_options()) known.push_back(option.name);
+  request.allow_parameters(known);
   const partition::TablePtr table = co_await find_table(call, std::move(table_name));
   const std::optional<Syntax> syntax = syntax_of(request);
   if (!syntax) {
@@ -244,7 +259,7 @@ Task<> post_records(const Call& call, std::string table_name) {
   format::ReadOptions options = read_options_for(*table);
   options.syntax = *syntax;
   options.keep_invalid = request.chooses("on_error", "error", "aside");
-  if (const auto unit = request.parameter("epoch")) options.values.epoch = format::parse_epoch_unit(*unit);
+  take_input_options(request, options);
   const feed::Progress progress = progress_of(request, options.values);
   RecordsCall records(call, table, options);
   co_await records.run(progress);

@@ -46,7 +46,7 @@ std::string_view Request::header(std::string_view name) const {
   return found == headers.end() ? std::string_view() : found->second;
 }
 
-void Request::allow_parameters(std::initializer_list<std::string_view> names) const {
+void Request::allow_parameters(const std::vector<std::string_view>& names) const {
   for (const auto& [name, value] : parameters) {
     if (std::ranges::find(names, name) != names.end()) continue;
     throw Error(sqlstate::kInvalidParameter, "unknown parameter \"{}\"; this address takes: {}", name,

@@ -21,7 +21,7 @@ struct Request {
   std::string_view header(std::string_view name) const;
 
   // Throws if there is a parameter other than these, so that a misspelt one does not pass unnoticed.
-  void allow_parameters(std::initializer_list<std::string_view> names) const;
+  void allow_parameters(const std::vector<std::string_view>& names) const;
   // Nothing if it is missing or empty. Throws if it is repeated.
   std::optional<std::string> parameter(std::string_view name) const;
   std::vector<std::string> parameter_list(std::string_view name) const;

@@ -93,6 +93,8 @@ Task<> Runner::receive_rows(Execution& copy) {
                       {.syntax = syntax_of(given.format),
                        .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
                        .schema = copy.columns(),
+                       .key = given.key,
+                       .event_time = given.event_time,
                        .values = format_options(),
                        .keep_invalid = session_.sets_invalid_aside()},
                       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });

@@ -1,0 +1,45 @@
+# Knowing which Kafka log an offset counts in
+
+## The problem
+
+On a stand-in broker, a reader took 100 messages; the topic was deleted and came back with 150. The first 100 of those were skipped, with
+`lag` 0 and no loss shown. A log that an unclean election cuts short, and that grows again, does the same. Separately, under
+`auto.offset.reset=latest` a partition that was added later lost whatever it held when it was found.
+
+## Options
+
+| option | why not |
+|---|---|
+| Topic ids and leader epochs | The right tool, but Debian 12's librdkafka 2.0.2 has neither |
+| A new consumer whenever a topic or partition is unknown | Kept, for a topic that loses partitions. Alone it misses a quick swap, a reader that is not running, and a cut log |
+| Ask for the offset of a timestamp, which is stable in a log that only grows | One cheap request, but blind when messages share a timestamp, and librdkafka's mock cannot test it |
+| Check the last message only when a reader starts | A running reader would commit the new log's offsets, and hide the gap for good |
+| Check before every load | A round trip and a batch fetched twice, twenty times a second |
+| **Commit a checksum of the last message, and look it up again** | Chosen |
+
+The order matters. A newer place is committed only after an older landmark was found *after* the newer was fetched. Then the log was
+the same one in between.
+
+Checking once a second is enough to skip nothing, but not to count everything: the new log's later messages would move the feed's progress, and the
+earlier ones would be `late` when they were read again. So a partition that wakes after a quiet second is checked before its messages are used.
+
+A missing landmark may also be retention's doing, which the log's first offset shows, or compaction's, which nothing shows. The latter
+costs a second reading, which is safe.
+
+`latest` is no longer left to librdkafka, which applies it to every offset that is missing or out of range. The first start commits the ends of all
+partitions, and from then on no offset means the beginning. Open feeds are the evidence that a start is not the first, since deleting a topic deletes its offsets.
+
+## Cost
+
+A backlog of 2.4 million messages in 48 partitions, from the mock, on a busy machine. Each range is over six or twelve runs.
+
+| | seconds | CPU, µs a message |
+|---|--:|--:|
+| No checks | 1.4 to 2.6 | 1.7 to 2.5 |
+| With checks, as first written | 2.4 to 3.4 | 1.8 to 2.5 |
+| With the second consumer told of the topics at the start | 1.4 to 2.6 | 1.7 to 2.4 |
+
+I expected every check to be slow. In fact the first took 885 ms, waiting for librdkafka's timer to fetch the topic's metadata, and later ones take
+2 to 7 ms for 16 partitions. A reader now has twice the connections, and an idle cluster with three readers uses about 1.5% of a core more.
+
+None of this has run against Apache Kafka itself. `tests/changing_broker.py` stands in for it.

@@ -1,0 +1,52 @@
+// What the sender of a file can say about how it is written. `millrace feed` and HTTP take the same options.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "format/options.h"
+
+namespace millrace::format {
+
+struct Conventions {
+  // How the sender writes an option, so that a message can name the one that would help.
+  enum class Spelling : uint8_t { kHasNoOptions, kFlag, kParameter };
+
+  struct Source {
+    std::string column;
+    std::string field;
+  };
+
+  Spelling spelling = Spelling::kHasNoOptions;
+  size_t skip_lines = 0;
+  std::optional<char> delimiter;
+  std::vector<std::string> header;  // For CSV that has none.
+  std::vector<Source> sources;      // Those of one column are joined with spaces, in this order.
+  std::vector<std::string> ignored_fields;
+  std::vector<std::string> null_words;
+  bool decimal_comma = false;
+
+  // The end of a message, such as "; if it is a date, give --date-order dmy". Empty if there are no options.
+  std::string advise(std::string_view condition, std::string_view option, std::string_view value) const;
+};
+
+struct InputOption {
+  std::string_view name;
+  std::string_view value;  // What it looks like.
+  std::string_view help;
+  bool repeats;
+  // Throws kInvalidParameter.
+  void (*set)(std::string_view value, Options& values, Conventions& conventions);
+};
+
+std::span<const InputOption> input_options();
+
+// "--date-order" for "date_order".
+std::string flag_for(std::string_view option);
+
+// For a load in which some rows were conflicts. Empty if a zone was given.
+std::string advise_on_conflicts(const Options& values, const Conventions& conventions);
+
+}  // namespace millrace::format

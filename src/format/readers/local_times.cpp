@@ -1,0 +1,97 @@
+#include "format/readers/local_times.h"
+
+#include "format/parse.h"
+#include "format/scan.h"
+
+namespace millrace::format {
+namespace {
+
+constexpr size_t kSeriesMax = 900'000;
+
+// What the clock on the wall showed. Nothing if the text has a zone of its own, or is only a date.
+std::optional<absl::Time> wall_time(std::string_view text, Options values) {
+  values.zone = absl::UTCTimeZone();
+  const int64_t micros = parse_timestamp(text, values);
+  values.zone = absl::FixedTimeZone(3600);
+  if (parse_timestamp(text, values) == micros) return std::nullopt;
+  if (micros % kMicrosPerDay == 0 && !text.contains(':')) return std::nullopt;
+  return absl::FromUnixMicros(micros);
+}
+
+}  // namespace
+
+int64_t LocalTimes::place(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+  const std::optional<absl::Time> wall = clocks_change_near(micros) ? wall_time(text, values_) : std::nullopt;
+  if (!wall) return previous_.emplace(micros);
+
+  using Info = absl::TimeZone::TimeInfo;
+  const absl::TimeZone::CivilInfo civil = absl::UTCTimeZone().At(*wall);
+  const Info info = values_.zone.At(civil.cs);
+  if (info.kind == Info::SKIPPED) {
+    throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
+                values_.zone.name(), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
+  }
+  const auto series_at = [&](const Info& change) { return series() + absl::ToUnixSeconds(change.trans); };
+  if (info.kind == Info::UNIQUE) {
+    if (const Info before = values_.zone.At(civil.cs - 1); before.kind == Info::REPEATED)
+      note_leaving(text, series_at(before));
+    return previous_.emplace(micros);
+  }
+  const int64_t first = absl::ToUnixMicros(info.pre + civil.subsecond);
+  const int64_t length = absl::ToInt64Microseconds(info.post - info.pre);
+  const Pass pass = pass_of(text, series_at(info), absl::ToUnixMicros(info.trans) - length, first);
+  return pass == Pass::kFirst ? first : first + length;
+}
+
+bool LocalTimes::clocks_change_near(int64_t micros) {
+  const int64_t day = micros / kMicrosPerDay;
+  if (std::exchange(day_, day) != day) {
+    const auto offset = [&](int64_t at) {
+      return values_.zone.At(absl::FromUnixMicros(at * kMicrosPerDay)).offset;
+    };
+    change_near_day_ = offset(day - 1) != offset(day + 2);
+  }
+  return change_near_day_;
+}
+
+LocalTimes::Pass LocalTimes::pass_of(std::string_view text, uint64_t series, int64_t hour_begin,
+                                     int64_t micros) {
+  const auto known = series_.find(series);
+  if (known == series_.end()) {
+    // Input that starts within the hour may have had its first pass in another file, and input that comes
+    // from after it is not in order.
+    if (!previous_ || *previous_ >= hour_begin || *previous_ < hour_begin - kMicrosPerDay)
+      refuse_as_unclear(text);
+    if (series_.size() == kSeriesMax) {
+      throw Error(sqlstate::kLimitExceeded,
+                  "over {} series pass through an hour that comes twice; split the input by key", kSeriesMax);
+    }
+    series_[series] = {micros, Pass::kFirst};
+    return Pass::kFirst;
+  }
+  Place& last = known->second;
+  const bool went_back = micros <= last.micros;
+  if (last.pass == Pass::kLeftAfterFirst || (last.pass == Pass::kSecond && went_back))
+    refuse_as_unclear(text);
+  last = {micros, went_back ? Pass::kSecond : last.pass};
+  return last.pass;
+}
+
+// A file that has the ends of intervals may call the moment of the change 03:00, as well as that an hour
+// later.
+void LocalTimes::note_leaving(std::string_view text, uint64_t series) {
+  const auto known = series_.find(series);
+  if (known == series_.end() || known->second.pass == Pass::kSecond) return;
+  if (std::exchange(known->second.pass, Pass::kLeftAfterFirst) == Pass::kLeftAfterFirst)
+    refuse_as_unclear(text);
+}
+
+void LocalTimes::refuse_as_unclear(std::string_view text) const {
+  throw Error(
+      kInvalidDatetime,
+      "\"{}\" comes twice in {}, and the rows do not show which is meant: send the hour in order, together "
+      "with the rows before it{}",
+      excerpt(text), values_.zone.name(), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
+}
+
+}  // namespace millrace::format
