@@ -12,14 +12,6 @@ Mapping mapping_of(RowSpan groups, Selection from_groups, size_t from_size) {
   return {groups.size(), groups.data(), from_groups ? from_groups->data() : nullptr};
 }
 
-void add(Cells& cells, const Batch& inputs, RowSpan groups) {
-  const Column ids{kInteger,
-                   Bytes(nullptr, {reinterpret_cast<const char*>(groups.data()), groups.size_bytes()})};
-  std::optional<Rows> ends = long_run_ends({&ids, 1});
-  if (!ends) return cells.update(inputs, groups);
-  cells.update_runs(inputs, {gather(groups, *ends), std::move(*ends)});
-}
-
 }  // namespace
 
 void Cells::update_runs(const Batch& inputs, const Runs& groups) {
@@ -90,13 +82,21 @@ void Accumulator::grow(size_t groups) {
 void Accumulator::update(const Batch& batch, RowSpan groups, Selection rows) {
   invariant(groups.size() == (rows ? rows->size() : batch.rows), "each row has a group");
   if (groups.empty()) return;
-  if (!plan_->filter) return add(*cells_, plan_->inputs.evaluate(batch, rows), groups);
+  if (!plan_->filter) return add(plan_->inputs.evaluate(batch, rows), groups);
 
   const Rows passed =
       rows ? flagged_rows(plan_->filter->evaluate(batch, rows).values) : plan_->filter->filter(batch);
   if (passed.empty()) return;
   const Batch inputs = plan_->inputs.evaluate(batch, rows ? gather(*rows, passed) : passed);
-  add(*cells_, inputs, gather(groups, passed));
+  add(inputs, gather(groups, passed));
+}
+
+void Accumulator::add(const Batch& inputs, RowSpan groups) {
+  const Column ids{kInteger,
+                   Bytes(nullptr, {reinterpret_cast<const char*>(groups.data()), groups.size_bytes()})};
+  std::optional<Rows> ends = long_run_ends({&ids, 1});
+  if (!ends) return cells_->update(inputs, groups);
+  cells_->update_runs(inputs, {gather(groups, *ends), std::move(*ends)});
 }
 
 void Accumulator::update_runs(const Batch& batch, const Runs& groups, Selection rows) {

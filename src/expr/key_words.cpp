@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "column/builder.h"
+#include "column/flags.h"
 #include "expr/columns.h"
 #include "expr/decimal.h"
 #include "expr/json.h"
@@ -192,8 +193,12 @@ class KeyStore::Key {
 
   void choose_spellings(const Column& column, RowSpan groups) {
     if (!has_spellings()) return;
+    // A whole number has no lesser spelling, so it matters only to a new group.
+    const bool are_least = type_ == kNumeric && !column.strings.chars.view().contains('.');
+    const size_t first_open = are_least ? spellings_.size() : 0;
     spellings_.resize(stored_.size());
-    for (size_t row = 0; row < groups.size(); ++row) {
+    for (const uint32_t row :
+         rows_where(groups.size(), [groups, first_open](size_t row) { return groups[row] >= first_open; })) {
       const std::string_view spelling = bytes_of(column, row).value_or("");
       std::string& kept = spellings_[groups[row]];
       if (spelling <= kept) continue;

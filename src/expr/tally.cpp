@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "expr/rewrite.h"
 #include "expr/states/cells.h"
 
 namespace millrace::expr {
@@ -19,103 +18,53 @@ bool suits_block(const State& state) {
   return layout == Layout::kInt32 || layout == Layout::kInt64 || layout == Layout::kDouble;
 }
 
-// One value as a block holds it.
-struct Term {
-  bool fits;
-  int64_t high;
-  int64_t low;
-  int64_t key;
-};
-
-[[gnu::always_inline]] inline Term term_of(int64_t value) {
-  constexpr uint64_t kLimit = uint64_t{1} << (Block::kLowBits - 1);
-  return {static_cast<uint64_t>(value) + kLimit < 2 * kLimit, 1, value, value};
-}
-
-[[gnu::always_inline]] inline Term term_of(double value) {
-  constexpr auto kHighScale = static_cast<double>(1 << (Block::kFractionBits - Block::kLowBits));
-  constexpr auto kLowScale = static_cast<double>(int64_t{1} << Block::kLowBits);
-  constexpr double kLimit = static_cast<double>(int64_t{1} << Block::kHighBits) / kHighScale;
-  const bool is_small = __builtin_fabs(value) < kLimit;
-  const double upper = (is_small ? value : 0) * kHighScale;
-  const auto high = static_cast<int64_t>(upper);
-  const double lower = (upper - static_cast<double>(high)) * kLowScale;
-  const auto low = static_cast<int64_t>(lower);
-  return {is_small && static_cast<double>(low) == lower, high, low, ordered_bits(value)};
-}
-
-// Returns flags for the misfits, if there are any.
-template <class Slot>
-Bytes make_blocks(const Column& column, Block* blocks) {
-  using Value = std::conditional_t<std::is_same_v<Slot, double>, double, int64_t>;
-  const Slot* const values = column.as<Slot>().data();
-  const bool all_fit = with_null_test(null_flags(column), [&](auto is_null) {
-    return vectorized([=, rows = column.size()] {
-      Block* __restrict const to = blocks;
-      int64_t misfits = 0;
-      for (size_t row = 0, end = rows; row < end; ++row) {
-        const Term term = term_of(Value{values[row]});
-        const int64_t mask = term.fits && !is_null(row) ? -1 : 0;
-        const int64_t high = std::is_same_v<Slot, double> ? term.high & mask : term.high;
-        to[row].high_and_count = high * (1 << Block::kCountBits) - mask;
-        to[row].low = term.low & mask;
-        to[row].least = (term.key & mask) | (Block::kNone & ~mask);
-        to[row].inverted_greatest = (~term.key & mask) | (Block::kNone & ~mask);
-        misfits |= term.fits ? 0 : 1;
-      }
-      return misfits == 0;
-    });
-  });
-  if (all_fit) return {};
-  return generate<uint8_t>(column.size(), [values](size_t row) { return !term_of(Value{values[row]}).fits; });
-}
-
-// True if `sum` is then full.
-[[gnu::always_inline]] inline bool combine(Block& sum, const Block& other) {
-  const auto a = __builtin_bit_cast(Words, sum);
-  const auto b = __builtin_bit_cast(Words, other);
-  const Words added =
-      __builtin_shufflevector(a, Words{}, 0, 1, 4, 5) + __builtin_shufflevector(b, Words{}, 0, 1, 4, 5);
-  sum =
+// Adds a block to each of `sums`. True if one of them is then full.
+[[gnu::always_inline]] inline bool combine(Block* sums, std::array<const Block*, 1> others, size_t row) {
+  const auto a = __builtin_bit_cast(Words, *sums);
+  const auto b = __builtin_bit_cast(Words, others[0][row]);
+  const Words added = a + (b & Words{-1, -1, 0, 0});
+  *sums =
       __builtin_bit_cast(Block, __builtin_shufflevector(added, __builtin_elementwise_min(a, b), 0, 1, 6, 7));
   return (added[0] & Block::kValuesMax) != 0;
 }
 
-}  // namespace
-
-Measures::Measure::Measure(const Column& values) {
-  // Not a vector, which would first fill itself with empty blocks.
-  blocks.reset(
-      static_cast<Block*>(::operator new[](values.size() * sizeof(Block), std::align_val_t{alignof(Block)})));
-  const Layout layout = values.type.layout();
-  misfits = layout == Layout::kInt32   ? make_blocks<int32_t>(values, blocks.get())
-            : layout == Layout::kInt64 ? make_blocks<int64_t>(values, blocks.get())
-                                       : make_blocks<double>(values, blocks.get());
+[[gnu::always_inline]] inline bool combine(Block* sums, std::array<const Block*, 2> others, size_t row) {
+  return static_cast<int>(combine(sums, std::array{others[0]}, row)) |
+         static_cast<int>(combine(sums + 1, std::array{others[1]}, row));
 }
+
+}  // namespace
 
 Tally::Tally(std::span<const State> states) : states_(states.begin(), states.end()) {
   Plan plan;
   for (size_t state = 0; state < states.size(); ++state) {
-    if (!suits_block(states[state])) {
-      plan.other_states.push_back(state);
-      continue;
-    }
+    if (!suits_block(states[state])) continue;
     const Expr& expr = states[state].inputs[0];
-    auto input = std::ranges::find(plan.inputs, expr, &Input::expr);
-    if (input == plan.inputs.end()) input = plan.inputs.insert(input, {expr, Evaluator(expr)});
+    auto input =
+        std::ranges::find(plan.inputs, expr, [](const Input& input) { return input.formula.expr(); });
+    if (input == plan.inputs.end()) input = plan.inputs.insert(input, {Formula(expr)});
     input->states.push_back(state);
-    plan.can_fail |= can_fail(expr);
   }
-  const auto row_count = std::ranges::find(states, State());
-  const auto counter =
-      std::ranges::find_if(plan.inputs, [](const Input& input) { return !is_float(input.expr.type); });
-  if (row_count != states.end() && counter != plan.inputs.end()) {
-    counter->row_count = row_count - states.begin();
-    std::erase(plan.other_states, *counter->row_count);
+  const auto counter = std::ranges::find_if(
+      plan.inputs, [](const Input& input) { return !is_float(input.formula.expr().type); });
+  for (size_t state = 0; state < states.size(); ++state) {
+    if (states[state] == State() && counter != plan.inputs.end() && !counter->row_count) {
+      counter->row_count = state;
+    } else if (!suits_block(states[state])) {
+      add_other(plan, states[state], state);
+    }
   }
   banks_.resize((plan.inputs.size() + 1) / 2);
   carries_.resize(plan.inputs.size());
   plan_ = std::make_shared<Plan>(std::move(plan));
+}
+
+void Tally::add_other(Plan& plan, const State& state, size_t index) {
+  auto alike = std::ranges::find(plan.others, state.filter, [](const Others& others) {
+    return others.filter ? std::optional(others.filter->expr()) : std::nullopt;
+  });
+  if (alike == plan.others.end()) alike = plan.others.insert(alike, {std::optional<Formula>(state.filter)});
+  alike->states.push_back({index, std::vector<Formula>(state.inputs.begin(), state.inputs.end())});
 }
 
 Accumulator& Tally::grown(size_t state) {
@@ -123,82 +72,102 @@ Accumulator& Tally::grown(size_t state) {
   return states_[state];
 }
 
-void Tally::update(Measures& measures, RowSpan groups, Selection rows) {
+void Tally::update(Worksheet& sheet, RowSpan groups, Selection rows) {
   if (groups.empty()) return;
-  const Batch& batch = measures.batch();
-  for (const size_t state : plan_->other_states) grown(state).update(batch, groups, rows);
-  if (plan_->inputs.empty()) return;
-
-  // Blocks are made for the whole batch once the tallies have between them wanted a good part of it.
-  measures.rows_wanted_ += groups.size();
-  const bool shares = !rows || (!plan_->can_fail && 2 * measures.rows_wanted_ >= batch.rows);
-  std::vector<Measures::Measure> own;
-  own.reserve(shares ? 0 : plan_->inputs.size());
-  std::vector<const Measures::Measure*> found;
-  for (const Input& input : plan_->inputs) {
-    if (shares) {
-      auto shared = measures.by_input_.find(input.expr);
-      if (shared == measures.by_input_.end())
-        shared = measures.by_input_.emplace(input.expr, input.evaluator.evaluate(batch)).first;
-      found.push_back(&shared->second);
+  for (const Others& others : plan_->others) update_others(sheet, others, groups, rows);
+  const auto rows_of = [&](const Worksheet::Measure& measure) {
+    return measure.is_whole ? rows : Selection();
+  };
+  for (size_t input = 0; input < plan_->inputs.size(); input += 2) {
+    const Worksheet::Measure first = measure(sheet, input, groups, rows);
+    if (input + 1 == plan_->inputs.size())
+      return add_blocks<1>(input, 1, {first.blocks}, groups, rows_of(first));
+    const Worksheet::Measure second = measure(sheet, input + 1, groups, rows);
+    if (first.is_whole == second.is_whole) {
+      add_blocks<2>(input, 2, {first.blocks, second.blocks}, groups, rows_of(first));
     } else {
-      found.push_back(&own.emplace_back(input.evaluator.evaluate(batch, rows)));
+      add_blocks<1>(input, 2, {first.blocks}, groups, rows_of(first));
+      add_blocks<1>(input + 1, 2, {second.blocks}, groups, rows_of(second));
     }
-    if (const Bytes& flags = found.back()->misfits; !flags.empty()) {
-      const Column all{kBoolean, flags};
-      add_misfits(input, batch, flagged_rows(shares && rows ? all.take(*rows).values : flags), groups, rows);
-    }
-  }
-  for (size_t input = 0; input < found.size(); input += 2) {
-    const auto add = input + 1 < found.size() ? &Tally::add_blocks<2> : &Tally::add_blocks<1>;
-    (this->*add)(input, std::span(found).subspan(input), groups, shares ? rows : Selection());
   }
 }
 
+void Tally::update_others(Worksheet& sheet, const Others& others, RowSpan groups, Selection rows) {
+  Rows their_groups;
+  Rows their_rows;
+  if (others.filter) {
+    Rows passed = flagged_rows(sheet.evaluate(*others.filter, rows).values);
+    if (passed.empty()) return;
+    groups = their_groups = gather(groups, passed);
+    rows = their_rows = rows ? gather(*rows, passed) : std::move(passed);
+  }
+  for (const auto& [state, inputs] : others.states) grown(state).add(sheet.evaluate(inputs, rows), groups);
+}
+
+// The values that do not fit their blocks go to the accumulators at once.
+Worksheet::Measure Tally::measure(Worksheet& sheet, size_t input, RowSpan groups, Selection rows) {
+  const auto& [formula, states, row_count] = plan_->inputs[input];
+  Worksheet::Measure measure = sheet.measure(formula, rows);
+  if (measure.misfits.empty()) return measure;
+  const Column flags{kBoolean, measure.misfits};
+  const Rows misfits = flagged_rows(measure.is_whole && rows ? flags.take(*rows).values : flags.values);
+  if (misfits.empty()) return measure;
+  const Batch values = sheet.evaluate({&formula, 1}, rows ? gather(*rows, misfits) : misfits);
+  for (const size_t state : states) grown(state).add(values, gather(groups, misfits));
+  return measure;
+}
+
 template <size_t kWidth>
-void Tally::add_blocks(size_t first_input, std::span<const Measures::Measure* const> measures, RowSpan groups,
-                       Selection rows) {
+void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block*, kWidth> sources,
+                       RowSpan groups, Selection rows) {
   Bank& bank = banks_[first_input / 2];
-  bank.resize(groups_ * kWidth);
-  std::array<const Block*, kWidth> sources;
-  for (size_t i = 0; i < kWidth; ++i) sources[i] = measures[i]->blocks.get();
+  bank.resize(groups_ * stride);
   const auto add_all = [&](auto row_at) {
-    vectorized([=, this, sums = bank.data()] {
+    vectorized([=, this, sums = bank.data() + first_input % 2] {
       const uint32_t* const group = groups.data();
       Block* const to = sums;
       const std::array from = sources;
-      for (size_t i = 0; i < lesser(groups.size(), kPrefetchDistance); ++i)
-        __builtin_prefetch(to + group[i] * kWidth, 1);
-      for (size_t i = 0, end = groups.size(); i < end; ++i) {
-        if (i + kPrefetchDistance < end) __builtin_prefetch(to + group[i + kPrefetchDistance] * kWidth, 1);
-        const size_t row = row_at(i);
-        Block* const cell = to + group[i] * kWidth;
-        for (size_t input = 0; input < kWidth; ++input) {
-          if (combine(cell[input], from[input][row])) [[unlikely]]
-            carry(first_input + input, group[i], cell[input]);
-        }
+      const size_t step = kWidth == 2 ? 2 : stride;
+      const auto add = [&](size_t i) {
+        Block* const cell = to + group[i] * step;
+        if (combine(cell, from, row_at(i))) [[unlikely]]
+          carry(first_input, group[i], {cell, kWidth});
+      };
+      const auto prefetch = [&](size_t i) {
+        __builtin_prefetch(to + group[i] * step, 1);
+        for (const Block* source : from) __builtin_prefetch(source + row_at(i));
+      };
+      const size_t count = groups.size();
+      const size_t ahead = lesser(count, kPrefetchDistance);
+      for (size_t i = 0; i < ahead; ++i) prefetch(i);
+      for (size_t i = ahead; i < count; ++i) {
+        prefetch(i);
+        add(i - kPrefetchDistance);
       }
+      for (size_t i = count - ahead; i < count; ++i) add(i);
     });
   };
   rows ? add_all([at = rows->data()](size_t i) { return at[i]; }) : add_all([](size_t i) { return i; });
 }
 
-[[gnu::noinline]] void Tally::carry(size_t input, uint32_t group, Block& block) {
-  carries_[input].blocks.push_back(std::exchange(block, {}));
-  carries_[input].groups.push_back(group);
-  if (carries_[input].groups.size() == kCarriesMax) drain_carries(input);
+[[gnu::noinline]] void Tally::carry(size_t first_input, uint32_t group, std::span<Block> blocks) {
+  for (size_t input = first_input; Block& block : blocks) {
+    carries_[input].blocks.push_back(std::exchange(block, {}));
+    carries_[input].groups.push_back(group);
+    if (carries_[input].groups.size() == kCarriesMax) drain_carries(input);
+    ++input;
+  }
 }
 
-// `misfits` are among the selected rows.
-void Tally::add_misfits(const Input& input, const Batch& batch, RowSpan misfits, RowSpan groups,
-                        Selection rows) {
-  const Rows their_groups = gather(groups, misfits);
-  const Rows their_rows = rows ? gather(*rows, misfits) : Rows(misfits.begin(), misfits.end());
-  for (const size_t state : input.states) grown(state).update(batch, their_groups, their_rows);
-}
-
-void Tally::update_runs(const Batch& batch, const Runs& groups, Selection rows) {
-  for (size_t state = 0; state < states_.size(); ++state) grown(state).update_runs(batch, groups, rows);
+void Tally::update_runs(Worksheet& sheet, const Runs& groups, Selection rows) {
+  if (!rows) {
+    for (size_t state = 0; state < states_.size(); ++state) grown(state).update_runs(sheet.batch(), groups);
+    return;
+  }
+  // Each state would gather its inputs for itself.
+  Rows expanded;
+  groups.expand(expanded);
+  update(sheet, expanded, rows);
 }
 
 void Tally::drain(const Input& input, const Blocks& blocks) {

@@ -5,36 +5,10 @@
 // a few vector instructions. Whatever does not suit a block goes straight to its Accumulator.
 #pragma once
 
-#include <boost/align/aligned_allocator.hpp>
-#include <map>
-
 #include "expr/accumulator.h"
-#include "expr/states/block.h"
+#include "expr/worksheet.h"
 
 namespace millrace::expr {
-
-// A batch, and the blocks made from it so far, which all the tallies that take its rows share.
-class Measures {
- public:
-  explicit Measures(Batch batch) : batch_(std::move(batch)) {}
-
-  const Batch& batch() const { return batch_; }
-
- private:
-  friend class Tally;
-
-  // One input's values.
-  struct Measure {
-    explicit Measure(const Column& values);
-
-    std::unique_ptr<Block[]> blocks;  // By row.
-    Bytes misfits;                    // Flags the values that their blocks leave out. Empty if none.
-  };
-
-  Batch batch_;
-  std::map<Expr, Measure> by_input_;
-  size_t rows_wanted_ = 0;  // By all tallies so far.
-};
 
 // Copies are deep. After a call throws, the contents mean nothing.
 class Tally {
@@ -44,8 +18,8 @@ class Tally {
   // Adds groups that have no rows. Never shrinks.
   void grow(size_t groups) { groups_ = std::max(groups_, groups); }
   // Adds the i-th selected row to groups[i].
-  void update(Measures& measures, RowSpan groups, Selection rows = {});
-  void update_runs(const Batch& batch, const Runs& groups, Selection rows = {});
+  void update(Worksheet& sheet, RowSpan groups, Selection rows = {});
+  void update_runs(Worksheet& sheet, const Runs& groups, Selection rows = {});
 
   // The states, with all the rows so far.
   std::span<const Accumulator> settle();
@@ -53,20 +27,27 @@ class Tally {
 
  private:
   struct Input {
-    Expr expr;
-    Evaluator evaluator;
+    Formula formula;
     std::vector<size_t> states;
     std::optional<size_t> row_count;  // The state count(*), if this input's blocks keep that too.
   };
 
-  struct Plan {
-    std::vector<Input> inputs;
-    std::vector<size_t> other_states;
-    bool can_fail = false;
+  // A state that does not suit a block.
+  struct Other {
+    size_t state;
+    std::vector<Formula> inputs;
   };
 
-  // The blocks of one or two inputs, by group. Two fill a cache line.
-  using Bank = std::vector<Block, boost::alignment::aligned_allocator<Block, 2 * sizeof(Block)>>;
+  // Those that have the same FILTER, or none.
+  struct Others {
+    std::optional<Formula> filter;
+    std::vector<Other> states;
+  };
+
+  struct Plan {
+    std::vector<Input> inputs;
+    std::vector<Others> others;
+  };
 
   // Blocks that were taken out of a bank because they were full.
   struct Carries {
@@ -74,11 +55,13 @@ class Tally {
     Rows groups;
   };
 
+  static void add_other(Plan& plan, const State& state, size_t index);
+  void update_others(Worksheet& sheet, const Others& others, RowSpan groups, Selection rows);
+  Worksheet::Measure measure(Worksheet& sheet, size_t input, RowSpan groups, Selection rows);
   template <size_t kWidth>
-  void add_blocks(size_t first_input, std::span<const Measures::Measure* const> measures, RowSpan groups,
+  void add_blocks(size_t first_input, size_t stride, std::array<const Block*, kWidth> sources, RowSpan groups,
                   Selection rows);
-  void carry(size_t input, uint32_t group, Block& block);
-  void add_misfits(const Input& input, const Batch& batch, RowSpan misfits, RowSpan groups, Selection rows);
+  void carry(size_t first_input, uint32_t group, std::span<Block> blocks);
   void drain(const Input& input, const Blocks& blocks);
   void drain_carries(size_t input);
   Accumulator& grown(size_t state);
@@ -86,7 +69,7 @@ class Tally {
   std::shared_ptr<const Plan> plan_;
   size_t groups_ = 0;
   std::vector<Accumulator> states_;
-  std::vector<Bank> banks_;
+  std::vector<Bank> banks_;       // The blocks of two inputs each, by group.
   std::vector<Carries> carries_;  // By input.
 };
 

@@ -245,7 +245,11 @@ void add_arithmetic(Registry& registry) {
   add_numeric_operator(registry, "+", std::plus(), refine_sum);
   add_numeric_operator(registry, "-", std::minus(), refine_sum);
   add_numeric_operator(registry, "*", std::multiplies(), refine_product);
-  registry.add("/", {{TypeId::kNumeric, TypeId::kNumeric}, TypeId::kNumeric, prepare_quotient});
+  registry.add("/", {{TypeId::kNumeric, TypeId::kNumeric}, TypeId::kNumeric, prepare_quotient}).can_fail =
+      [](const Expr& call) {
+        const std::optional<std::string>& divisor = call.args[1].value;
+        return !all_fixed(call) || !divisor || divisor->find_first_not_of('\0') == std::string::npos;
+      };
   define(registry, "%", [](const Decimal& a, const Decimal& b) { return a % b; });
   add_numeric_sign_operator(registry, "-", std::negate());
   add_numeric_sign_operator(registry, "+", [](auto a) { return a; });

@@ -100,7 +100,7 @@ NodePtr compile(const Expr& expr) {
     throw Error(errors::kUndefinedParameter, "there is no parameter ${}", expr.index + 1);
   }
   if (NodePtr node = compile_control(expr)) return node;
-  if (NodePtr node = compile_quotient_comparison(expr)) return node;
+  if (NodePtr node = compile_quotient(expr)) return node;
   return compile_function(expr);
 }
 

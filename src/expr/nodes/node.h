@@ -46,7 +46,7 @@ std::vector<NodePtr> compile_all(std::span<const Expr> exprs);
 
 // What compile() chooses from for a call. The first two give null for a call that is not of their kind.
 NodePtr compile_control(const Expr& call);
-NodePtr compile_quotient_comparison(const Expr& call);
+NodePtr compile_quotient(const Expr& call);
 NodePtr compile_function(const Expr& call);
 
 }  // namespace millrace::expr

@@ -1,6 +1,8 @@
 // The count, sum, minimum and maximum of some values, in one vector.
 #pragma once
 
+#include <boost/align/aligned_allocator.hpp>
+
 #include "column/column.h"
 
 namespace millrace::expr {
@@ -28,6 +30,13 @@ struct alignas(32) Block {
   int64_t least = kNone;
   int64_t inverted_greatest = kNone;
 };
+
+// Two blocks side by side fill a cache line.
+using Bank = std::vector<Block, boost::alignment::aligned_allocator<Block, 2 * sizeof(Block)>>;
+
+// Writes a block for each row of a column of integers or doubles. Returns flags for the values that their
+// blocks leave out, or nothing if all fit.
+Bytes make_blocks(const Column& values, Block* blocks);
 
 // Every `stride`-th block from `first`, and the groups that they belong to. Null stands for 0, 1, 2...
 struct Blocks {

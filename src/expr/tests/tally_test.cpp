@@ -33,6 +33,10 @@ std::vector<State> every_light_state(const Batch& batch) {
     for (const State::Kind kind : {kCount, kSum, kMin, kMax})
       states.push_back({kind, {column(i, batch.columns[i].type)}});
   }
+  const Expr positive = call(">", {column(2, kInteger), number("0")});
+  states.push_back({.filter = positive});
+  states.push_back({kSum, {column(0, kDouble)}, positive});
+  states.push_back({kCount, {column(1, kBigint)}, positive, true});
   return states;
 }
 
@@ -51,10 +55,11 @@ void expect_what_accumulators_give(size_t group_count, size_t one_row_in, size_t
                  kRows};
   };
   const std::vector<State> states = every_light_state(random_batch());
+  Worksheet sheet;
   Tally tally(states);
   std::vector<Accumulator> expected(states.begin(), states.end());
   for (int round = 1; round <= 100; ++round) {
-    Measures measures(random_batch());
+    sheet.turn_to(random_batch());
     const size_t groups_now = group_count * round / 100 + 1;
     Rows rows;
     Rows groups;
@@ -64,10 +69,10 @@ void expect_what_accumulators_give(size_t group_count, size_t one_row_in, size_t
     }
     tally.grow(groups_now);
     for (int times = 0; times < 2; ++times) {
-      tally.update(measures, groups, one_row_in == 1 ? Selection() : rows);
+      tally.update(sheet, groups, one_row_in == 1 ? Selection() : rows);
       for (Accumulator& state : expected) {
         state.grow(groups_now);
-        state.update(measures.batch(), groups, rows);
+        state.update(sheet.batch(), groups, rows);
       }
     }
     if (round % 50 != 0) continue;

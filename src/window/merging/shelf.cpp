@@ -7,7 +7,7 @@ namespace {
 
 // Raise it with any change to PaneSetDef, PaneCopy or a saved aggregate state. It is part of each directory's
 // name too, so that other versions are never read, and are removed.
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr std::string_view kRoot = "panes";
 // A window no longer than this is quick to read again.
 constexpr Duration kShortWindowMax = 1min;

@@ -101,7 +101,7 @@ Classifier::Classifier(const Classes& classes) : table_(classes.table) {
 Classifier::Search Classifier::search_for(const Dimension& dimension, std::vector<uint32_t> digits) {
   ColumnBuilder constants(dimension.operand.type);
   for (const expr::Expr& constant : dimension.constants) constants.append(expr::repeat(constant), 0, 1);
-  Search search{expr::Evaluator(dimension.operand), constants.view(), std::move(digits)};
+  Search search{expr::Formula(dimension.operand), constants.view(), std::move(digits)};
   for (uint32_t place = 1; place + 1 < search.digits.size(); ++place) {
     const uint32_t rise = search.digits[place] - search.digits[place - 1];
     if (rise != 0) search.steps.push_back({(place - 1) / 2, place % 2 == 0, rise});
@@ -178,13 +178,13 @@ void Classifier::add_digits(const Search& search, const Column& values, std::spa
   for (size_t i = 0; i < nulls.size(); ++i) sums[nulls[i]] = null_sums[i];
 }
 
-Column Classifier::classify(const Batch& batch, std::optional<Rows>& rows) const {
-  const size_t count = rows ? rows->size() : batch.rows;
+Column Classifier::classify(expr::Worksheet& sheet, std::optional<Rows>& rows) const {
+  const size_t count = rows ? rows->size() : sheet.batch().rows;
   ColumnBuilder column(expr::kInteger);
   auto* classes = column.extend<uint32_t>(count);
   std::fill_n(classes, count, 0);
   for (const Search& search : searches_)
-    add_digits(search, search.operand.evaluate(batch, rows), {classes, count});
+    add_digits(search, sheet.evaluate(search.operand, rows), {classes, count});
   if (!table_.empty()) {
 #pragma clang loop vectorize(disable) unroll_count(8)
     for (size_t i = 0; i < count; ++i) classes[i] = table_[classes[i]];

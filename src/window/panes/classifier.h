@@ -1,7 +1,7 @@
 // Finds the class of each record.
 #pragma once
 
-#include "expr/evaluator.h"
+#include "expr/worksheet.h"
 #include "window/panes/classes.h"
 
 namespace millrace::window {
@@ -15,7 +15,7 @@ class Classifier {
   const Terms& screen() const { return screen_; }
 
   // Narrows `rows` (all of them if empty) to the wanted ones, and returns the class of each of those.
-  Column classify(const Batch& batch, std::optional<Rows>& rows) const;
+  Column classify(expr::Worksheet& sheet, std::optional<Rows>& rows) const;
 
  private:
   // Where a dimension's digit changes: at a constant, or just above it.
@@ -26,7 +26,7 @@ class Classifier {
   };
 
   struct Search {
-    expr::Evaluator operand;
+    expr::Formula operand;
     Column constants;
     std::vector<uint32_t> digits;  // By place: the code times its weight in the table's index.
     std::vector<Step> steps;

@@ -17,8 +17,8 @@ constexpr size_t kPaneOverheadBytes = 2048;
 
 Recipe::Recipe(PaneSetDef def_in)
     : def(std::move(def_in)),
-      terms(def.filter),
-      keys(def.keys),
+      selector(def.filter, def.classes),
+      keys(def.keys.begin(), def.keys.end()),
       key_types(def.key_types()),
       empty_states(def.states) {
   const auto note = [&](const Expr& input) {
@@ -32,31 +32,18 @@ Recipe::Recipe(PaneSetDef def_in)
     if (state.filter) note(*state.filter);
     for (const Expr& input : state.inputs) note(input);
   }
-  if (!def.classes.dimensions.empty()) {
-    classifier.emplace(def.classes);
-    terms.insert(terms.end(), classifier->screen().begin(), classifier->screen().end());
-  }
-  if (!terms.empty()) filter.emplace(expr::conjunction(terms));
-}
-
-Column Recipe::select(const Batch& batch, std::optional<Rows>& rows) const {
-  if (filter) rows = filter->filter(batch);
-  Column classes = classifier && !(rows && rows->empty()) ? classifier->classify(batch, rows) : Column();
-  if (rows && rows->size() == batch.rows) rows.reset();
-  return classes;
 }
 
 Filler::Filler(SharedRecipe recipe, TimeRange range, Cuts cuts)
     : recipe_(std::move(recipe)), range_(range), cuts_(std::move(cuts)) {}
 
-void Filler::add(expr::Measures& records, TimeRange extent, uint32_t event_time) {
+void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time) {
   const Batch& batch = records.batch();
   work_ += batch.rows * (1 + recipe_->def.classes.dimensions.size());
   if (!extent.overlaps(range_)) return;
-  std::optional<Rows> rows;
   // What can fail is left to each pane, so that the error stays with the record's own windows. Views that can
   // fail share only with those that have the same filter, so there are then no classes.
-  const Column classes = recipe_->can_fail ? Column() : recipe_->select(batch, rows);
+  const auto [rows, classes] = recipe_->can_fail ? Selector::Selected() : recipe_->selector.select(records);
   if (rows && rows->empty()) return;
 
   Filling& first = pane_at(extent.begin);
@@ -97,20 +84,23 @@ void Filler::distribute(std::span<const int64_t> times, std::vector<Filling*>& t
   }
 }
 
-void Filler::add_to(Filling& pane, expr::Measures& records, expr::Selection rows, Column classes) {
+void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes) {
   const Batch& batch = records.batch();
   if (!range_.contains(pane.range.begin)) return;
   try {
-    Rows passed;
-    if (recipe_->can_fail && recipe_->filter) rows = passed = recipe_->filter->filter(batch, rows);
+    std::optional<Rows> passed;
+    if (recipe_->can_fail) {
+      passed = rows ? recipe_->selector.filter(batch, *rows) : recipe_->selector.select(records).rows;
+      rows = passed;
+    }
     pane.records += rows ? rows->size() : batch.rows;
     if (pane.error || (rows && rows->empty())) return;
-    Batch keys = recipe_->keys.evaluate(batch, rows);
+    Batch keys = records.evaluate(recipe_->keys, rows);
     if (recipe_->def.has_class_key()) keys.columns.push_back(std::move(classes));
     work_ += keys.rows * (2 * keys.columns.size() + recipe_->def.states.size());
     const std::optional<Runs> runs = pane.groups.assign_by_runs(keys, cells_);
     pane.states.grow(pane.groups.size());
-    runs ? pane.states.update_runs(batch, *runs, rows) : pane.states.update(records, cells_, rows);
+    runs ? pane.states.update_runs(records, *runs, rows) : pane.states.update(records, cells_, rows);
   } catch (const Error& error) {
     ++pane.records;
     if (!pane.error) pane.error = error;

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "expr/tally.h"
-#include "window/panes/classifier.h"
 #include "window/panes/pane_store.h"
+#include "window/panes/selector.h"
 
 namespace millrace::window {
 
@@ -13,17 +13,11 @@ namespace millrace::window {
 struct Recipe {
   explicit Recipe(PaneSetDef def);
 
-  // Narrows `rows` (all of them if empty) to those that some view wants, and returns their classes if the set
-  // has any. Only if the recipe cannot fail.
-  Column select(const Batch& batch, std::optional<Rows>& rows) const;
-
   PaneSetDef def;
   std::set<uint32_t> columns;
   bool can_fail = false;
-  Terms terms;  // The filter, and what the classes add to it.
-  std::optional<expr::Evaluator> filter;
-  std::optional<Classifier> classifier;
-  expr::Projection keys;
+  Selector selector;
+  std::vector<expr::Formula> keys;
   std::vector<Type> key_types;
   expr::Tally empty_states;
 };
@@ -45,7 +39,7 @@ class Filler {
   const Cuts& cuts() const { return cuts_; }
 
   // `extent` covers the records' times, which are needed only if it reaches beyond one pane.
-  void add(expr::Measures& records, TimeRange extent, uint32_t event_time);
+  void add(expr::Worksheet& records, TimeRange extent, uint32_t event_time);
 
   // Takes out the panes that end by `through`. `shard_count` is a power of two.
   std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
@@ -65,7 +59,7 @@ class Filler {
   };
 
   void distribute(std::span<const int64_t> times, std::vector<Filling*>& touched);
-  void add_to(Filling& pane, expr::Measures& records, expr::Selection rows, Column classes);
+  void add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes);
   Filling& pane_at(Timestamp time);
 
   SharedRecipe recipe_;

@@ -1,25 +1,42 @@
 #include "window/panes/pool.h"
 
+#include "column/flags.h"
+
 namespace millrace::window {
 namespace {
 
-// A batch this large is not worth copying, unless it has to be split.
-constexpr size_t kLargeRows = 2048;
-constexpr size_t kFullRows = 6144;
-constexpr size_t kRowsMax = 16 * kFullRows;
+// The rows of a full batch. A few sets gain from a batch that stays in a core's cache. Many push each other
+// out of it, and each then pays for fetching its plan and tables at every batch.
+constexpr size_t kFullRowsMin = 6144;
+constexpr size_t kFullRowsPerSet = 128;
+constexpr size_t kFullRowsMax = 24576;
+// Of all batches that are not full.
+constexpr size_t kRowsMax = 4 * kFullRowsMax;
 constexpr int64_t kStepsMax = 1024;
 
 }  // namespace
 
+Pool::Pool(Duration step, size_t time_at, size_t set_count)
+    : step_(step),
+      time_at_(time_at),
+      full_rows_(std::clamp(kFullRowsPerSet * set_count, kFullRowsMin, kFullRowsMax)) {}
+
 void Pool::add(Batch batch, TimeRange extent, const Sink& sink) {
   const Timestamp first = floor_to(extent.begin, step_);
   const bool is_one_step = extent.end <= first + step_;
-  if (is_one_step ? batch.rows >= kLargeRows : extent.end > first + kStepsMax * step_)
+  // A large batch is not worth copying, unless it has to be split.
+  if (is_one_step ? batch.rows >= full_rows_ / 3 : extent.end > first + kStepsMax * step_)
     return sink(std::move(batch), extent);
 
+  // Records that are still in the order of their arrival are mostly in one step.
+  const int64_t* const times = batch.columns[time_at_].as<int64_t>().data();
+  const Timestamp usual = floor_to(timestamp(times[batch.rows / 2]), step_);
+  const auto is_usual = [times, begin = micros(usual), step = step_.count()](size_t row) {
+    return static_cast<uint64_t>(times[row] - begin) < static_cast<uint64_t>(step);
+  };
   std::vector<Rows> by_step((extent.end - 1us - first) / step_ + 1);
-  const std::span<const int64_t> times = batch.columns[time_at_].as<int64_t>();
-  for (uint32_t row = 0; row < times.size(); ++row)
+  by_step[(usual - first) / step_] = rows_where(batch.rows, is_usual);
+  for (const uint32_t row : rows_where(batch.rows, [is_usual](size_t row) { return !is_usual(row); }))
     by_step[(timestamp(times[row]) - first) / step_].push_back(row);
   for (int64_t step = 0; step < std::ssize(by_step); ++step) {
     if (!by_step[step].empty()) append(first + step * step_, batch, by_step[step], sink);
@@ -35,9 +52,12 @@ void Pool::append(Timestamp start, const Batch& batch, RowSpan rows, const Sink&
     for (const Column& column : batch.columns) types.push_back(column.type);
     builder = builders_.try_emplace(start, types).first;
   }
+  // Growing step by step would copy each record once more.
+  if (builder->second.size() == 0 && rows.size() >= full_rows_ / 64)
+    builder->second.reserve(full_rows_ + rows.size());
   builder->second.append(batch, rows);
   rows_ += rows.size();
-  if (builder->second.size() >= kFullRows) release(builder, sink);
+  if (builder->second.size() >= full_rows_) release(builder, sink);
 }
 
 bool Pool::drain_one(const Sink& sink) {

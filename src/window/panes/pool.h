@@ -18,7 +18,7 @@ class Pool {
   using Sink = std::function<void(Batch batch, TimeRange extent)>;
 
   // The event time is a batch's column `time_at`.
-  Pool(Duration step, size_t time_at) : step_(step), time_at_(time_at) {}
+  Pool(Duration step, size_t time_at, size_t set_count);
 
   // Gives `sink` the batches that are ready, which may be this one.
   void add(Batch batch, TimeRange extent, const Sink& sink);
@@ -34,6 +34,7 @@ class Pool {
 
   Duration step_;
   size_t time_at_;
+  size_t full_rows_;
   Builders builders_;
   size_t rows_ = 0;
 };

@@ -55,10 +55,11 @@ Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_
   if (fillers_.size() > 1 || fillers_[0]->cuts()(time.begin).end < time.end) columns.insert(event_time);
   spec_.columns.assign(columns.begin(), columns.end());
   if (fillers_.size() > 1) {
-    pool_.emplace(common_step(fillers_), std::distance(columns.begin(), columns.find(event_time)));
+    pool_.emplace(common_step(fillers_), std::distance(columns.begin(), columns.find(event_time)),
+                  fillers_.size());
     return;
   }
-  for (const expr::Expr& term : fillers_[0]->recipe().terms) {
+  for (const expr::Expr& term : fillers_[0]->recipe().selector.terms()) {
     if (std::optional<lsm::Bound> hint = as_hint(term)) spec_.bounds.push_back(std::move(*hint));
   }
 }
@@ -88,8 +89,8 @@ uint64_t Scan::work() const {
 
 bool Scan::add_batch() {
   const auto add = [this](Batch batch, TimeRange extent) {
-    expr::Measures records(placed(std::move(batch), spec_.columns));
-    for (const auto& filler : fillers_) filler->add(records, intersection(extent, spec_.time), event_time_);
+    sheet_.turn_to(placed(std::move(batch), spec_.columns));
+    for (const auto& filler : fillers_) filler->add(sheet_, intersection(extent, spec_.time), event_time_);
   };
   if (cursors_.empty()) return pool_ && pool_->drain_one(add);
   std::optional<Batch> batch = cursors_.back()->next();

@@ -23,7 +23,7 @@ class Scan {
 
   uint64_t records_read() const { return records_read_; }
   // Apart from the fillers'.
-  size_t memory_bytes() const { return pool_ ? pool_->memory_bytes() : 0; }
+  size_t memory_bytes() const { return sheet_.memory_bytes() + (pool_ ? pool_->memory_bytes() : 0); }
 
  private:
   uint64_t work() const;
@@ -35,6 +35,7 @@ class Scan {
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   std::optional<Pool> pool_;  // Only for several fillers.
+  expr::Worksheet sheet_;
   uint64_t records_read_ = 0;
 };
 

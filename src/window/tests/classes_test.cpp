@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "expr/rewrite.h"
-#include "window/panes/classifier.h"
+#include "window/panes/selector.h"
 #include "window/tests/model.h"
 
 namespace millrace::window {
@@ -24,7 +24,7 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
     sim::Random random(seed);
     constexpr std::string_view kColumns[] = {"load", "voltage", "tariff", "meter", "district"};
     const std::string_view columns[] = {kColumns[random.below(5)], kColumns[random.below(5)]};
-    std::vector<Terms> filters(1 + random.below(seed % 2 == 0 ? 3 : 25));
+    std::vector<Terms> filters(1 + random.below(seed % 2 == 0 ? 6 : 60));
     for (Terms& filter : filters) {
       for (uint64_t left = 1 + random.below(2); left > 0; --left)
         filter.push_back(random_bound(random, columns[random.below(2)]));
@@ -34,16 +34,15 @@ TEST(Classes, SelectExactlyWhatEachFilterDoes) {
     const Batch batch = batch_of(records);
 
     const Classes classes = classes_for(filters);
-    const Classifier classifier(classes);
-    std::optional<Rows> rows;
-    if (!classifier.screen().empty())
-      rows = expr::Evaluator(expr::conjunction(classifier.screen())).filter(batch);
-    const Column found = classifier.classify(batch, rows);
+    expr::Worksheet sheet;
+    sheet.turn_to(batch);
+    const auto [rows, found] = Selector({}, classes).select(sheet);
     for (const Terms& filter : filters) {
       const ClassMask accepted = accepted_classes(classes, filter).value();
       Rows selected;
-      for (uint32_t i = 0; i < found.size(); ++i) {
-        if (accepted.at(found.as<int32_t>()[i]) != 0) selected.push_back(rows ? (*rows)[i] : i);
+      for (uint32_t i = 0; i < (rows ? rows->size() : batch.rows); ++i) {
+        if (accepted.at(classes.count > 1 ? found.as<int32_t>()[i] : 0) != 0)
+          selected.push_back(rows ? (*rows)[i] : i);
       }
       ASSERT_EQ(selected, expr::Evaluator(expr::conjunction(filter)).filter(batch)) << "seed " << seed;
     }

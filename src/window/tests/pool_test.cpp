@@ -19,7 +19,7 @@ TEST(Pool, GivesEachRecordOnceInFewBatchesThatKeepToTheirExtents) {
     for (const int64_t time : batch.columns[kEventTime].as<int64_t>())
       ASSERT_TRUE(extent.contains(timestamp(time)));
   };
-  Pool pool(5s, kEventTime);
+  Pool pool(5s, kEventTime, 2);
   std::vector<Record> all;
   const auto add = [&](size_t rows, TimeRange extent) {
     std::vector<Record> some(rows);

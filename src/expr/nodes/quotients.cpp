@@ -1,8 +1,10 @@
-// Compares a quotient of numerics with a constant, as `HAVING avg(x) > 5.2` does. Floating point settles
-// nearly every row, and only the close ones pay for PostgreSQL's division.
+// Quotients of numerics whose digits do not matter: those compared with a constant, as in `HAVING avg(x)
+// > 5.2`, and those made whole, as in `GROUP BY floor(x / 5)`. Floating point settles nearly every row, and
+// only the rest pay for PostgreSQL's division.
 #include "column/flags.h"
 #include "expr/nodes/node.h"
 #include "expr/resolve.h"
+#include "format/print.h"
 
 namespace millrace::expr {
 namespace {
@@ -82,14 +84,77 @@ class QuotientComparisonNode final : public Node {
   bool if_greater_;
 };
 
+// Unconstrained numerics, with one string for each value if they are close together.
+Column printed(std::span<const int64_t> wholes) {
+  const auto [least, greatest] = std::ranges::minmax(wholes);
+  const bool are_close = std::cmp_less(greatest - least, wholes.size());
+  const size_t count = are_close ? greatest - least + 1 : wholes.size();
+  StringsWriter strings(count);
+  for (size_t i = 0; i < count; ++i) {
+    format::print_integer(strings.chars(), are_close ? least + static_cast<int64_t>(i) : wholes[i]);
+    strings.end_value();
+  }
+  Column column = strings.finish(kNumeric);
+  if (are_close)
+    column.values = generate<uint32_t>(
+        wholes.size(), [from = wholes.data(), least](size_t row) { return from[row] - least; });
+  return column;
+}
+
+// floor() or ceil() of a quotient by a constant.
+class WholeQuotientNode final : public Node {
+ public:
+  WholeQuotientNode(const Expr& expr, const Expr& dividend, const Expr& divisor)
+      : Node(expr),
+        dividend_(compile(dividend)),
+        exact_(compile_function(expr)),
+        sign_(expr.is_call("floor") ? 1 : -1),
+        factor_(sign_ * static_cast<double>(kPowersOfTen[divisor.type.scale])),
+        divisor_(approximate_slots(repeat(divisor)).as<double>()[0] *
+                 static_cast<double>(kPowersOfTen[dividend.type.scale])) {}
+
+  Column evaluate(const Batch& batch) const override {
+    const Column dividends = dividend_->evaluate(batch);
+    const Bytes slots = approximate_slots(dividends);
+    const auto dividend_at = [slots = slots.as<double>().data(), factor = factor_](size_t row) {
+      return slots[row] * factor;
+    };
+    const Rows large = rows_where(
+        batch.rows, [dividend_at](size_t row) { return __builtin_fabs(dividend_at(row)) > kTermMax; });
+    if (!large.empty() || divisor_ == 0 || std::fabs(divisor_) > kTermMax) return exact_->evaluate(batch);
+    const Bytes wholes =
+        generate<int64_t>(batch.rows, [dividend_at, divisor = divisor_, sign = sign_](size_t row) {
+          return static_cast<int64_t>(sign * __builtin_floor(dividend_at(row) / divisor));
+        });
+    return with_nulls(printed(wholes.as<int64_t>()), dividends.nulls);
+  }
+
+ private:
+  // A quotient of integers up to this is whole, or too far from it for either kind of division to round it
+  // there.
+  static constexpr double kTermMax = 1 / kRelativeMargin;
+
+  NodePtr dividend_;
+  NodePtr exact_;
+  double sign_;
+  // These bring both terms to one scale.
+  double factor_;
+  double divisor_;
+};
+
 }  // namespace
 
-NodePtr compile_quotient_comparison(const Expr& call) {
-  if (find_comparison(call.function) == nullptr || !call.args[1].is_constant()) return nullptr;
+NodePtr compile_quotient(const Expr& call) {
+  const bool compares = find_comparison(call.function) != nullptr && call.args[1].is_constant();
+  if (!compares && !call.is_call("floor") && !call.is_call("ceil")) return nullptr;
   const Expr& quotient = call.args[0];
   if (quotient.type != kNumeric || !quotient.is_call("/") ||
       !std::ranges::all_of(quotient.args, is_fixed, &Expr::type))
     return nullptr;
+  if (!compares) {
+    if (!quotient.args[1].is_constant() || quotient.args[1].is_null()) return nullptr;
+    return std::make_unique<WholeQuotientNode>(call, narrowest(quotient.args[0]), quotient.args[1]);
+  }
   return std::make_unique<QuotientComparisonNode>(call, narrowest(quotient.args[0]),
                                                   narrowest(quotient.args[1]));
 }

@@ -1,0 +1,75 @@
+#include "window/panes/selector.h"
+
+#include "expr/columns.h"
+#include "expr/rewrite.h"
+
+namespace millrace::window {
+namespace {
+
+std::optional<Classifier> classifier_for(const Classes& classes) {
+  if (classes.dimensions.empty() || !classes.filters.empty()) return {};
+  return Classifier(classes);
+}
+
+Terms screened(Terms filter, const std::optional<Classifier>& classifier) {
+  if (classifier) std::ranges::copy(classifier->screen(), std::back_inserter(filter));
+  return filter;
+}
+
+std::optional<Rows> listed(const Bitmap& rows, const Batch& batch) {
+  return rows.count() == batch.rows ? std::nullopt : std::optional(rows.rows());
+}
+
+}  // namespace
+
+Selector::Selector(const Terms& filter, const Classes& classes)
+    : class_count_(classes.count),
+      classifier_(classifier_for(classes)),
+      terms_(screened(filter, classifier_)),
+      condition_(terms_),
+      evaluator_(expr::conjunction(terms_)) {
+  for (const Terms& terms : classes.filters)
+    choices_.push_back({expr::Condition(terms), accepted_classes(classes, terms).value()});
+}
+
+Selector::Selected Selector::select(expr::Worksheet& sheet) const {
+  Bitmap wanted;
+  wanted.assign_all(sheet.batch().rows);
+  sheet.narrow(condition_, wanted);
+  if (!choices_.empty()) return select_by_choices(sheet, std::move(wanted));
+  Selected selected{listed(wanted, sheet.batch())};
+  if (classifier_ && !(selected.rows && selected.rows->empty()))
+    selected.classes = classifier_->classify(sheet, selected.rows);
+  return selected;
+}
+
+// A class has the records that pass just those choices that accept it.
+Selector::Selected Selector::select_by_choices(expr::Worksheet& sheet, Bitmap wanted) const {
+  const size_t count = sheet.batch().rows;
+  std::vector<Bitmap> passing(choices_.size(), wanted);
+  wanted.assign_none(count);
+  for (size_t i = 0; i < choices_.size(); ++i) {
+    sheet.narrow(choices_[i].condition, passing[i]);
+    wanted.add(passing[i]);
+  }
+  Selected selected{listed(wanted, sheet.batch())};
+  if (class_count_ <= 1 || (selected.rows && selected.rows->empty())) return selected;
+
+  std::vector<uint8_t> class_of_row(count + kMaskRows);
+  Bitmap members;
+  for (uint32_t id = 1; id < class_count_; ++id) {
+    members = wanted;
+    for (size_t i = 0; i < choices_.size(); ++i)
+      choices_[i].classes[id] != 0 ? members.keep(passing[i]) : members.remove(passing[i]);
+    members.paint(id, class_of_row.data());
+  }
+  const uint8_t* const ids = class_of_row.data();
+  selected.classes = {
+      expr::kInteger,
+      selected.rows ? expr::generate<int32_t>(selected.rows->size(), [ids, rows = selected.rows->data()](
+                                                                         size_t i) { return ids[rows[i]]; })
+                    : expr::generate<int32_t>(count, [ids](size_t row) { return ids[row]; })};
+  return selected;
+}
+
+}  // namespace millrace::window
