@@ -150,6 +150,13 @@ void Batch::encode(Buffer& out) const {
   for (const Column& column : columns) encode_typed(column, out);
 }
 
+std::vector<Type> types_of(const Batch& batch) {
+  std::vector<Type> types;
+  types.reserve(batch.columns.size());
+  for (const Column& column : batch.columns) types.push_back(column.type);
+  return types;
+}
+
 size_t Batch::encoded_rows(std::string_view encoded) {
   return Reader(Bytes(nullptr, encoded)).get<uint32_t>();
 }

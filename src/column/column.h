@@ -73,4 +73,6 @@ struct Batch {
   static size_t encoded_rows(std::string_view encoded);
 };
 
+std::vector<Type> types_of(const Batch& batch);
+
 }  // namespace millrace

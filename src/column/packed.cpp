@@ -90,7 +90,7 @@ void PackedColumn::prefetch(size_t row) const {
 }
 
 Column PackedColumn::at(size_t row, Cell& cell) const {
-  char* slot = reinterpret_cast<char*>(&cell.value);
+  char* slot = reinterpret_cast<char*>(&cell.slot);
   with_packed_type(type_, [&]<class T>(T, size_t n) {
     T parts[2] = {};
     for (size_t i = 0; i < n; ++i) parts[i] = values_.at<std::make_unsigned_t<T>>(row * n + i);
@@ -98,10 +98,7 @@ Column PackedColumn::at(size_t row, Cell& cell) const {
     std::memcpy(slot, parts, sizeof(parts));
   });
   cell.null = nulls_.at<uint8_t>(row);
-  return {type_,
-          {nullptr, {slot, type_.width()}},
-          {nullptr, {reinterpret_cast<char*>(&cell.null), 1}},
-          {{nullptr, strings_.offsets.view()}, {nullptr, strings_.chars.view()}}};
+  return cell.as_column(type_, {{nullptr, strings_.offsets.view()}, {nullptr, strings_.chars.view()}});
 }
 
 size_t PackedColumn::memory_bytes() const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/arena.h"
-#include "column/column.h"
+#include "column/borrowed_row.h"
 #include "column/decimals.h"
 
 namespace millrace {
@@ -10,12 +10,6 @@ namespace millrace {
 // Immutable, so any thread may read it.
 class PackedColumn {
  public:
-  // Room for the value of one row.
-  struct Cell {
-    Int128 value;
-    uint8_t null;
-  };
-
   // `column` has rows. Nothing of it is kept.
   PackedColumn(const Column& column, Arena& arena);
 

@@ -80,8 +80,8 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   ++writes_unfinished_;
   co_await channel->announce(number_);
-  std::vector<Outcome> outcomes = co_await sender_.send(
-      {table_->id, {{channel->feed()}}, std::move(rows), aside_as}, deadline, has_unknown_fields);
+  std::vector<Outcome> outcomes =
+      co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, has_unknown_fields);
   --writes_unfinished_;
   tally_.add(outcomes);
   if (!aside_as) channel->note_outcomes(number_, event_times.as<int64_t>(), outcomes);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "column/builder.h"
+#include "column/frame_writer.h"
 #include "feed/relay.h"
 
 namespace millrace::feed {
@@ -18,6 +19,7 @@ using EpochNeeded = std::optional<partition::Epoch>;
 // Small enough that a leader's loop is never busy with one message for long.
 constexpr size_t kPieceRowsMax = 128 << 10;
 constexpr size_t kPieceBytesMax = WriteRows::kBytesMax / 8 * 3;
+constexpr size_t kLikelyValueBytes = 3;
 
 // A batch's row numbers, gathered by partition and otherwise in order.
 class RowsByPartition {
@@ -40,15 +42,18 @@ class RowsByPartition {
 
 // A copy, which unlike a slice does not hold the other rows' strings.
 Batch copy_of(const Batch& batch, size_t begin, size_t end) {
-  std::vector<Type> types;
-  types.reserve(batch.columns.size());
-  for (const Column& column : batch.columns) types.push_back(column.type);
-  BatchBuilder copy(types);
+  BatchBuilder copy(types_of(batch));
   copy.append(batch, begin, end);
   return copy.view();
 }
 
-Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const WriteRows& write,
+// Its frames, and what its rows add if all are set aside.
+size_t entry_bytes_max(const partition::TableDef& table, const Shipment& write) {
+  return framed_string_bytes_max(write.rows, table.partitions.size()) + write.feeds.bytes() +
+         write.rows.rows * aside_bytes_per_row(table);
+}
+
+Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                      Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
   if (route == Route::kCheapest)
@@ -59,18 +64,34 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   std::erase_if(used,
                 [&](PartitionId partition) { return std::ranges::all_of(rows_of[partition], is_answered); });
 
+  FrameWriter writer(write.rows);
+  // Puts the rows in the order of the request.
+  const auto request_for = [&](std::span<const PartitionId> partitions, Rows& rows) {
+    WriteRows request{.table = table.id,
+                      .types = types_of(write.rows),
+                      .aside_as = write.aside_as,
+                      .batch_rows = static_cast<uint32_t>(write.rows.rows),
+                      .epoch = write.epoch};
+    Buffer frames;
+    size_t count = 0;
+    for (const PartitionId partition : partitions) count += rows_of[partition].size();
+    rows.reserve(count);
+    frames.reserve(count * write.rows.columns.size() * kLikelyValueBytes);
+    for (const PartitionId partition : partitions) {
+      const size_t first = rows.size();
+      std::ranges::remove_copy_if(rows_of[partition], std::back_inserter(rows), is_answered);
+      if (rows.size() == first) continue;
+      writer.write(RowSpan(rows).subspan(first), frames);
+      request.partitions.push_back(partition);
+    }
+    request.frames = frames.share();
+    request.feeds = write.feeds.take(rows);
+    return request;
+  };
   const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
     Rows rows;
-    for (const PartitionId partition : partitions) {
-      rows.insert(rows.end(), rows_of[partition].begin(), rows_of[partition].end());
-    }
-    std::erase_if(rows, is_answered);
     const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
-    auto call =
-        router.rpc().call(std::move(node),
-                          WriteRows{write.table, write.feeds.take(rows), write.rows.take(rows),
-                                    write.aside_as, static_cast<uint32_t>(write.rows.rows), write.epoch},
-                          timeout);
+    auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout);
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())
@@ -83,7 +104,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
 }
 
-Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, WriteRows write,
+Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, Shipment write,
                          Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const Batch rows = write.rows;
   if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && entry_bytes_max(table, write) <= kPieceBytesMax)) {
@@ -102,8 +123,8 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
 
 }  // namespace
 
-Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, WriteRows write,
-                       Instant deadline, Route route) {
+Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
+                       Route route) {
   Delivery delivery{std::vector(write.rows.rows, Outcome::kUnacknowledged)};
   co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, delivery.outcomes,
                              delivery.epoch_needed);

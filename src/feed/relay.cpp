@@ -32,8 +32,7 @@ const Address* relay_of(std::span<const Address> nodes, Rpc& rpc) {
 
 }  // namespace
 
-Task<> send_through_relays(partition::Router& router, const partition::TableDef& table,
-                           const partition::WriteRows& write,
+Task<> send_through_relays(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                            std::span<const partition::PartitionId> partitions, std::span<Outcome> outcomes) {
   const partition::Branches& branches = router.branches(table);
   const size_t count = partitions.size();
@@ -104,10 +103,7 @@ Task<> Relay::depart(partition::TablePtr table) {
       if (name == feeds.names.end()) feeds.names.push_back(passenger.request.feed);
     }
     runtime.metrics()["feed_rows_relayed_total"] += static_cast<int64_t>(rows.size());
-    partition::WriteRows write{.table = table->id,
-                               .feeds = std::move(feeds),
-                               .rows = rows.view(),
-                               .epoch = passengers.front().request.epoch};
+    Shipment write{.feeds = std::move(feeds), .rows = rows.view(), .epoch = passengers.front().request.epoch};
     const std::vector<Outcome> outcomes =
         (co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect))
             .outcomes;

@@ -5,7 +5,7 @@
 // delivers them. A sender has a link to each branch, and a leader gets one message a beat.
 #pragma once
 
-#include "partition/protocol.h"
+#include "feed/delivery.h"
 #include "partition/requests_in_flight.h"
 
 namespace millrace::feed {
@@ -26,8 +26,7 @@ struct RelayRows {
 
 // Makes one try through relays, if that is worth it, and fills in the outcomes that it learns. `write` is one
 // feed's, and `partitions` has each row's.
-Task<> send_through_relays(partition::Router& router, const partition::TableDef& table,
-                           const partition::WriteRows& write,
+Task<> send_through_relays(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                            std::span<const partition::PartitionId> partitions,
                            std::span<partition::Outcome> outcomes);
 

@@ -6,9 +6,8 @@
 namespace millrace::feed {
 
 using partition::Outcome;
-using partition::WriteRows;
 
-Task<std::vector<Outcome>> Sender::send(WriteRows write, Instant deadline, bool has_unknown_fields) {
+Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, bool has_unknown_fields) {
   const Route route = write.aside_as ? Route::kDirect : Route::kCheapest;
   Delivery delivery =
       co_await deliver(router_, current_, as_of_now(write, has_unknown_fields), deadline, route);
@@ -24,7 +23,7 @@ Task<std::vector<Outcome>> Sender::send(WriteRows write, Instant deadline, bool 
   co_return std::move(outcomes);
 }
 
-WriteRows Sender::as_of_now(WriteRows write, bool has_unknown_fields) const {
+Shipment Sender::as_of_now(Shipment write, bool has_unknown_fields) const {
   if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
   if (!terms_.named_fields || current_ == read_under_) return write;
   if (!write.unparsed()) {

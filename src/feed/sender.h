@@ -22,11 +22,10 @@ class Sender {
 
   // As deliver(). If a partition has a newer epoch, this catches up with the catalog and meets the terms
   // again. `has_unknown_fields` says that unparsed rows are so for want of a column.
-  Task<std::vector<partition::Outcome>> send(partition::WriteRows write, Instant deadline,
-                                             bool has_unknown_fields);
+  Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, bool has_unknown_fields);
 
  private:
-  partition::WriteRows as_of_now(partition::WriteRows write, bool has_unknown_fields) const;
+  Shipment as_of_now(Shipment write, bool has_unknown_fields) const;
   // False if this process cannot learn of `epoch` by the deadline.
   Task<bool> renew(partition::Epoch epoch, Instant deadline);
 

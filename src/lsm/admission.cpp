@@ -7,62 +7,45 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kPrefetchRows = 64;
+constexpr size_t kPrefetchRows = 48;
 constexpr size_t kSuspectsPerStep = 16;
 constexpr uint32_t kNoRow = UINT32_MAX;
 
 // Rows with one key have one time, and so one route.
 class Admission {
  public:
-  Admission(const Batch& batch, const Shape& shape, Slice& strays, std::span<Verdict> verdicts,
-            const std::function<void()>& fill_slices)
-      : batch_(batch),
-        shape_(shape),
-        key_(shape.key),
-        time_in_key_(std::ranges::find(key_, shape.time) - key_.begin()),
-        strays_(strays),
-        hashes_(hash_rows(batch, key_)),
-        verdicts_(verdicts),
-        fill_slices_(fill_slices) {}
+  Admission(Offered& offered, const Shape& shape, Slice& strays, const WaitingFrames& waiting)
+      : offered_(offered), shape_(shape), strays_(strays), waiting_(waiting) {}
 
-  void prepare(const Route& route) {
-    Slice& slice = *route.slice;
-    const IdentitySet& set = identity(slice, route.rows.size());
-    const HashFilter* filter = stray_filter(slice);
-    for (const uint32_t row : RowSpan(route.rows).first(std::min(kPrefetchRows, route.rows.size()))) {
-      set.prefetch(hashes_[row]);
-      if (filter != nullptr) filter->prefetch(hashes_[row]);
-    }
+  void prepare(const Route& route) const {
+    const IdentitySet& set = *route.slice->identity();
+    for (const uint32_t row : RowSpan(route.rows).first(std::min(kPrefetchRows, route.rows.size())))
+      set.at(offered_.times[row]).prefetch(offered_.hashes[row]);
   }
 
   void enter_new_rows(Route& route) {
-    Slice& slice = *route.slice;
-    IdentitySet& set = identity(slice, 0);
-    const HashFilter* filter = stray_filter(slice);
-    const uint64_t* hashes = hashes_.data();
-    const std::span<uint32_t> rows = route.rows;
-    const size_t size = slice.size();
-    size_t entered = 0;
-    vectorized([&] {
+    route.rows.resize(vectorized([this, &route, &set = *route.slice->identity(), rows = std::span(route.rows),
+                                  size = route.slice->size(), times = offered_.times.data(),
+                                  hashes = offered_.hashes.data(), verdicts = offered_.verdicts.data()] {
+      size_t entered = 0;
       for (size_t i = 0; i < rows.size(); ++i) {
-        if (i + kPrefetchRows < rows.size()) set.prefetch(hashes[rows[i + kPrefetchRows]]);
+        const uint32_t ahead = rows[std::min(i + kPrefetchRows, rows.size() - 1)];
+        set.at(times[ahead]).prefetch(hashes[ahead]);
         const uint32_t row = rows[i];
-        const uint64_t hash = hashes[row];
         uint32_t alike = kNoRow;
         const auto suspect = [&alike](uint32_t held) { return alike = held, true; };
-        const bool plain =
-            verdicts_[row] == Verdict::kInserted && (filter == nullptr || !filter->may_hold(hash));
-        if (plain && set.insert(hash, size + entered, suspect)) [[likely]] {
+        if (verdicts[row] == Verdict::kInserted &&
+            set.to_enter(times[row]).insert(hashes[row], size + entered, suspect)) [[likely]] {
           rows[entered++] = row;
         } else {
           add_suspect({&route, row, alike});
         }
       }
-    });
-    route.rows.resize(entered);
+      return entered;
+    }));
   }
 
-  // Of one request's rows with one key, only the first can have been entered, and the others come in order.
+  // Of the offered rows with one key, only the first can have been entered, and the others come in order.
   void judge_suspects() {
     for (std::span rest = suspects_; !rest.empty();) {
       const std::span<const Suspect> step = rest.first(std::min(kSuspectsPerStep, rest.size()));
@@ -85,76 +68,62 @@ class Admission {
 
   void judge(Route& route, uint32_t row) {
     Slice& slice = *route.slice;
-    const uint64_t hash = hashes_[row];
-    const HashFilter* filter = stray_filter(slice);
-    const auto in_strays = [&](size_t held) { return held < strays_.size() && compare(row, strays_, held); };
-    if (filter != nullptr && filter->may_hold(hash) && identity(strays_, 0).find(hash, in_strays)) return;
-
-    const auto in_slice = [&](size_t held) {
-      return held < slice.size() ? compare(row, slice, held)
-                                 : compare(row, batch_, route.rows[held - slice.size()]);
+    const int64_t time = offered_.times[row];
+    const uint32_t hash = offered_.hashes[row];
+    const auto in_strays = [&](uint32_t held) {
+      return held < strays_.size() && compare(row, strays_, held);
     };
-    if (verdicts_[row] != Verdict::kInserted) {
-      identity(slice, 0).find(hash, in_slice);
-    } else if (identity(slice, 0).insert(hash, slice.size() + route.rows.size(), in_slice)) {
+    const auto in_slice = [&](uint32_t held) {
+      if (held == Slice::kAmongStrays) return strays_.identity()->at(time).find(hash, in_strays);
+      if (held < slice.size()) return compare(row, slice, held);
+      offered_.load(route.rows[held - slice.size()], shape_.types, held_);
+      return compare_with_held(row);
+    };
+    if (offered_.verdicts[row] != Verdict::kInserted) {
+      slice.identity()->at(time).find(hash, in_slice);
+    } else if (slice.identity()->to_enter(time).insert(hash, slice.size() + route.rows.size(), in_slice)) {
       route.rows.push_back(row);
     }
   }
 
   // If `row` has the key of the other row, gives it its verdict.
-  bool compare(uint32_t row, const Batch& others, size_t other) {
-    for (const uint32_t column : key_) {
-      if (compare_values(batch_.columns[column], row, others.columns[column], other) != 0) return false;
+  bool compare(uint32_t row, const Slice& slice, size_t held) {
+    if (const size_t filled = slice.rows().size(); held < filled) {
+      slice.rows().load(held, held_);
+    } else {
+      waiting_.load(slice.awaited()[held - filled], shape_.types, held_);
     }
-    verdicts_[row] = compare_records(shape_, batch_, row, others, other);
+    return compare_with_held(row);
+  }
+
+  bool compare_with_held(uint32_t row) {
+    offered_.load(row, shape_.types, suspect_);
+    for (const uint32_t column : shape_.key) {
+      if (compare_values(suspect_.batch.columns[column], suspect_.row, held_.batch.columns[column],
+                         held_.row) != 0)
+        return false;
+    }
+    offered_.verdicts[row] = compare_records(shape_, suspect_.batch, suspect_.row, held_.batch, held_.row);
     return true;
   }
 
-  bool compare(uint32_t row, const Slice& slice, size_t held) {
-    if (held >= slice.rows().size()) fill_slices_();
-    slice.rows().load(held, record_);
-    return compare(row, record_.batch, record_.row);
-  }
-
-  IdentitySet& identity(Slice& slice, size_t more) const {
-    if (IdentitySet* set = slice.identity(more)) return *set;
-    fill_slices_();
-    return slice.build_identity(key_, more);
-  }
-
-  // Null for the strays themselves. No stray joins a period that has a slice, so this is worked out once.
-  const HashFilter* stray_filter(Slice& slice) const {
-    if (&slice == &strays_ || slice.stray_filter) return slice.stray_filter.get();
-    fill_slices_();
-    slice.stray_filter = std::make_unique<HashFilter>();
-    const Batch keys = strays_.rows().view(strays_.size()).read(key_, 0, strays_.size());
-    const Rows in_period = rows_within(keys.columns[time_in_key_], slice.time());
-    for (const uint64_t hash : hash_rows(keys.take(in_period), consecutive(key_.size())))
-      slice.stray_filter->add(hash);
-    return slice.stray_filter.get();
-  }
-
-  const Batch& batch_;
+  Offered& offered_;
   const Shape& shape_;
-  std::span<const uint32_t> key_;
-  size_t time_in_key_;
   Slice& strays_;
-  std::vector<uint64_t> hashes_;
-  std::span<Verdict> verdicts_;
-  const std::function<void()>& fill_slices_;
+  const WaitingFrames& waiting_;
   std::vector<Suspect> suspects_;
-  PackedRows::Record record_;
+  BorrowedRow suspect_;
+  BorrowedRow held_;
 };
 
 }  // namespace
 
-void check_identity(const Batch& batch, const Shape& shape, std::span<Route> routes, Slice& strays,
-                    std::span<Verdict> verdicts, const std::function<void()>& fill_slices) {
-  Admission admission(batch, shape, strays, verdicts, fill_slices);
+void check_identity(Offered& offered, const Shape& shape, std::span<Route> routes, Slice& strays,
+                    const WaitingFrames& waiting) {
+  Admission admission(offered, shape, strays, waiting);
   for (const Route& route : routes) admission.prepare(route);
   for (Route& route : routes) admission.enter_new_rows(route);
   admission.judge_suspects();
-  for (const Route& route : routes) route.slice->note_entered(route.rows.size());
 }
 
 }  // namespace millrace::lsm

@@ -1,22 +1,21 @@
-// Checking one batch against the keys in memory.
+// Checking offered rows against the keys in memory.
 #pragma once
 
-#include <functional>
-
 #include "lsm/slice.h"
+#include "lsm/waiting_frames.h"
 
 namespace millrace::lsm {
 
-// The rows of a batch that belong to one slice, in order.
+// The rows that belong to one slice, in order.
 struct Route {
   Slice* slice;
   Rows rows;
 };
 
-// Corrects the verdict of each row whose key is held or comes earlier in the batch, and leaves in `routes`
-// only the rows that remain kInserted, in a new order. The caller must then add exactly those, in that order.
-// `fill_slices` is called before any row is read that a slice still awaits.
-void check_identity(const Batch& batch, const Shape& shape, std::span<Route> routes, Slice& strays,
-                    std::span<Verdict> verdicts, const std::function<void()>& fill_slices);
+// Corrects the verdict of each row whose key is held or was offered earlier, and leaves in `routes` only the
+// rows that remain kInserted, in a new order. The caller must then add exactly those, in that order. The
+// strays, and every slice with a route, have their identity().
+void check_identity(Offered& offered, const Shape& shape, std::span<Route> routes, Slice& strays,
+                    const WaitingFrames& waiting);
 
 }  // namespace millrace::lsm

@@ -9,8 +9,8 @@ constexpr size_t kReplayStepBytes = 1 << 20;
 constexpr size_t kDeferredOverheadBytes = 400;
 
 // Those rows of an entry that the checkpoint does not hold.
-Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times) {
-  Rows rows = consecutive(times.size());
+Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times,
+                  Rows rows) {
   if (position > checkpoint.through) return rows;
   TimeRange unsaved{kEndOfTime, kEndOfTime};
   std::erase_if(rows, [&](uint32_t row) {
@@ -41,16 +41,12 @@ uint64_t Contents::unflushed_rows() const {
   return (replayed ? memory_->committed_rows() : checkpoint.unflushed_rows) + deferred_rows_;
 }
 
-void Contents::append(Position position, const Batch& batch) {
+void Contents::append(Position position, LoggedRows logged) {
+  const Batch& batch = logged.batch;
   if (position <= applied_.position || batch.rows == 0) return;
-  if (batch.columns.size() > memory_->shape().types.size()) {
-    std::vector<Type> types;
-    types.reserve(batch.columns.size());
-    for (const Column& column : batch.columns) types.push_back(column.type);
-    memory_->widen(types);
-  }
+  if (batch.columns.size() > memory_->shape().types.size()) memory_->widen(types_of(batch));
   const auto times = batch.columns[memory_->shape().time].as<int64_t>();
-  memory_->append(position, batch, unsaved_rows(store_.checkpoint(), position, times),
+  memory_->append(position, batch, unsaved_rows(store_.checkpoint(), position, times, std::move(logged.rows)),
                   scheduler_.storage()->runtime.now());
   account_memory();
 }
@@ -63,7 +59,7 @@ void Contents::commit(Commit commit) {
 
 void Contents::defer(Commit commit, std::string_view rows) {
   if (commit.position <= latest().position) return;
-  const size_t row_count = rows.empty() ? 0 : Batch::encoded_rows(rows);
+  const size_t row_count = rows.empty() ? 0 : count_logged(rows);
   if (row_count == 0 && !deferred_.empty() && deferred_.back().row_count == 0) {
     deferred_.back().commit = std::move(commit);
     return;
@@ -92,7 +88,7 @@ void Contents::replay_some() {
   for (const size_t before = deferred_bytes_;
        !deferred_.empty() && before - deferred_bytes_ < kReplayStepBytes;) {
     Deferred entry = take_deferred();
-    if (entry.row_count > 0) append(entry.commit.position, from_bytes<Batch>(entry.rows));
+    if (entry.row_count > 0) append(entry.commit.position, decode_logged(entry.rows));
     commit(std::move(entry.commit));
   }
   account_memory();

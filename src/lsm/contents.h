@@ -29,7 +29,7 @@ class Contents {
   uint64_t unflushed_rows() const;
 
   // As in Tree. Nothing may be deferred when the first two are called.
-  void append(Position position, const Batch& batch);
+  void append(Position position, LoggedRows logged);
   void commit(Commit commit);
   void defer(Commit commit, std::string_view rows);
   void drop_before(Timestamp cutoff) { cutoff_ = std::max(cutoff_, cutoff); }

@@ -1,100 +1,117 @@
 // Finds a slice's rows by the hash of their key.
+//
+// A key includes its time, and live records have nearly the same one. So each fortieth of a slice has a hash
+// table of its own, and almost all probes of one moment go to a table that fits the processor's cache.
 #pragma once
 
 #include <array>
 #include <bit>
-#include <cstdint>
-#include <cstdlib>
-#include <vector>
+#include <memory>
+
+#include "base/time.h"
 
 namespace millrace::lsm {
 
-// Open addressing over groups of 32-bit slots, each with a row's number and as much of its hash as fits
-// beside that. A group is compared at once, so the usual probe has no branch to mispredict. The caller
-// compares the keys, and prefetches, since nearly every probe misses the processor's caches. The top bits of
-// a hash are not used, as they may have chosen the partition.
-class IdentitySet {
+// Open addressing over groups of a cache line each. A group is compared at once, so the usual probe has no
+// branch to mispredict. Hashes are not zero. The caller compares the keys, and prefetches.
+class IdentityTable {
  public:
-  IdentitySet() = default;
-  // Has room for a fifth more than `rows`.
-  explicit IdentitySet(size_t rows)
-      : groups_((rows + rows / 2) / kGroupSlots + 2), row_bits_(std::bit_width(slot_count())) {}
+  size_t memory_bytes() const { return group_count_ * sizeof(Group); }
+  bool is_full() const { return size_ >= group_count_ * (kGroupSlots - 1); }
+  // To twice its size, or at once to suit `likely_rows`.
+  void grow(size_t likely_rows);
 
-  size_t memory_bytes() const { return groups_.size() * sizeof(Group); }
-  bool has_room_for(size_t rows) const { return rows + rows / 4 < slot_count(); }
+  void prefetch(uint32_t hash) const { __builtin_prefetch(groups_.get() + home(hash), 1); }
 
-  void prefetch(uint64_t hash) const { __builtin_prefetch(&groups_[home(hash)], 1); }
-
-  // Whether `has_key(row)` holds for one of the rows that may have this hash.
+  // Whether `has_key(row)` holds for one of the rows that have this hash.
   template <class HasKey>
-  bool find(uint64_t hash, HasKey has_key) {
-    return probe(hash, has_key) == nullptr;
+  bool find(uint32_t hash, HasKey has_key) const {
+    return size_ > 0 && probe(hash, has_key).group == nullptr;
   }
 
-  // Enters `row`, unless find() would be true. Returns whether it did.
+  // Enters `row`, unless find() would be true. Returns whether it did. The table is not full.
   template <class HasKey>
-  bool insert(uint64_t hash, size_t row, HasKey has_key) {
-    Slot* const slot = probe(hash, has_key);
-    if (slot != nullptr) *slot = tag_of(hash) | (row + 1);
-    return slot != nullptr;
+  bool insert(uint32_t hash, uint32_t row, HasKey has_key) {
+    const auto [group, slot] = probe(hash, has_key);
+    if (group == nullptr) return false;
+    group->hashes[slot] = hash;
+    group->rows[slot] = row;
+    ++size_;
+    return true;
   }
 
  private:
-  using Slot = uint32_t;  // Zero if free.
   static constexpr size_t kGroupSlots = 8;
 
-  struct alignas(kGroupSlots * sizeof(Slot)) Group {
-    // A bit for each slot that is from `first` to before `first + count` when `flip` is xored into it.
-    unsigned select(Slot flip, Slot first, Slot count) const {
-      using Slots = Slot __attribute__((ext_vector_type(kGroupSlots)));
+  struct alignas(64) Group {
+    // A bit for each slot with this hash.
+    unsigned select(uint32_t hash) const {
+      using Hashes = uint32_t __attribute__((ext_vector_type(kGroupSlots)));
       using Bits = bool __attribute__((ext_vector_type(kGroupSlots)));
-      Slots all;
-      __builtin_memcpy(&all, &slots, sizeof(all));
-      return __builtin_bit_cast(uint8_t, __builtin_convertvector((all ^ flip) - first < count, Bits));
+      Hashes all;
+      __builtin_memcpy(&all, &hashes, sizeof(all));
+      return __builtin_bit_cast(uint8_t, __builtin_convertvector(all == hash, Bits));
     }
 
-    std::array<Slot, kGroupSlots> slots{};
+    std::array<uint32_t, kGroupSlots> hashes{};  // Zero if the slot is free.
+    std::array<uint32_t, kGroupSlots> rows{};
   };
 
-  // The free slot where a key belongs, or null if it is held.
+  struct FreeSlot {
+    Group* group = nullptr;  // Null if the key is held.
+    int slot = 0;
+  };
+
   template <class HasKey>
-  Slot* probe(uint64_t hash, HasKey has_key) {
-    const Slot tag = tag_of(hash);
-    for (size_t at = home(hash);; at = at + 1 == groups_.size() ? 0 : at + 1) {
+  FreeSlot probe(uint32_t hash, HasKey has_key) const {
+    for (size_t at = home(hash);; at = at + 1 == group_count_ ? 0 : at + 1) {
       Group& group = groups_[at];
-      for (unsigned alike = group.select(tag, 1, (Slot{1} << row_bits_) - 1); alike != 0;
-           alike &= alike - 1) {
-        if (has_key((group.slots[std::countr_zero(alike)] ^ tag) - 1)) return nullptr;
+      for (unsigned alike = group.select(hash); alike != 0; alike &= alike - 1) {
+        if (has_key(group.rows[std::countr_zero(alike)])) return {};
       }
-      if (const unsigned free = group.select(0, 0, 1); free != 0) [[likely]]
-        return &group.slots[std::countr_zero(free)];
+      if (const unsigned free = group.select(0); free != 0) [[likely]]
+        return {&group, std::countr_zero(free)};
     }
   }
 
-  size_t slot_count() const { return groups_.size() * kGroupSlots; }
-  size_t home(uint64_t hash) const { return (hash & 0xffffffff) * groups_.size() >> 32; }
-  Slot tag_of(uint64_t hash) const { return static_cast<Slot>(hash >> 32) << row_bits_; }
+  size_t home(uint32_t hash) const { return uint64_t{hash} * group_count_ >> 32; }
 
-  std::vector<Group> groups_;
-  int row_bits_ = 0;
+  std::unique_ptr<Group[]> groups_;
+  uint32_t group_count_ = 0;
+  uint32_t size_ = 0;
 };
 
-// A Bloom filter for a few hundred hashes.
-class HashFilter {
+class IdentitySet {
  public:
-  void add(uint64_t hash) { words_[hash % kWords] |= bits_of(hash); }
-  void prefetch(uint64_t hash) const { __builtin_prefetch(&words_[hash % kWords]); }
-  bool may_hold(uint64_t hash) const { return (words_[hash % kWords] & bits_of(hash)) == bits_of(hash); }
+  // For rows within `time`, or with any time if that is unbounded. There will probably be `likely_rows`.
+  IdentitySet(TimeRange time, size_t likely_rows);
 
- private:
-  static constexpr size_t kWords = 256;
+  size_t memory_bytes() const { return memory_bytes_; }
 
-  static uint64_t bits_of(uint64_t hash) {
-    return uint64_t{1} << (hash >> 8 & 63) | uint64_t{1} << (hash >> 14 & 63) |
-           uint64_t{1} << (hash >> 20 & 63) | uint64_t{1} << (hash >> 26 & 63);
+  const IdentityTable& at(int64_t time) const { return tables_[place_of(time)]; }
+  // With room for one more row.
+  IdentityTable& to_enter(int64_t time) {
+    IdentityTable& table = tables_[place_of(time)];
+    if (table.is_full()) [[unlikely]]
+      grow(table);
+    return table;
+  }
+  // Enters a row without looking for its key.
+  void add(int64_t time, uint32_t hash, uint32_t row) {
+    to_enter(time).insert(hash, row, [](uint32_t /*held*/) { return false; });
   }
 
-  std::array<uint64_t, kWords> words_{};
+ private:
+  static constexpr size_t kTables = 40;
+
+  size_t place_of(int64_t time) const { return (static_cast<uint64_t>(time) - begin_) * scale_ >> 32; }
+  [[gnu::noinline]] void grow(IdentityTable& table);
+
+  uint64_t begin_ = 0;
+  uint64_t scale_ = 0;
+  size_t likely_rows_;  // Of each table.
+  size_t memory_bytes_ = 0;
+  std::array<IdentityTable, kTables> tables_;
 };
 
 }  // namespace millrace::lsm

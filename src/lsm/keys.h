@@ -27,14 +27,6 @@ inline Batch project(const Batch& batch, std::span<const uint32_t> columns) {
   return projected;
 }
 
-// `rows` ascend, so it is quick to tell whether they can be copied as one range.
-template <class Builder, class Values>
-void append_ascending(Builder& out, const Values& from, RowSpan rows) {
-  if (rows.empty()) return;
-  rows.back() - rows.front() + 1 == rows.size() ? out.append(from, rows.front(), rows.back() + 1)
-                                                : out.append(from, rows);
-}
-
 // Both batches hold just the sort columns.
 inline int compare_keys(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
   for (size_t i = 0; i < a.columns.size(); ++i) {

@@ -8,8 +8,8 @@ namespace {
 
 constexpr size_t kCountedPeriodsMax = 4096;
 // With a chunk's worth of rows, these bound what filling the slices takes.
-constexpr size_t kUnfilledEntriesMax = 32;
-constexpr size_t kUnfilledBytesMax = 256 << 10;
+constexpr size_t kWaitingEntriesMax = 32;
+constexpr size_t kWaitingBytesMax = 256 << 10;
 
 Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().begin; }
 
@@ -27,7 +27,7 @@ void MemoryTable::widen(std::span<const Type> types) {
 }
 
 size_t MemoryTable::memory_bytes() const {
-  size_t bytes = unfilled_bytes_ + strays_.memory_bytes();
+  size_t bytes = waiting_.memory_bytes() + strays_.memory_bytes();
   for (const auto& slice : slices_) bytes += slice->memory_bytes();
   return bytes;
 }
@@ -109,9 +109,8 @@ bool MemoryTable::open_ripe_slices() {
   return !std::exchange(ripe_, {}).empty();
 }
 
-std::vector<Route> MemoryTable::route(Position position, const Batch& batch, RowSpan rows,
+std::vector<Route> MemoryTable::route(Position position, std::span<const int64_t> times, RowSpan rows,
                                       std::span<const Verdict> verdicts) {
-  const auto times = batch.columns[shape_.time].as<int64_t>();
   std::vector<Route> routes = split(times, rows);
   count_strays(times, routes.front().rows, verdicts);
   // A slice must get all of its period's rows at its first position, so none of them may be a stray already.
@@ -119,56 +118,51 @@ std::vector<Route> MemoryTable::route(Position position, const Batch& batch, Row
   return routes;
 }
 
-Bytes MemoryTable::admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now) {
-  invariant(!shape_.key.empty(), "only records with a key are admitted");
-  std::vector<Route> routes = route(position, batch, consecutive(batch.rows), verdicts);
-  std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
-  check_identity(batch, shape_, routes, strays_, verdicts, [this] { fill_slices(); });
-
-  Unfilled entry;
-  Rows inserted;
-  inserted.reserve(batch.rows);
-  for (const Route& route : routes) {
-    if (route.rows.empty()) continue;
-    inserted.insert(inserted.end(), route.rows.begin(), route.rows.end());
-    entry.runs.push_back({route.slice, route.rows.size()});
-    route.slice->announce(position, route.rows.size());
-    route.slice->touched = now;
-  }
-  if (inserted.empty()) return {};
-  const Batch grouped = batch.take(inserted);
-  const Bytes encoded = entry.rows = to_bytes(grouped);
-
-  unfilled_rows_ += grouped.rows;
-  unfilled_bytes_ += encoded.size();
-  if (unfilled_rows_ < 2 * tuning_.block_rows && unfilled_bytes_ < kUnfilledBytesMax &&
-      unfilled_.size() < kUnfilledEntriesMax) {
-    unfilled_.push_back(std::move(entry));
-  } else {
-    fill_slices();
-    fill(grouped, entry.runs);
-  }
-  return encoded;
+void MemoryTable::ensure_identity(Slice& slice) {
+  if (slice.identity() != nullptr) return;
+  fill_slices();
+  slice.build_identity(shape_, strays_);
 }
 
-void MemoryTable::fill(const Batch& rows, std::span<const Run> runs) {
-  size_t done = 0;
-  for (const Run& run : runs)
-    run.slice->fill(rows, consecutive(run.rows, std::exchange(done, done + run.rows)));
+Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
+  invariant(!shape_.key.empty(), "only records with a key are admitted");
+  std::vector<Route> routes = route(position, offered.times, consecutive(offered.size()), offered.verdicts);
+  std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
+  ensure_identity(strays_);
+  for (const Route& route : routes) ensure_identity(*route.slice);
+  check_identity(offered, shape_, routes, strays_, waiting_);
+
+  const FramedRows entry = frame_inserted(offered, shape_.types);
+  if (entry.logged.empty()) return {};
+  const auto first = static_cast<uint32_t>(waiting_.rows());
+  for (Route& route : routes) {
+    if (route.rows.empty()) continue;
+    if (!entry.places.empty()) {
+      for (uint32_t& row : route.rows) row = entry.places[row];
+    }
+    for (uint32_t& row : route.rows) row += first;
+    route.slice->announce(position, route.rows);
+    route.slice->touched = now;
+  }
+  waiting_.add(entry);
+  if (waiting_.rows() >= 2 * tuning_.block_rows || waiting_.memory_bytes() >= kWaitingBytesMax ||
+      waiting_.entries() >= kWaitingEntriesMax) {
+    fill_slices();
+  }
+  return entry.logged;
 }
 
 void MemoryTable::fill_slices() {
-  for (const Unfilled& entry : unfilled_) prefetch(entry.rows.data(), entry.rows.size());
-  for (const Unfilled& entry : unfilled_) fill(from_bytes<Batch>(entry.rows), entry.runs);
-  unfilled_.clear();
-  unfilled_rows_ = unfilled_bytes_ = 0;
+  if (waiting_.rows() == 0) return;
+  const Batch rows = waiting_.take_all(shape_.types);
+  strays_.fill(rows);
+  for (const auto& slice : slices_) slice->fill(rows);
 }
 
 void MemoryTable::append(Position position, const Batch& batch, RowSpan rows, Instant now) {
   fill_slices();
-  for (const Route& route : route(position, batch, rows, {})) {
-    route.slice->announce(position, route.rows.size());
-    route.slice->fill(batch, route.rows);
+  for (const Route& route : route(position, batch.columns[shape_.time].as<int64_t>(), rows, {})) {
+    route.slice->append(position, batch, route.rows);
     route.slice->touched = now;
   }
 }
@@ -181,7 +175,7 @@ void MemoryTable::commit(Position position, const Commit& preceding) {
   prefetch_slices();
   const auto commit = [&](Slice& slice) {
     slice.commit(position, preceding);
-    if (unfilled_.empty()) slice.pack();  // Otherwise filling it will.
+    if (waiting_.rows() == 0) slice.pack();  // Otherwise filling it will.
   };
   commit(strays_);
   for (const auto& slice : slices_) commit(*slice);
@@ -194,9 +188,9 @@ void MemoryTable::discard_staged() {
 }
 
 void MemoryTable::restore_strays(const Batch& batch) {
-  strays_.announce(0, batch.rows);
+  strays_.append(0, batch, consecutive(batch.rows));
   strays_.commit(0, {});
-  strays_.fill(batch, consecutive(batch.rows));
+  strays_.pack();
 }
 
 void MemoryTable::release(TimeRange time, size_t rows, const Commit& flushed_at) {

@@ -5,7 +5,6 @@
 // row of that period, so a Checkpoint can describe it by those two facts alone.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "lsm/admission.h"
@@ -34,8 +33,9 @@ class MemoryTable {
 
   // A little before admit().
   void prefetch_slices() const;
-  // Corrects `verdicts` for rows whose key is held, stages those that remain kInserted, and returns them.
-  Bytes admit(Position position, const Batch& batch, std::span<Verdict> verdicts, Instant now);
+  // Corrects the verdicts of rows whose key is held, stages those that remain kInserted, and returns them as
+  // they are to be logged.
+  Bytes admit(Position position, Offered& offered, Instant now);
   // The rest are as in Tree. `rows` ascend.
   void append(Position position, const Batch& batch, RowSpan rows, Instant now);
   void commit(Position position, const Commit& preceding);
@@ -49,34 +49,19 @@ class MemoryTable {
   void release_strays(size_t rows, Rows carried);
 
  private:
-  // The next so many rows of an admitted batch belong to this slice.
-  struct Run {
-    Slice* slice;
-    size_t rows;
-  };
-
-  // Admitted rows that their slices still await. A slice's columns are cold whenever an entry comes, and one
-  // entry reaches several slices, so entries wait as they were logged and are then added in one go.
-  struct Unfilled {
-    Bytes rows;
-    boost::container::small_vector<Run, 6> runs;
-  };
-
-  static void fill(const Batch& rows, std::span<const Run> runs);
   Slice* slice_at(Timestamp time) const;
   // `verdicts` is empty if every row is to be inserted.
-  std::vector<Route> route(Position position, const Batch& batch, RowSpan rows,
+  std::vector<Route> route(Position position, std::span<const int64_t> times, RowSpan rows,
                            std::span<const Verdict> verdicts);
   std::vector<Route> split(std::span<const int64_t> times, RowSpan rows);
   void count_strays(std::span<const int64_t> times, RowSpan rows, std::span<const Verdict> verdicts);
   bool open_ripe_slices();
+  void ensure_identity(Slice& slice);
 
   Shape shape_;
   const Tuning& tuning_;
   Slices slices_;
-  std::vector<Unfilled> unfilled_;
-  size_t unfilled_rows_ = 0;
-  size_t unfilled_bytes_ = 0;
+  WaitingFrames waiting_;
   boost::unordered_flat_map<int64_t, uint32_t> stray_counts_;  // By period, lately.
   std::vector<Timestamp> ripe_;                                // Periods that have earned a slice.
   Slice strays_;

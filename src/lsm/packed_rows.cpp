@@ -69,7 +69,7 @@ void PackedRows::after_change() {
 }
 
 void PackedRows::append(const Batch& batch, RowSpan rows) {
-  append_ascending(tail_, batch, rows);
+  tail_.append(batch, rows);
   size_ += rows.size();
   after_change();
 }
@@ -127,7 +127,7 @@ void PackedRows::prefetch(size_t row, int depth) const {
   for (const PackedColumn& column : chunk) column.prefetch(row % chunk_rows_);
 }
 
-void PackedRows::load(size_t row, Record& record) const {
+void PackedRows::load(size_t row, BorrowedRow& record) const {
   if (row >= packed_rows_) {
     record.batch = tail_.borrow();
     record.row = row - packed_rows_;
@@ -136,11 +136,8 @@ void PackedRows::load(size_t row, Record& record) const {
   }
   const Chunk& chunk = *elements<const Chunk* const>(chunk_addresses_)[row / chunk_rows_];
   row %= chunk_rows_;
-  record.cells.resize(chunk.size());
-  record.batch.columns.clear();
-  record.batch.columns.reserve(chunk.size());
+  record.start(chunk.size());
   for (size_t i = 0; i < chunk.size(); ++i) record.batch.columns.push_back(chunk[i].at(row, record.cells[i]));
-  record.row = 0;
 }
 
 }  // namespace millrace::lsm

@@ -42,13 +42,6 @@ class PackedRows {
     std::shared_ptr<const void> storage_;
   };
 
-  // Holds one row at a time, for comparing.
-  struct Record {
-    std::vector<PackedColumn::Cell> cells;
-    Batch batch;
-    size_t row = 0;
-  };
-
   PackedRows(std::span<const Type> types, size_t chunk_rows);
 
   size_t size() const { return size_; }
@@ -56,7 +49,6 @@ class PackedRows {
   const std::vector<Type>& types() const { return types_; }
   size_t chunk_rows() const { return chunk_rows_; }
 
-  // `rows` ascend.
   void append(const Batch& batch, RowSpan rows);
   // Says that the first `rows` will never be truncated.
   void settle(size_t rows);
@@ -68,8 +60,7 @@ class PackedRows {
   // waits. A row beyond the end is ignored.
   static constexpr int kPrefetchDepths = 4;
   void prefetch(size_t row, int depth) const;
-  // Valid until the next change.
-  void load(size_t row, Record& record) const;
+  void load(size_t row, BorrowedRow& record) const;
 
  private:
   void after_change();

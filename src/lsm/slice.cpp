@@ -1,6 +1,7 @@
 #include "lsm/slice.h"
 
 #include "column/integers.h"
+#include "lsm/arrival.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -17,8 +18,12 @@ Position SliceView::position_of(size_t row) const {
 
 std::span<Mark> Slice::marks() const { return elements<Mark>(marks_); }
 
-void Slice::announce(Position position, size_t rows) {
-  if (rows == 0) return;
+size_t Slice::memory_bytes() const {
+  return rows_.memory_bytes() + marks_.capacity() + awaited_.capacity() * sizeof(uint32_t) +
+         (identity_ ? identity_->memory_bytes() : 0);
+}
+
+void Slice::mark(Position position, size_t rows) {
   invariant(position >= last_position_, "rows are staged in the order of the log");
   if (size_ > committed_ && position == last_position_) marks_.truncate(marks_.size() - sizeof(Mark));
   size_ += rows;
@@ -26,8 +31,24 @@ void Slice::announce(Position position, size_t rows) {
   last_position_ = position;
 }
 
-void Slice::fill(const Batch& batch, RowSpan rows) {
+void Slice::announce(Position position, RowSpan waiting_rows) {
+  if (waiting_rows.empty()) return;
+  mark(position, waiting_rows.size());
+  awaited_.insert(awaited_.end(), waiting_rows.begin(), waiting_rows.end());
+}
+
+void Slice::fill(const Batch& waiting) {
+  if (!awaited_.empty()) rows_.append(waiting, awaited_);
+  // A slice that has gone quiet gives the room back.
+  awaited_.size() < awaited_.capacity() / 4 ? void(awaited_ = Rows()) : awaited_.clear();
+  pack();
+}
+
+void Slice::append(Position position, const Batch& batch, RowSpan rows) {
+  if (rows.empty()) return;
+  mark(position, rows.size());
   rows_.append(batch, rows);
+  identity_.reset();
   pack();
 }
 
@@ -46,9 +67,7 @@ void Slice::after_removal() {
   size_ = rows_.size();
   committed_ = committed_marks_ == 0 ? 0 : marks()[committed_marks_ - 1].end;
   last_position_ = marks().empty() ? 0 : marks().back().position;
-  identity_ = {};
-  entered_ = 0;
-  stray_filter.reset();
+  identity_.reset();
 }
 
 void Slice::discard_staged() {
@@ -84,24 +103,29 @@ SliceView Slice::view() const {
           rows_.memory_bytes()};
 }
 
-IdentitySet& Slice::build_identity(std::span<const uint32_t> key, size_t more) {
-  if (const size_t rows = size() + more; !identity_.has_room_for(rows)) {
-    // A set that is built for rows which are there already, as by a new leader, needs little more room.
-    const size_t likely = entered_ > 0 ? 2 * rows : rows;
-    identity_ = IdentitySet(rows >= expected_rows_ / 64 && rows <= expected_rows_ ? expected_rows_ : likely);
-    entered_ = 0;
-  }
-  constexpr size_t kPrefetchRows = 32;
-  const PackedRows::View all = rows_.view(size());
-  while (entered_ < size()) {
-    const Batch keys = all.read(key, entered_, all.chunk_end(entered_));
-    const std::vector<uint64_t> hashes = hash_rows(keys, consecutive(key.size()));
-    for (size_t i = 0; i < hashes.size(); ++i) {
-      identity_.prefetch(hashes[std::min(i + kPrefetchRows, hashes.size() - 1)]);
-      identity_.insert(hashes[i], entered_++, [](size_t /*held*/) { return false; });
-    }
-  }
-  return identity_;
+void Slice::build_identity(const Shape& shape, const Slice& strays) {
+  identity_ = std::make_unique<IdentitySet>(time_, std::max(expected_rows_, size()));
+  const Rows key_columns = consecutive(shape.key.size());
+  const size_t time_in_key = std::ranges::find(shape.key, shape.time) - shape.key.begin();
+  const auto enter = [&](const Batch& keys, auto row_at) {
+    constexpr size_t kPrefetchRows = 32;
+    const Bytes hashed = identity_hashes(keys, key_columns);
+    vectorized([&, hashes = hashed.as<uint32_t>(), times = keys.columns[time_in_key].as<int64_t>()] {
+      for (size_t i = 0; i < hashes.size(); ++i) {
+        const size_t ahead = std::min(i + kPrefetchRows, hashes.size() - 1);
+        identity_->at(times[ahead]).prefetch(hashes[ahead]);
+        identity_->add(times[i], hashes[i], row_at(i));
+      }
+    });
+  };
+  const PackedRows::View own = rows_.view(size());
+  for (size_t begin = 0; begin < size(); begin = own.chunk_end(begin))
+    enter(own.read(shape.key, begin, own.chunk_end(begin)), [begin](size_t i) { return begin + i; });
+  if (&strays == this || strays.size() == 0) return;
+
+  // No stray joins a period that has a slice, so these are all.
+  const Batch keys = strays.rows().view(strays.size()).read(shape.key, 0, strays.size());
+  enter(keys.take(rows_within(keys.columns[time_in_key], time_)), [](size_t /*i*/) { return kAmongStrays; });
 }
 
 }  // namespace millrace::lsm

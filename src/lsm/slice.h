@@ -30,6 +30,9 @@ struct SliceView {
 // Rows are first announced, which is cheap, and their values are filled in later, many at a time.
 class Slice {
  public:
+  // In an identity set, stands for a row of the slice's period that is among the strays.
+  static constexpr uint32_t kAmongStrays = UINT32_MAX - 1;
+
   // `expected_rows` sizes the identity set, once the slice looks like reaching it.
   Slice(TimeRange time, std::span<const Type> types, size_t chunk_rows, size_t expected_rows)
       : time_(time), expected_rows_(expected_rows), rows_(types, chunk_rows) {}
@@ -43,36 +46,36 @@ class Slice {
   Position last_position() const { return last_position_; }
   // The tree's last commit before the first of these rows was committed, or an earlier one.
   const Commit& preceding() const { return preceding_; }
-  size_t memory_bytes() const { return rows_.memory_bytes() + marks_.capacity() + identity_.memory_bytes(); }
+  size_t memory_bytes() const;
 
-  void announce(Position position, size_t rows);
-  // `rows` ascend.
-  void fill(const Batch& batch, RowSpan rows);
+  // Stages rows of the tree's WaitingFrames, which the caller has entered in the identity set.
+  void announce(Position position, RowSpan waiting_rows);
+  // Those of them that are yet to be filled in.
+  RowSpan awaited() const { return awaited_; }
+  // Given all the waiting rows.
+  void fill(const Batch& waiting);
+  // Stages rows unchecked, and drops the identity set. None may be awaited.
+  void append(Position position, const Batch& batch, RowSpan rows);
   void commit(Position position, const Commit& preceding);
   // Packs the rows that are both filled in and committed.
   void pack() { rows_.settle(std::min(committed_, rows_.size())); }
   void add_column(Type type) { rows_.add_column(type); }
 
-  // Null unless it holds every row and has room for `more`. The caller enters the rows that it then
-  // announces.
-  IdentitySet* identity(size_t more) {
-    return entered_ >= size_ && identity_.has_room_for(size_ + more) ? &identity_ : nullptr;
-  }
-  void note_entered(size_t rows) { entered_ += rows; }
+  // Null until it is built. It then holds every row.
+  IdentitySet* identity() const { return identity_.get(); }
 
   // These need every row to have been filled in.
-  IdentitySet& build_identity(std::span<const uint32_t> key, size_t more);
+  void build_identity(const Shape& shape, const Slice& strays);
   void discard_staged();
   // Keeps `rows`, which ascend and lie before `rest`, and everything from `rest` on.
   void retain(Rows rows, size_t rest, const Commit& preceding);
   SliceView view() const;
 
-  // Of the stray rows in this slice's time. Dropped with the identity set.
-  std::unique_ptr<HashFilter> stray_filter;
   Instant touched;
 
  private:
   std::span<Mark> marks() const;
+  void mark(Position position, size_t rows);
   void after_removal();
 
   TimeRange time_;
@@ -81,8 +84,8 @@ class Slice {
   Position last_position_ = 0;
   Buffer marks_;
   size_t committed_marks_ = 0;
-  IdentitySet identity_;
-  size_t entered_ = 0;
+  Rows awaited_;
+  std::unique_ptr<IdentitySet> identity_;
   size_t expected_rows_;
   PackedRows rows_;
   Commit preceding_;

@@ -28,6 +28,7 @@ class FlushedTimes {
     }
   }
 
+  Timestamp end() const { return end_; }
   bool contains(Timestamp time) const {
     return time < end_ && std::ranges::upper_bound(ranges_, time, {}, &TimeRange::end)->contains(time);
   }
@@ -36,31 +37,6 @@ class FlushedTimes {
   std::vector<TimeRange> ranges_;
   Timestamp end_ = kBeginningOfTime;
 };
-
-// Offers are short and no longer in the nearest caches, so each column is fetched while the last is copied.
-Batch concatenate(std::span<const Offer> offers, size_t rows, std::span<const Type> types) {
-  const auto fetch = [offers](size_t column) {
-    for (const Offer& offer : offers) {
-      if (column >= offer.batch->columns.size() || offer.rows.empty()) continue;
-      offer.batch->columns[column].prefetch(offer.rows.front(), offer.rows.front() + offer.rows.size());
-    }
-  };
-  Batch all{.rows = rows};
-  all.columns.reserve(types.size());
-  fetch(0);
-  for (size_t column = 0; column < types.size(); ++column) {
-    fetch(column + 1);
-    ColumnBuilder values(types[column]);
-    values.reserve(rows);
-    for (const Offer& offer : offers) {
-      column < offer.batch->columns.size()
-          ? append_ascending(values, offer.batch->columns[column], offer.rows)
-          : values.add_nulls(offer.rows.size());
-    }
-    all.columns.push_back(values.view());
-  }
-  return all;
-}
 
 }  // namespace
 
@@ -120,19 +96,26 @@ class Tree::Impl {
   }
 
   // Gives each row the verdict that it is to have unless its key is in memory.
-  void presume(const Offer& offer, Verdict* verdicts) {
+  void presume(const Offer& offer, std::span<const int64_t> times, Verdict* verdicts) {
     const std::optional<uint64_t> searched = offer.rules.searched;
     const FlushedTimes since = searched && *searched < store.generation()
                                    ? FlushedTimes(*store.components(), *searched)
                                    : FlushedTimes();
     const FlushedTimes& unsearched = searched ? since : flushed_times();
     const TimeRange insertable = offer.rules.insertable;
-    const auto times = offer.batch->columns[contents.memory().shape().time].as<int64_t>();
-    for (const uint32_t row : offer.rows) {
-      const Timestamp time = timestamp(times[row]);
-      *verdicts++ = unsearched.contains(time)   ? Verdict::kUnknown
-                    : insertable.contains(time) ? Verdict::kInserted
-                                                : Verdict::kAbsent;
+    const bool any_flushed = vectorized([=, begin = micros(insertable.begin), end = micros(insertable.end),
+                                         flushed_end = micros(unsearched.end())] {
+      Verdict* __restrict const to = verdicts;
+      bool early = false;
+      for (size_t i = 0; i < times.size(); ++i) {
+        early |= times[i] < flushed_end;
+        const bool within = times[i] >= begin && times[i] < end;
+        to[i] = within ? Verdict::kInserted : Verdict::kAbsent;
+      }
+      return early;
+    });
+    for (size_t i = 0; any_flushed && i < times.size(); ++i) {
+      if (unsearched.contains(timestamp(times[i]))) verdicts[i] = Verdict::kUnknown;
     }
   }
 
@@ -208,20 +191,17 @@ void Tree::set_same_record(SameRecord same_record) {
 
 Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   Contents& contents = impl_->caught_up();
-  size_t count = 0;
-  for (const Offer& offer : offers) count += offer.rows.size();
-  if (count == 0) return {};
+  if (offers.empty()) return {};
   contents.memory().prefetch_slices();
-  const Batch offered = concatenate(offers, count, shape().types);
-  std::vector<Verdict> verdicts(count);
-  for (size_t done = 0; const Offer& offer : offers)
-    impl_->presume(offer, verdicts.data() + std::exchange(done, done + offer.rows.size()));
-  Bytes staged = contents.memory().admit(position, offered, verdicts, impl_->runtime.now());
-  contents.account_memory();
-  const Verdict* next = verdicts.data();
-  for (const Offer& offer : offers) {
-    for (const uint32_t row : offer.rows) offer.verdicts[row] = *next++;
+  Offered offered(offers);
+  for (size_t i = 0; i < offers.size(); ++i) {
+    const size_t start = offered.starts[i];
+    impl_->presume(offers[i], std::span(offered.times).subspan(start, offers[i].rows.size()),
+                   offered.verdicts.data() + start);
   }
+  Bytes staged = contents.memory().admit(position, offered, impl_->runtime.now());
+  contents.account_memory();
+  offered.give_verdicts();
   return staged;
 }
 
@@ -229,7 +209,9 @@ bool Tree::may_be_on_disk(Timestamp time) const { return impl_->flushed_times().
 
 void Tree::prefetch() const { millrace::prefetch(impl_.get(), sizeof(Impl)); }
 
-void Tree::append(Position position, const Batch& batch) { impl_->caught_up().append(position, batch); }
+void Tree::append(Position position, const Batch& batch) {
+  impl_->caught_up().append(position, {batch, consecutive(batch.rows)});
+}
 
 void Tree::commit(Position position, Bytes note) {
   impl_->caught_up().commit({position, std::move(note)});

@@ -8,27 +8,12 @@
 #include <string>
 
 #include "base/task.h"
+#include "lsm/arrival.h"
 #include "lsm/courier.h"
 #include "lsm/scheduler.h"
 #include "lsm/snapshot.h"
 
 namespace millrace::lsm {
-
-struct AdmitRules {
-  // A new key whose time is outside this is kAbsent rather than inserted.
-  TimeRange insertable;
-  // The generation of a snapshot whose find() called all these rows absent. A row is then kUnknown only if a
-  // later flush overlaps its time.
-  std::optional<uint64_t> searched;
-};
-
-// Rows for Tree::admit.
-struct Offer {
-  const Batch* batch;
-  RowSpan rows;  // They ascend.
-  AdmitRules rules;
-  std::span<Verdict> verdicts;  // By row of the batch. Set for each of `rows`.
-};
 
 struct Stats {
   uint64_t records = 0;  // Committed. Expired ones count until their component is dropped.
@@ -73,9 +58,9 @@ class Tree {
 
   // Writing. Positions never decrease, and several calls may stage under the same one.
 
-  // Decides the identity of the offered rows, in order, and stages the new ones. Returns those in any order,
-  // as an encoded Batch or nothing: what followers are to defer(). One call for many offers is far cheaper
-  // than a call for each. The first call after a time as follower builds the identity sets.
+  // Decides the identity of the offered rows, in order, and stages the new ones. Returns those as they are to
+  // be logged (see logged_rows.h), or nothing: what followers are to defer(). One call for many offers is far
+  // cheaper than a call for each. The first call after a time as follower builds the identity sets.
   Bytes admit(Position position, std::span<const Offer> offers);
   // If not, admit() calls no row of that time kUnknown.
   bool may_be_on_disk(Timestamp time) const;
@@ -97,7 +82,7 @@ class Tree {
 
   // Offers this tree's components to its other replicas, and says where to get theirs.
   void mirror(Courier& courier, Source source);
-  // Like append() and commit(). `rows` is an encoded Batch, or empty. Nothing may be staged.
+  // Like append() and commit(). `rows` is as logged, or empty. Nothing may be staged.
   void defer(Position position, std::string_view rows, Bytes note = {});
   // Decodes what was deferred, in short steps. Otherwise the first call that needs it does so all at once.
   Task<> catch_up();

@@ -17,6 +17,12 @@ FeedNames FeedNames::slice(size_t begin, size_t end) const {
   return {names, {some.begin(), some.end()}};
 }
 
+size_t FeedNames::bytes() const {
+  size_t total = 0;
+  for (const std::string& name : names) total += name.size();
+  return total;
+}
+
 bool FeedNames::covers(size_t rows) const {
   return of_row.empty() ? !names.empty() : of_row.size() == rows && std::ranges::max(of_row) < names.size();
 }

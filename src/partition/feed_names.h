@@ -13,6 +13,7 @@ struct FeedNames {
 
   FeedNames take(RowSpan rows) const;
   FeedNames slice(size_t begin, size_t end) const;
+  size_t bytes() const;  // Of the names.
   // Whether there is a name for each of that many rows.
   bool covers(size_t rows) const;
 };

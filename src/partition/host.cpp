@@ -15,10 +15,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       totals_(router.runtime().metrics()),
       sweeper_(groups) {
   Rpc& rpc = router.rpc();
-  handlers_.push_back(rpc.serve<WriteRows>([this](const Caller& caller, WriteRows request) {
-    pacer_.hear(caller.address, request.rows.rows);
-    return write(std::move(request));
-  }));
+  handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
   handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
     co_return (co_await read(request.table, std::move(request.partitions), request.level)).redirected;
   }));
@@ -79,9 +76,9 @@ void Host::drop_strays() {
   groups_.forget_if([&](consensus::GroupId id) { return id.table != 0 && !tables_.contains(id.table); });
 }
 
-Task<WriteRows::Reply> Host::write(WriteRows request) {
+Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
-  co_return co_await table->write(std::move(request));
+  co_return co_await table->write(std::move(request), caller.address);
 }
 
 Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {

@@ -57,7 +57,7 @@ class Host {
 
  private:
   std::shared_ptr<HostedTable> find(TableId table) const;
-  Task<WriteRows::Reply> write(WriteRows request);
+  Task<WriteRows::Reply> write(Caller caller, WriteRows request);
   ReadHeaders::Reply headers(const ReadHeaders& request) const;
   template <class Request>
   void serve_clock();

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "column/bit_pack.h"
-#include "lsm/keys.h"
-#include "partition/clock/client.h"
 #include "partition/placement.h"
 
 namespace millrace::partition {
@@ -16,22 +13,8 @@ constexpr Duration kReadWaitMax = 1s;
 // for their last rows.
 constexpr Duration kSettleDelay = 3s;
 
-void check_request(const TableDef& table, const WriteRows& request) {
-  const Batch& rows = request.rows;
-  std::ranges::for_each(request.feeds.names, check_feed_name);
-  if (!request.feeds.covers(rows.rows)) throw Error(sqlstate::kProtocolViolation, "a row lacks its feed");
-  if (request.aside_as && !is_set_aside(*request.aside_as))
-    throw Error(sqlstate::kProtocolViolation, "that is no reason to set rows aside");
-  if (!request.unparsed()) {
-    check_records(table, rows);
-  } else if (rows.columns.size() != 1 || rows.columns[0].type.id != TypeId::kText) {
-    throw Error(sqlstate::kProtocolViolation, "unparsed rows are one text column");
-  }
-}
-
-Timestamp earliest_of(const Column& times) {
-  return times.size() == 0 ? kEndOfTime : timestamp(frame_of(times.as<int64_t>()).low);
-}
+// What a Write holds for each row, beyond its frame.
+constexpr size_t kWriteBytesPerRow = 20;
 
 }  // namespace
 
@@ -105,7 +88,9 @@ Redirect HostedTable::redirect(PartitionId partition) const {
   return {partition, up == nodes.end() ? "" : *up};
 }
 
-Redirects HostedTable::redirects(const std::set<PartitionId>& partitions) const {
+Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
+  std::ranges::sort(partitions);
+  partitions.erase(std::ranges::unique(partitions).begin(), partitions.end());
   Redirects all;
   for (const PartitionId partition : partitions) all.push_back(redirect(partition));
   return all;
@@ -145,53 +130,41 @@ Task<> HostedTable::follow_clock() {
   }
 }
 
-Task<WriteRows::Reply> HostedTable::write(WriteRows request) {
-  const TablePtr table = context_.table;
-  const size_t entry_bytes = entry_bytes_max(*table, request);
-  if (entry_bytes > WriteRows::kBytesMax)
+Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender) {
+  std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
+  size_t rows = 0;
+  for (const RowFrame& frame : frames) rows += frame.rows();
+  if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) >
+      WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
-  check_request(*table, request);
-  std::vector<PartitionId> partitions = partitions_of(*table, request.rows, request.unparsed());
-  const size_t rows = request.rows.rows;
-  const size_t bytes = request.rows.memory_bytes();
+  context_.pacer.hear(sender, rows);
+  const std::vector<PartitionId> partitions = request.partitions;
+  const size_t bytes = request.frames.size() + rows * kWriteBytesPerRow;
   const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows, bytes);
   if (!admitted) {
     request = {};
-    const std::set<PartitionId> refused(partitions.begin(), partitions.end());
-    std::exchange(partitions, {});
     totals_.add(Outcome::kUnacknowledged, rows);
     co_await context_.pacer.wait_for_room(bytes);
-    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(refused)};
+    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
   }
 
   const Future<Outcomes> answer(context_.runtime);
-  const Timestamp earliest =
-      request.aside_as ? kEndOfTime : earliest_of(request.rows.columns[table->event_time]);
-  auto write = std::make_shared<Write>(std::move(request.rows), earliest, entry_bytes,
-                                       std::move(request.feeds), answer);
-  write->aside_as = request.aside_as;
-  // A client's right was checked by this node's catalog.
-  write->epoch = std::min(request.epoch.value_or(table->epoch), table->epoch);
-  // The feed client sends each partition's rows together, but nothing depends on that.
-  for (uint32_t begin = 0, end = 0; begin < partitions.size(); begin = end) {
-    while (end < partitions.size() && partitions[end] == partitions[begin]) ++end;
-    const auto replica = replicas_.find(partitions[begin]);
-    if (replica == replicas_.end() || replica->second->leader() == nullptr) continue;
-    replica->second->leader()->submit(write, lsm::consecutive(end - begin, begin));
-  }
-  write.reset();
-
+  submit(std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer), partitions);
   Outcomes outcomes = co_await answer;
-  WriteRows::Reply reply{.outcomes = std::move(outcomes.of_rows), .epoch = outcomes.epoch};
-  const OutcomeCounts counts = count_outcomes(reply.outcomes);
+  const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
   for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
-  if (counts[std::to_underlying(Outcome::kUnacknowledged)] == 0) co_return reply;
-  std::set<PartitionId> unfinished;
-  for (size_t row = 0; row < partitions.size(); ++row) {
-    if (reply.outcomes[row] == Outcome::kUnacknowledged) unfinished.insert(partitions[row]);
+  std::vector<PartitionId> unfinished;
+  for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
+  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
+}
+
+void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {
+  const Instant now = context_.runtime.now();
+  for (uint32_t frame = 0; frame < partitions.size(); ++frame) {
+    const auto replica = replicas_.find(partitions[frame]);
+    if (replica == replicas_.end() || replica->second->leader() == nullptr) continue;
+    replica->second->leader()->submit(Part::whole(write, frame, now));
   }
-  reply.redirected = redirects(unfinished);
-  co_return reply;
 }
 
 Task<Views> HostedTable::read(std::vector<PartitionId> partitions, ReadLevel level) {

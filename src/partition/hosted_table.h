@@ -2,7 +2,6 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <set>
 
 #include "partition/clock/replica.h"
 #include "partition/outcome_totals.h"
@@ -32,12 +31,13 @@ class HostedTable {
   void follow_views(ViewDemands views);
   void destroy();
 
-  Task<WriteRows::Reply> write(WriteRows request);
+  Task<WriteRows::Reply> write(WriteRows request, const Address& sender);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
   Redirect redirect(PartitionId partition) const;
 
  private:
-  Redirects redirects(const std::set<PartitionId>& partitions) const;
+  Redirects redirects(std::vector<PartitionId> partitions) const;
+  void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
   NodeReport describe() const;
   Task<> follow_clock();
 

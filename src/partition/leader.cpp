@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "column/builder.h"
-
 namespace millrace::partition {
 namespace {
 
@@ -13,29 +11,39 @@ using lsm::Verdict;
 constexpr Duration kWaitMax = 2s;
 constexpr size_t kEntryBytesMax = 16 << 20;
 
-// Moves the rows that `test` selects into a part of their own.
-template <class Test>
-Part split_off(Part& part, Test test) {
-  if (std::ranges::none_of(part.rows, test)) return {};
-  Rows selected;
-  std::erase_if(part.rows, [&](uint32_t row) { return test(row) && (selected.push_back(row), true); });
-  return {part.write, std::move(selected), part.arrived_at};
-}
-
 Part take_unknown(Part& part) {
-  const Verdict* const verdicts = part.write->verdicts.data();
-  return split_off(part, [verdicts](uint32_t row) { return verdicts[row] == Verdict::kUnknown; });
+  const auto verdicts =
+      std::span(part.write->verdicts).subspan(part.write->rows.first_row(part.frame), part.packed().rows());
+  if (std::memchr(verdicts.data(), std::to_underlying(Verdict::kUnknown), verdicts.size()) == nullptr)
+    return {};
+  return part.split_off(
+      [&write = *part.write](uint32_t row) { return write.verdicts[row] == Verdict::kUnknown; });
 }
 
-void set_aside(const Write& write, RowSpan rows, AsideWriter& aside) {
-  for (const uint32_t row : rows) {
-    const Outcome outcome = write.answer->outcomes[row];
+void set_aside(const Part& part, AsideWriter& aside) {
+  const Write& write = *part.write;
+  BorrowedRow record;
+  for (const uint32_t row : part.rows) {
+    const Outcome outcome = write.outcomes.of_rows[row];
+    if (!is_set_aside(outcome)) continue;
+    part.packed().load(row - write.rows.first_row(part.frame), write.types, record);
     if (outcome == Outcome::kInvalid) {
-      aside.add_unparsed(write.rows.columns[0].string(row), write.feeds[row]);
-    } else if (is_set_aside(outcome)) {
-      aside.add_record(write.rows, row, outcome, write.feeds[row]);
+      aside.add_unparsed(record.batch.columns[0].string(record.row), write.feeds[row]);
+    } else {
+      aside.add_record(record.batch, record.row, outcome, write.feeds[row]);
     }
   }
+}
+
+// The parts' rows, in order.
+Batch unpack(std::span<const Part> parts, std::span<const Type> types) {
+  std::vector<RowFrame> frames;
+  Rows rows;
+  for (uint32_t first = 0; const Part& part : parts) {
+    for (const uint32_t row : part.rows) rows.push_back(first + row - part.write->rows.first_row(part.frame));
+    first += frames.emplace_back(part.packed()).rows();
+  }
+  return unpack_frames(frames, types).take(rows);
 }
 
 }  // namespace
@@ -52,13 +60,12 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
 
 Leader::~Leader() { store_.records().discard_staged(); }
 
-void Leader::submit(std::shared_ptr<Write> write, Rows rows) {
-  Part part{std::move(write), std::move(rows), context_.runtime.now()};
-  if (!part.write->aside_as && part.write->earliest < context_.settled_before) {
+void Leader::submit(Part part) {
+  if (part.write->earliest < context_.settled_before) {
     // Searching now, rather than when the beat finds the need, saves these rows a second wait.
-    const auto times = part.write->rows.columns[context_.table->event_time].as<int64_t>();
+    const auto times = part.write->rows.times();
     const int64_t settled_before = micros(context_.settled_before);
-    search_later(split_off(part, [&](uint32_t row) {
+    search_later(part.split_off([&](uint32_t row) {
       return times[row] < settled_before && store_.records().may_be_on_disk(timestamp(times[row]));
     }));
   }
@@ -69,6 +76,8 @@ void Leader::submit(std::shared_ptr<Write> write, Rows rows) {
 
 void Leader::follow_clock() {
   const Marks& marks = context_.clock->reading().marks;
+  if (!header_.changed.empty() && marks.restatements_done() >= header_.restated)
+    amend([](Header& header) { header.changed.clear(); });  // The clock has them now.
   if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff) return;
   amend([&](Header& header) {
     header.seal = std::max(header.seal, marks.seal());
@@ -118,10 +127,11 @@ void Leader::propose() {
   for (Part& part : taken) {
     search_later(take_unknown(part));
     if (part.rows.empty()) continue;
-    const RowSpan rows = proposal.pledges.emplace_back(part.write->answer, std::move(part.rows)).rows();
-    if (decide(*part.write, rows, limits)) continue;
-    if (!aside) aside.emplace(*context_.table, std::max(now, header_.cutoff), header_.last_aside_at);
-    set_aside(*part.write, rows, *aside);
+    if (!decide(part, limits)) {
+      if (!aside) aside.emplace(*context_.table, std::max(now, header_.cutoff), header_.last_aside_at);
+      set_aside(part, *aside);
+    }
+    proposal.pledges.emplace_back(std::move(part));
   }
   if (!waiting_.empty()) {
     std::erase_if(waiting_,
@@ -131,22 +141,21 @@ void Leader::propose() {
   if (proposal.pledges.empty() && !header_changed_) return;
 
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
-  header_changed_ = false;
-  proposal.entry = {.header = to_stored(header_), .aside = aside ? to_bytes(aside->finish()) : Bytes()};
+  if (std::exchange(header_changed_, false) || aside) proposal.entry.header = to_stored(header_);
+  if (aside) proposal.entry.aside = to_bytes(aside->finish());
   group_.propose(to_bytes(Entry{proposal.entry.header, records, proposal.entry.aside}));
   proposals_.push_back(std::move(proposal));
 }
 
 std::vector<Part> Leader::take_waiting() {
   auto end = waiting_.begin();
-  // The whole request is counted, which is cheap and errs on the safe side.
   for (size_t bytes = 0; end != waiting_.end() && bytes < kEntryBytesMax; ++end)
-    bytes += end->write->entry_bytes;
+    bytes += end->entry_bytes_max();
   std::vector<Part> taken(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
   waiting_.erase(waiting_.begin(), end);
   std::erase_if(taken, [&](const Part& part) {
     if (part.write->epoch >= header_.epoch) return false;
-    part.write->answer->epoch = std::max(part.write->answer->epoch, header_.epoch);
+    part.write->outcomes.epoch = std::max(part.write->outcomes.epoch, header_.epoch);
     return true;
   });
   return taken;
@@ -154,35 +163,30 @@ std::vector<Part> Leader::take_waiting() {
 
 Bytes Leader::admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits) {
   std::vector<lsm::Offer> offers;
-  std::vector<Rows> narrowed;  // Moving a vector leaves its elements in place.
   offers.reserve(parts.size());
   for (const Part& part : parts) {
     Write& write = *part.write;
     if (write.aside_as) continue;
-    const auto times = write.rows.columns[context_.table->event_time].as<int64_t>();
-    const auto is_expired = [&](uint32_t row) { return times[row] < micros(limits.expired_before); };
-    RowSpan undecided = part.rows;
-    if (part.searched ||
-        (write.earliest < limits.expired_before && std::ranges::any_of(part.rows, is_expired))) {
-      Rows& rows = narrowed.emplace_back();
-      for (const uint32_t row : part.rows) {
-        if (is_expired(row)) {
-          write.verdicts[row] = Verdict::kAbsent;
-        } else if (!part.searched || write.verdicts[row] == Verdict::kAbsent) {
-          rows.push_back(row);
-        }
-      }
-      undecided = rows;
+    Part undecided = part;
+    if (write.earliest < limits.expired_before) {
+      const auto is_expired = [&](uint32_t row) {
+        return write.rows.times()[row] < micros(limits.expired_before);
+      };
+      for (const uint32_t row : undecided.split_off(is_expired).rows) write.verdicts[row] = Verdict::kAbsent;
     }
+    if (part.searched)
+      undecided.split_off([&](uint32_t row) { return write.verdicts[row] != Verdict::kAbsent; });
     const Timestamp seal = write.restated ? kBeginningOfTime : header_.seal;
     const lsm::AdmitRules rules{{std::max(seal, limits.expired_before), limits.future_from}, part.searched};
-    offers.push_back({&write.rows, undecided, rules, write.verdicts});
+    offers.push_back({&write.rows, part.frame, undecided.rows, rules, write.verdicts});
   }
   return store_.records().admit(index, offers);
 }
 
-bool Leader::decide(const Write& write, RowSpan rows, const Limits& limits) const {
-  Outcome* const outcomes = write.answer->outcomes.data();
+bool Leader::decide(const Part& part, const Limits& limits) {
+  Write& write = *part.write;
+  const RowSpan rows = part.rows;
+  Outcome* const outcomes = write.outcomes.of_rows.data();
   if (write.aside_as) {
     for (const uint32_t row : rows) outcomes[row] = *write.aside_as;
     return false;
@@ -192,7 +196,7 @@ bool Leader::decide(const Write& write, RowSpan rows, const Limits& limits) cons
     if (verdict == Verdict::kInserted) [[likely]]
       return Outcome::kSaved;
     if (verdict == Verdict::kSame) return Outcome::kDuplicate;
-    const Timestamp time = timestamp(write.rows.columns[context_.table->event_time].as<int64_t>()[row]);
+    const Timestamp time = timestamp(write.rows.times()[row]);
     const bool within_limits = time >= limits.expired_before && time < limits.future_from;
     if (verdict == Verdict::kAbsent && !within_limits && !limits.sure) return Outcome::kUnacknowledged;
     all_kept = false;
@@ -225,9 +229,9 @@ Task<> Leader::search_components() {
     std::vector<Part> parts = std::exchange(unsearched_, {});
     const lsm::Snapshot snapshot = store_.records().disk_snapshot();
     // One search for all, so that the longer the queue, the more rows share each block that is read.
-    BatchBuilder sought(store_.records().shape().types);
-    for (const Part& part : parts) sought.append(part.write->rows, part.rows);
-    auto search = [snapshot, rows = sought.view()] { return snapshot.find(rows); };
+    auto search = [snapshot, rows = unpack(parts, store_.records().shape().types)] {
+      return snapshot.find(rows);
+    };
 
     std::vector<Verdict> found;
     try {

@@ -31,7 +31,7 @@ class Leader {
   Leader(TableContext& context, consensus::Group& group, Store& store);
   ~Leader();
 
-  void submit(std::shared_ptr<Write> write, Rows rows);
+  void submit(Part part);
   // Logs the clock's seal and cutoff, if they have moved.
   void follow_clock();
   // Logs the table's epoch, if it has risen.
@@ -61,7 +61,7 @@ class Leader {
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);
   // Turns verdicts into outcomes. Returns false if any row is to be set aside.
-  bool decide(const Write& write, RowSpan rows, const Limits& limits) const;
+  static bool decide(const Part& part, const Limits& limits);
   void search_later(Part part);
   Task<> search_components();
 

@@ -9,32 +9,37 @@
 namespace millrace::partition {
 
 void check_records(const TableDef& table, const Batch& rows) {
-  if (rows.columns.size() > table.schema.size()) {
+  std::vector<uint8_t> nulls;
+  nulls.reserve(rows.columns.size());
+  for (const Column& column : rows.columns) {
+    invariant(column.size() == rows.rows, "a batch's columns are equally long");
+    nulls.push_back(column.nulls.view().contains('\1') ? 1 : 0);
+  }
+  check_columns(table, types_of(rows), nulls);
+}
+
+void check_columns(const TableDef& table, std::span<const Type> types, std::span<const uint8_t> nulls) {
+  if (types.size() > table.schema.size()) {
     throw Error(sqlstate::kUnavailable, "this node has not yet seen the newest columns of \"{}\"",
                 table.name);
   }
   for (uint32_t i = 0; i < table.schema.size(); ++i) {
     const Field& field = table.schema[i];
-    const Column* column = i < rows.columns.size() ? &rows.columns[i] : nullptr;
-    if (column != nullptr && (column->type != field.type || column->size() != rows.rows)) {
+    if (i < types.size() && types[i] != field.type) {
       throw Error("42804", "column \"{}\" of \"{}\" needs one {} for each row", field.name, table.name,
                   field.type.name());
     }
-    if (!field.not_null && std::ranges::count(table.key, i) == 0) continue;
-    if (column == nullptr || column->nulls.view().contains('\1')) {
+    if ((i >= types.size() || nulls[i] != 0) && (field.not_null || std::ranges::count(table.key, i) > 0)) {
       throw Error("23502", "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
                   field.name, table.name);
     }
   }
 }
 
-size_t entry_bytes_max(const TableDef& table, const WriteRows& write) {
-  size_t added_bytes = 32;  // To each row: its digest, time, reason and feed.
-  // The columns that it lacks get a slot, and the number of a NULL row.
-  for (size_t i = write.unparsed() ? 0 : write.rows.columns.size(); i < table.schema.size(); ++i)
-    added_bytes += table.schema[i].type.width() + sizeof(uint32_t);
-  size_t bytes = write.rows.memory_bytes() + write.rows.rows * added_bytes;
-  for (const std::string& name : write.feeds.names) bytes += name.size();
+size_t aside_bytes_per_row(const TableDef& table) {
+  size_t bytes = 40;  // Its digest, time, reason, feed and raw text.
+  for (const Field& field : table.schema)
+    bytes += field.type.width() + sizeof(uint32_t);  // Or a NULL's number.
   return bytes;
 }
 

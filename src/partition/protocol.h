@@ -16,12 +16,15 @@ struct WriteRows {
   };
 
   static constexpr std::string_view kName = "partition.write";
-  static constexpr size_t kBytesMax = 32 << 20;  // By entry_bytes_max().
+  static constexpr size_t kBytesMax = 32 << 20;  // That it may add to log entries, if every row is set aside.
 
   TableId table;
   FeedNames feeds;
-  // The table's columns, perhaps without the newest. If unparsed(), one text column instead.
-  Batch rows;
+  // The table's, perhaps without the newest. If unparsed(), one text column instead.
+  std::vector<Type> types;
+  // Frames (column/row_frame.h), and the partition of each. Rows are numbered through all of them.
+  Bytes frames;
+  std::vector<PartitionId> partitions;
   std::optional<Outcome> aside_as;  // If given, the rows are not judged, but set aside for this reason.
   // The size of the batch that these rows are one node's share of. It only guides pacing.
   uint32_t batch_rows = 0;
@@ -35,10 +38,13 @@ struct WriteRows {
 // Throws unless `rows` could be records of `table`.
 void check_records(const TableDef& table, const Batch& rows);
 
-// What `write` adds to log entries at worst, which is when all its rows are set aside.
-size_t entry_bytes_max(const TableDef& table, const WriteRows& write);
+// Likewise for columns of these types, of which the i-th has a NULL if `nulls[i]` is set.
+void check_columns(const TableDef& table, std::span<const Type> types, std::span<const uint8_t> nulls);
 
-// The partition of each row of a WriteRows.
+// What a row that is set aside adds to a log entry at worst, beyond its strings.
+size_t aside_bytes_per_row(const TableDef& table);
+
+// The partition of each row. Only the columns of the key are read.
 std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed);
 
 // Waits a little for partitions to reach a level, and names those that did not.

@@ -57,7 +57,7 @@ void Replica::follow_settling() {
 
 Task<> Replica::restate(uint32_t number, TimeRange period) {
   try {
-    co_await restate_partition(context_, *leader_, store_, changed_, number, period);
+    co_await restate_partition(context_, partition_, *leader_, store_, changed_, number, period);
   } catch (const Error& error) {
     spdlog::warn("restating partition {} of {} failed, and will be tried again: {}", partition_,
                  context_.table->name, error.message());

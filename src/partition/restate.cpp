@@ -1,47 +1,65 @@
 #include "partition/restate.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "column/frame_writer.h"
+#include "lsm/keys.h"
 
 namespace millrace::partition {
 namespace {
 
 constexpr size_t kChunkBytes = 2 << 20;
 
-Task<> save(Runtime& runtime, Leader& leader, Batch records, std::string feed) {
-  Rows rows(records.rows);
-  std::iota(rows.begin(), rows.end(), 0);
-  while (!rows.empty()) {
+struct Target {
+  TableContext& context;
+  PartitionId partition;
+  Leader& leader;
+};
+
+Task<> save(Target target, Batch records, std::string feed) {
+  Runtime& runtime = target.context.runtime;
+  FrameWriter writer(records);
+  for (Rows rows = lsm::consecutive(records.rows); !rows.empty();) {
+    Buffer frame;
+    writer.write(rows, frame);
+    WriteRows request{.feeds = {{feed}},
+                      .types = types_of(records),
+                      .frames = frame.share(),
+                      .partitions = {target.partition}};
     const Future<Outcomes> answer(runtime);
-    auto write =
-        std::make_shared<Write>(records, kBeginningOfTime, records.memory_bytes(), FeedNames{{feed}}, answer);
+    auto write = std::make_shared<Write>(*target.context.table, std::move(request),
+                                         RowFrame::all_in(frame.view()), answer);
     write->restated = true;
-    leader.submit(std::move(write), rows);
+    target.leader.submit(Part::whole(std::move(write), 0, runtime.now()));
     const std::vector<Outcome> outcomes = (co_await answer).of_rows;
-    std::erase_if(rows, [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; });
+    Rows unanswered;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (outcomes[i] == Outcome::kUnacknowledged) unanswered.push_back(rows[i]);
+    }
+    rows = std::move(unanswered);
   }
 }
 
 // A write is of one feed, so that a record which loses to an earlier one is set aside under its own.
-Task<> save(Runtime& runtime, Leader& leader, LateRecords late) {
+Task<> save(Target target, LateRecords late) {
   const auto feed_of = [&](size_t row) {
     return late.feeds.is_null(row) ? std::string_view() : late.feeds.string(row);
   };
   for (size_t begin = 0, end = 0; begin < late.records.rows; begin = end) {
     while (end < late.records.rows && feed_of(end) == feed_of(begin)) ++end;
-    co_await save(runtime, leader, late.records.slice(begin, end), std::string(feed_of(begin)));
+    co_await save(target, late.records.slice(begin, end), std::string(feed_of(begin)));
   }
 }
 
 }  // namespace
 
-Task<> restate_partition(TableContext& context, Leader& leader, const Store& store, Signal& applied,
-                         uint32_t number, TimeRange period) {
+Task<> restate_partition(TableContext& context, PartitionId partition, Leader& leader, const Store& store,
+                         Signal& applied, uint32_t number, TimeRange period) {
   leader.amend([&](Header& header) { header.restating = period; });
   while (store.header().restating != period) co_await applied.wait();
 
   const TablePtr table = context.table;
-  const View view = store.view(0);
+  const View view = store.view(partition);
   MemoryCharge charge(context.runtime.memory());
   charge.set(4 * kChunkBytes);
   std::vector<TimeRange> changed;
@@ -53,14 +71,16 @@ Task<> restate_partition(TableContext& context, Leader& leader, const Store& sto
       changed.push_back({timestamp(time), timestamp(time + 1)});
     coalesce(changed);
     from = late.rest_from;
-    co_await save(context.runtime, leader, std::move(late));
+    co_await save({context, partition, leader}, std::move(late));
   }
 
   leader.amend([&](Header& header) {
     header.restating.reset();
     header.restated = number;
     header.changed = changed;
-    if (!changed.empty()) header.moved.push_back({period, view.header.last_aside_at});
+    if (changed.empty()) return;
+    std::erase_if(header.moved, [&](const Moved& moved) { return lsm::covers(period, moved.period); });
+    header.moved.push_back({period, view.header.last_aside_at});
   });
   while (store.header().restated != number) co_await applied.wait();
 }

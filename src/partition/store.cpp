@@ -50,16 +50,17 @@ Task<> Store::catch_up() {
 }
 
 void Store::commit(lsm::Position position, const Entry& entry) {
-  records_.commit(position, entry.header);
+  records_.commit(position, entry.header.empty() ? records_.note() : entry.header);
   aside_.commit_encoded(position, entry.aside.view());
-  adopt(records_.note());
+  if (!entry.header.empty()) adopt(records_.note());
 }
 
 void Store::follow(lsm::Position position, const Entry& entry) {
   // The header is kept, and would pin the whole message.
-  records_.defer(position, entry.records.view(), Bytes::copy_of(entry.header.view()));
+  records_.defer(position, entry.records.view(),
+                 entry.header.empty() ? records_.note() : Bytes::copy_of(entry.header.view()));
   aside_.defer(position, entry.aside.view());
-  adopt(records_.note());
+  if (!entry.header.empty()) adopt(records_.note());
 }
 
 void Store::adopt(const Bytes& header) {

@@ -9,8 +9,8 @@ namespace millrace::partition {
 
 // A log entry. The leader has decided every row's outcome, so applying it decides nothing.
 struct Entry {
-  Bytes header;  // An encoded Header.
-  // Each is an encoded Batch, or nothing. Followers leave them encoded.
+  Bytes header;  // A stored Header, or nothing if it is as before.
+  // Each is as in lsm/logged_rows.h, or nothing. Followers leave them encoded.
   Bytes records;
   Bytes aside;
 };

@@ -14,7 +14,7 @@ struct Moved {
   bool operator==(const Moved&) const = default;
 };
 
-// A partition's state apart from its rows. Every log entry carries it whole.
+// A partition's state apart from its rows. A log entry that changes it carries it whole.
 struct Header {
   // No record before this is added any more, except by a restatement.
   Timestamp seal = kBeginningOfTime;

@@ -2,55 +2,64 @@
 #pragma once
 
 #include "base/async.h"
-#include "lsm/shape.h"
-#include "partition/feed_names.h"
-#include "partition/table.h"
+#include "lsm/arrival.h"
+#include "partition/protocol.h"
 
 namespace millrace::partition {
 
 struct Outcomes {
   std::vector<Outcome> of_rows;
-  Epoch epoch = 0;  // As in WriteRows::Reply.
+  Rows unfinished_frames;  // Those with a row that is unacknowledged.
+  Epoch epoch = 0;         // As in WriteRows::Reply.
 };
 
-// A request's outcomes, which are given when the last holder lets go. So a row that is dropped anywhere on
-// the way is answered as unacknowledged.
-struct Answer {
-  Answer(size_t rows, Future<Outcomes> given)
-      : outcomes(rows, Outcome::kUnacknowledged), given(std::move(given)) {}
-  ~Answer() { given.set({std::move(outcomes), epoch}); }
-
-  std::vector<Outcome> outcomes;
-  Epoch epoch = 0;
-  Future<Outcomes> given;
-};
-
-// One request's rows, which the partitions that take part share until they have decided them.
+// One request's rows, which the partitions that take part share. Its outcomes are given when the last of them
+// lets go, so a row that is dropped anywhere on the way is answered as unacknowledged.
 struct Write {
-  // `earliest` is no later than any row's time, and `entry_bytes` no less than the rows add to the log.
-  Write(Batch rows, Timestamp earliest, size_t entry_bytes, FeedNames feeds, Future<Outcomes> answer)
-      : rows(std::move(rows)),
-        earliest(earliest),
-        entry_bytes(entry_bytes),
-        feeds(std::move(feeds)),
-        verdicts(this->rows.rows),
-        answer(std::make_shared<Answer>(this->rows.rows, std::move(answer))) {}
+  // `frames` are the request's. Throws if they are not sound, or a row is not a record of its frame's
+  // partition.
+  Write(const TableDef& table, WriteRows request, std::vector<RowFrame> frames, Future<Outcomes> answer);
+  ~Write();
 
-  Batch rows;
-  Timestamp earliest;
-  size_t entry_bytes;
+  lsm::Arrival rows;
+  std::vector<Type> types;
   FeedNames feeds;
+  std::optional<Outcome> aside_as;  // As in WriteRows.
+  Epoch epoch;                      // The oldest under which it was parsed or authorised.
+  bool restated = false;            // They are late records, which the seal does not keep out.
+  Timestamp earliest = kEndOfTime;  // Of the rows that are to be judged.
+  size_t entry_bytes_per_row;       // Beyond its frame, at worst.
+
+  Rows numbers;  // Of all the rows. Each Part is a stretch of these, which it may reorder.
   std::vector<lsm::Verdict> verdicts;
-  std::shared_ptr<Answer> answer;
-  std::optional<Outcome> aside_as;                  // As in WriteRows.
-  Epoch epoch = std::numeric_limits<Epoch>::max();  // The oldest under which it was parsed or authorised.
-  bool restated = false;  // They are late records, which the seal does not keep out.
+  Outcomes outcomes;
+  Future<Outcomes> answer;
 };
 
-// Some of a Write's rows, all of one partition.
+// Some rows of one frame of a Write.
 struct Part {
+  static Part whole(std::shared_ptr<Write> write, uint32_t frame, Instant now);
+
+  const RowFrame& packed() const { return write->rows.frames()[frame]; }
+  size_t entry_bytes_max() const {
+    return packed().bytes().size() + rows.size() * write->entry_bytes_per_row;
+  }
+
+  // Moves the rows that `test` selects into a part of their own. Both keep their order.
+  template <class Test>
+  Part split_off(Test test) {
+    if (std::ranges::none_of(rows, test)) return {};
+    Rows selected;
+    const auto left = std::ranges::remove_if(
+        rows, [&](uint32_t row) { return test(row) && (selected.push_back(row), true); });
+    std::ranges::copy(selected, left.begin());
+    rows = rows.first(rows.size() - left.size());
+    return {write, frame, left, arrived_at};
+  }
+
   std::shared_ptr<Write> write;
-  Rows rows;
+  uint32_t frame = 0;
+  std::span<uint32_t> rows;
   Instant arrived_at;
   // The generation of the components that were searched for these rows; Write::verdicts has the findings.
   std::optional<uint64_t> searched;
@@ -59,19 +68,18 @@ struct Part {
 // Outcomes that rest on an entry. Unless keep() says that it was committed, they are taken back.
 class Pledge {
  public:
-  Pledge(std::shared_ptr<Answer> answer, Rows rows) : answer_(std::move(answer)), rows_(std::move(rows)) {}
+  explicit Pledge(Part part) : write_(std::move(part.write)), rows_(part.rows) {}
   Pledge(Pledge&&) = default;
   ~Pledge() {
-    if (!answer_) return;
-    for (const uint32_t row : rows_) answer_->outcomes[row] = Outcome::kUnacknowledged;
+    if (!write_) return;
+    for (const uint32_t row : rows_) write_->outcomes.of_rows[row] = Outcome::kUnacknowledged;
   }
 
-  RowSpan rows() const { return rows_; }
-  void keep() { answer_.reset(); }
+  void keep() { write_.reset(); }
 
  private:
-  std::shared_ptr<Answer> answer_;
-  Rows rows_;
+  std::shared_ptr<Write> write_;
+  RowSpan rows_;
 };
 
 }  // namespace millrace::partition

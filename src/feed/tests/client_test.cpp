@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "column/builder.h"
+#include "column/frame_writer.h"
 #include "feed/relay.h"
+#include "lsm/keys.h"
 #include "partition/aside.h"
 #include "partition/clock/client.h"
 #include "partition/host.h"
@@ -71,6 +73,18 @@ class FeedTest : public testing::Test {
     auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning::tiny());
     hosts_[machine.address()] = &machine.emplace<partition::Host>(router, groups, scheduler);
     hosts_[machine.address()]->update(table_);
+  }
+
+  // One frame, for the partition of its first row.
+  partition::WriteRows request_for(const Batch& rows, bool unparsed) const {
+    Buffer frame;
+    FrameWriter(rows).write(lsm::consecutive(rows.rows), frame);
+    return {1,
+            {},
+            types_of(rows),
+            frame.share(),
+            {partitions_of(*table_, rows.slice(0, 1), unparsed)[0]},
+            unparsed ? std::optional(kInvalid) : std::nullopt};
   }
 
   std::vector<Outcome> write(const std::vector<Reading>& readings,
@@ -275,15 +289,34 @@ TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "late"));
 }
 
+TEST_F(FeedTest, ALeaderRefusesFramesThatWouldBreakIdentity) {
+  const partition::WriteRows right = request_for(batch_of(*table_, {{1, 10}}), false);
+  const auto refusal = [&](const partition::WriteRows& request) {
+    const auto reply = world_.run(router_->rpc().call("a:1", request, 4s));
+    return reply ? "" : reply.error().code();
+  };
+  partition::WriteRows wrong = right;
+  wrong.partitions[0] ^= 1;
+  EXPECT_EQ(refusal(wrong), sqlstate::kProtocolViolation);
+  wrong = right;
+  wrong.frames = right.frames.slice(0, right.frames.size() - 1);
+  EXPECT_EQ(refusal(wrong), sqlstate::kDamaged);
+  Batch without_key = batch_of(*table_, {{1, 10}});
+  without_key.columns[0] = Column::all_null(without_key.columns[0].type, 1);
+  EXPECT_EQ(refusal(request_for(without_key, false)), "23502");
+  EXPECT_EQ(refusal(right), "");
+}
+
 TEST_F(FeedTest, ALeaderRefusesAFeedNameThatNoClientWouldSend) {
   for (const std::string& name : {std::string(201, 'x'), std::string("\xff")}) {
-    const partition::WriteRows request{1, {{name}}, batch_of(*table_, {{1, 10}})};
+    partition::WriteRows request = request_for(batch_of(*table_, {{1, 10}}), false);
+    request.feeds = {{name}};
     const auto reply = world_.run(router_->rpc().call("a:1", request, 4s));
     EXPECT_TRUE(!reply && reply.error().is(sqlstate::kInvalidParameter));
   }
 }
 
-// Each row takes four bytes in the request, and five times that once it is set aside.
+// Each row takes five bits in the request, and far more once it is set aside.
 TEST_F(FeedTest, ALeaderRefusesMoreRowsThanItCouldSetAsideInOneEntry) {
   ColumnBuilder texts({TypeId::kText});
   for (char letter = 'a'; letter <= 'z'; ++letter) texts.add_string({&letter, 1});
@@ -294,7 +327,7 @@ TEST_F(FeedTest, ALeaderRefusesMoreRowsThanItCouldSetAsideInOneEntry) {
     if (partitions[row] == 0) rows.push_back(row);
   }
   EXPECT_THAT(write({{1, 10}}), Each(kSaved));
-  const partition::WriteRows request{1, {}, letters.take(rows), kInvalid};
+  const partition::WriteRows request = request_for(letters.take(rows), true);
   const auto reply = world_.run(router_->rpc().call("a:1", request, 30s));
   EXPECT_TRUE(!reply && reply.error().is(sqlstate::kLimitExceeded));
 }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "column/builder.h"
+#include "column/frame_writer.h"
 #include "lsm/tree.h"
 #include "sim/world.h"
 
@@ -73,6 +74,16 @@ inline Rows all_rows(size_t count) {
   Rows rows(count);
   std::iota(rows.begin(), rows.end(), 0);
   return rows;
+}
+
+// As two frames, of the rows before `cut` and of the rest, unless either would be empty.
+inline Arrival arrival_of(const Batch& batch, size_t cut = 0) {
+  const Rows rows = all_rows(batch.rows);
+  Buffer frames;
+  for (const RowSpan part : {RowSpan(rows).first(cut), RowSpan(rows).subspan(cut)}) {
+    if (!part.empty()) FrameWriter(batch).write(part, frames);
+  }
+  return {frames.share(), RowFrame::all_in(frames.view()), batch, Rows{0, 1}, 0};
 }
 
 struct Replica {

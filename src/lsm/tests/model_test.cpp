@@ -1,6 +1,7 @@
 // Random operations, faults and crashes, checked against a map.
 #include <random>
 
+#include "lsm/logged_rows.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
@@ -106,16 +107,23 @@ class Trial {
         records.push_back(std::move(record));
     }
     const Batch batch = batch_of(records, columns);
+    const Arrival arrival = arrival_of(batch, below(batch.rows + 1));
     AdmitRules rules;
     if (below(4) == 0) rules.insertable.begin = timestamp(now_ - 15 * kSecond);
     std::vector<Verdict> verdicts(batch.rows);
     for (Rows rows = all_rows(batch.rows); !rows.empty();) {
       if (staged_through_ == log_.size() || below(2) == 0) ++staged_through_;
-      const size_t half = below(rows.size() + 1);
-      const std::array offers{Offer{&batch, RowSpan(rows).first(half), rules, verdicts},
-                              Offer{&batch, RowSpan(rows).subspan(half), rules, verdicts}};
-      if (const Bytes staged = tree().admit(staged_through_, offers); !staged.empty())
-        staged_.emplace(staged_through_, from_bytes<Batch>(staged));
+      std::vector<Offer> offers;
+      for (uint32_t frame = 0; frame < arrival.frames().size(); ++frame) {
+        const RowSpan in_frame(std::ranges::lower_bound(rows, arrival.first_row(frame)),
+                               std::ranges::lower_bound(rows, arrival.first_row(frame + 1)));
+        offers.push_back({&arrival, frame, in_frame, rules, verdicts});
+      }
+      if (const Bytes staged = tree().admit(staged_through_, offers); !staged.empty()) {
+        const LoggedRows logged = decode_logged(staged);
+        EXPECT_EQ(count_logged(staged.view()), logged.rows.size());
+        staged_.emplace(staged_through_, logged.batch.take(logged.rows));
+      }
       std::erase_if(rows, [&](uint32_t row) {
         return verdicts[row] != Verdict::kUnknown && check(records[row], verdicts[row], rules);
       });

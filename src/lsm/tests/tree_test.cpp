@@ -126,8 +126,8 @@ TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
   const Records fresh = {
       {"fast", 300 * kSecond, 1}, {"right", 150 * kSecond, 1}, {"other", 300 * kSecond, 1}};
   std::vector<Verdict> verdicts(3);
-  const Batch batch = batch_of(fresh);
-  leader.tree->admit(leader.tree->position() + 1, std::array{Offer{&batch, all_rows(3), {}, verdicts}});
+  const Arrival arrival = arrival_of(batch_of(fresh));
+  leader.tree->admit(leader.tree->position() + 1, std::array{Offer{&arrival, 0, all_rows(3), {}, verdicts}});
   EXPECT_EQ(verdicts, (std::vector{Verdict::kSame, Verdict::kInserted, Verdict::kInserted}));
 }
 
