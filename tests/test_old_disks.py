@@ -59,9 +59,10 @@ def holders(cluster: Cluster) -> list[int]:
 
 def place_apart_from_the_catalog(cluster: Cluster) -> None:
     """Puts the catalog on the last three of eight nodes, and a table of one partition on nodes 1 to 3."""
-    for undo in [], ["--undo"]:
-        for node in cluster.nodes[:5]:
-            cluster.run("drain", node.address, *undo)
+    for node in cluster.nodes[:5]:
+        cluster.run("drain", node.address)
+    for node in cluster.nodes[:5]:
+        cluster.run("drain", node.address, "--undo")
     cluster[-1].sql(TABLE.format(1))
     while holders(cluster) != [1, 2, 3]:
         cluster[-1].sql("DROP TABLE t")

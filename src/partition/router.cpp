@@ -18,37 +18,43 @@ const Branches& Router::branches(const TableDef& table) {
   return branches;
 }
 
-Address& Router::guess(const TableDef& table, PartitionId partition) {
-  std::vector<Address>& guesses = guesses_[table.id];
+Router::Guess& Router::guess(const TableDef& table, PartitionId partition) {
+  std::vector<Guess>& guesses = guesses_[table.id];
   guesses.resize(table.partitions.size() + 1);
-  Address& guess = partition == kClock ? guesses.back() : guesses[partition];
-  if (guess.empty()) guess = table.replicas(partition).front();
+  Guess& guess = partition == kClock ? guesses.back() : guesses[partition];
+  if (guess.leader.empty()) guess.leader = table.replicas(partition).front();
   return guess;
 }
 
 const Address& Router::leader(const TableDef& table, PartitionId partition) {
-  Address& current = guess(table, partition);
-  if (!rpc_.can_reach(current)) current = next_replica(table.replicas(partition), current);
-  return current;
+  Guess& current = guess(table, partition);
+  if (!rpc_.can_reach(current.leader)) try_next_replica(current, table.replicas(partition));
+  return current.leader;
 }
 
 void Router::redirect(const TableDef& table, const Address& asked, const Redirect& redirect) {
-  Address& current = guess(table, redirect.partition);
-  if (current != asked) return;  // Another request has learned something since.
+  Guess& current = guess(table, redirect.partition);
+  if (current.leader != asked) return;  // Another request has learned something since.
 
   // A follower names a dead leader until it elects another, and asking that one would cost a timeout.
   if (!redirect.leader.empty()) rpc_.detour(redirect.leader, asked);
-  const bool credible = !redirect.leader.empty() && rpc_.can_reach(redirect.leader);
-  current = credible ? redirect.leader : next_replica(table.replicas(redirect.partition), asked);
+  if (!redirect.leader.empty() && rpc_.can_reach(redirect.leader)) {
+    current.leader = redirect.leader;
+  } else {
+    try_next_replica(current, table.replicas(redirect.partition));
+  }
 }
 
-const Address& Router::next_replica(const Replicas& replicas, const Address& last) {
-  const auto place = static_cast<size_t>(std::ranges::find(replicas, last) - replicas.begin());
-  for (size_t step = 1; step <= replicas.size(); ++step) {
-    const Address& replica = replicas[(place + step) % replicas.size()];
-    if (!rpc_.suspects(replica)) return replica;
+// If all the others are suspected, the one that was just tried is asked again, unless it is too.
+void Router::try_next_replica(Guess& guess, const Replicas& replicas) {
+  const auto next = [&]() -> const Address& { return replicas[++guess.turn % replicas.size()]; };
+  for (size_t step = 0; step < replicas.size(); ++step) {
+    if (const Address& replica = next(); replica != guess.leader && !rpc_.suspects(replica)) {
+      guess.leader = replica;
+      return;
+    }
   }
-  return replicas[(place + 1) % replicas.size()];
+  if (std::ranges::count(replicas, guess.leader) == 0 || rpc_.suspects(guess.leader)) guess.leader = next();
 }
 
 namespace {

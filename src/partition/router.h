@@ -44,13 +44,20 @@ class Router {
   void redirect(const TableDef& table, const Address& asked, const Redirect& redirect);
 
  private:
-  Address& guess(const TableDef& table, PartitionId partition);
-  const Address& next_replica(const Replicas& replicas, const Address& last);
+  struct Guess {
+    Address leader;
+    // Without a hint, replicas take turns. Hints leave the turn alone, or a wrong one could keep leading back
+    // to the same two.
+    size_t turn = 0;
+  };
+
+  Guess& guess(const TableDef& table, PartitionId partition);
+  void try_next_replica(Guess& guess, const Replicas& replicas);
 
   Rpc& rpc_;
   Lookup lookup_;
   Refresh refresh_;
-  std::map<TableId, std::vector<Address>> guesses_;  // By partition, with the clock last.
+  std::map<TableId, std::vector<Guess>> guesses_;  // By partition, with the clock last.
   std::map<TableId, Branches> branches_;
 };
 

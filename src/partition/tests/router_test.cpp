@@ -1,0 +1,27 @@
+#include "partition/router.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace millrace::partition {
+namespace {
+
+// As after a move: `a` has been removed and still names `b`, which has been deposed and knows of no leader.
+TEST(RouterTest, AWrongHintDoesNotKeepTheThirdReplicaFromBeingAsked) {
+  sim::World world;
+  sim::Machine& machine = world.add_client();
+  const auto table = std::make_shared<TableDef>();
+  table->partitions = {{"b:1", "a:1", "c:1"}};
+  Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; });
+
+  std::vector<Address> asked;
+  while (asked.size() < 4) {
+    const Address& node = asked.emplace_back(router.leader(*table, 0));
+    router.redirect(*table, node, {0, node == "a:1" ? "b:1" : ""});
+  }
+  EXPECT_EQ(asked, (std::vector<Address>{"b:1", "a:1", "b:1", "c:1"}));
+}
+
+}  // namespace
+}  // namespace millrace::partition
