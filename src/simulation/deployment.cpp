@@ -132,12 +132,24 @@ std::string Deployment::damage() const {
   return text;
 }
 
-void Deployment::check_log_sizes() const {
-  // What may be written once a log is full: writes under way, votes, the catalog, and a frame for each start.
-  constexpr uint64_t kSlackBytes = 256 << 10;
+uint64_t Deployment::count_essential_changes() {
+  uint64_t count = newest_catalog()->version;
+  for (Metrics* metrics : metrics_)
+    count += (*metrics)["raft_elections_total"] + (*metrics)["raft_membership_changes_total"];
+  return count;
+}
+
+void Deployment::check_log_sizes() {
+  // What else may be written once a log is full: writes under way, and a frame for each start.
+  constexpr uint64_t kSlackBytes = 128 << 10;
+  const uint64_t full_bytes = scenario_.log_bytes_max + kLogHeadroomBytes;
   for (size_t index = 0; index < size(); ++index) {
     const uint64_t bytes = machine(index).runtime().metrics()["log_bytes"];
-    require(bytes <= scenario_.log_bytes_max + kLogHeadroomBytes + kSlackBytes,
+    if (bytes > 0 && bytes <= full_bytes) filled_at_.erase(index);
+    if (bytes <= full_bytes) continue;
+    const uint64_t count = count_essential_changes();
+    const uint64_t changes = count - filled_at_.try_emplace(index, count).first->second;
+    require(bytes <= full_bytes + kSlackBytes + changes * kDirectAlignment,
             "n{}'s log has grown to {} KiB, and its limit is {}", index, bytes >> 10,
             scenario_.log_bytes_max >> 10);
   }

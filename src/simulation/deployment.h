@@ -43,7 +43,7 @@ class Deployment {
   // Empty unless a file that a node relies on is damaged. Otherwise, which.
   std::string damage() const;
   // Throws if a log has outgrown its limit.
-  void check_log_sizes() const;
+  void check_log_sizes();
   // Throws if a replica has found that its leader lacks entries which were committed.
   void check_agreement() const;
   // Summed over all processes, past and present.
@@ -58,11 +58,15 @@ class Deployment {
     std::optional<Duration> down_since;
   };
 
+  // The changes that even a full log takes: those of the catalog, of leaders and of members.
+  uint64_t count_essential_changes();
+
   sim::World& world_;
   const Scenario& scenario_;
   std::vector<Address> addresses_;
   std::vector<Slot> nodes_;
   std::vector<Metrics*> metrics_;
+  std::map<size_t, uint64_t> filled_at_;  // By node, that count when its log was found full.
   std::shared_ptr<const catalog::State> newest_catalog_ = std::make_shared<catalog::State>();
 };
 

@@ -229,4 +229,34 @@ Task<> Faults::plot_swap_majority_on_old_machine() {
   co_await plot_swap_majority(&Faults::return_to_old_machine);
 }
 
+void Faults::wake_leader_to_a_forgetful_follower(size_t /*node*/) {
+  begin_plot(plot_wake_leader_to_a_forgetful_follower());
+}
+
+// A leader sleeps through its replacement. One of the two that deposed it forgets that, and the other is cut
+// off from both as it wakes.
+Task<> Faults::plot_wake_leader_to_a_forgetful_follower() {
+  if (!co_await await_repair()) co_return;
+  const auto partition = static_cast<partition::PartitionId>(stage_.random.below(stage_.scenario.partitions));
+  const std::optional<size_t> leader = stage_.nodes.leader_of({Scenario::kTable, partition});
+  if (!leader) co_return;
+  std::vector<size_t> followers = holders_of(partition);
+  std::erase(followers, *leader);
+  shuffle(followers);
+  const size_t forgetful = followers[0];
+  const size_t other = followers[1];
+  make_bad_disk(forgetful);
+  copy_disk(forgetful);
+
+  const Duration asleep = stage_.random.between(1500ms, 4s);
+  cut({{other, *leader}}, *leader, asleep + 4s);
+  cut({{forgetful, *leader}}, *leader, asleep);
+  stage_.nodes.pause(*leader);
+  afflict(*leader, [this, leader] { wake_to_reads(*leader); }, asleep + stage_.random.between(500ms, 1s));
+  co_await stage_.operators.wait(asleep - 100ms);
+  cut({{other, forgetful}}, forgetful, 4s);
+  forget(forgetful);
+  ++stage_.counters["deposed_leaders_with_a_forgetful_follower"];
+}
+
 }  // namespace millrace::simulation

@@ -61,6 +61,7 @@ const std::vector<Faults::Fault> Faults::kWild = {
     {"swap_majority", &Faults::swap_majority, 3},
     {"swap_majority_on_old_machine", &Faults::swap_majority_on_old_machine, 2},
     {"strand_leader", &Faults::strand_leader, 3},
+    {"wake_leader_to_a_forgetful_follower", &Faults::wake_leader_to_a_forgetful_follower, 2},
     {"skew_clock", &Faults::skew_clock, 2},
 };
 
@@ -330,11 +331,12 @@ void Faults::strand_leader(size_t /*node*/) {
   }
   cut(std::move(links), *leader, 4s);
   stage_.nodes.pause(*leader);
-  const auto wake = [this, leader] {
-    stage_.nodes.resume(*leader);
-    stage_.read_everywhere();
-  };
-  afflict(*leader, wake, stage_.random.between(1500ms, 3s));
+  afflict(*leader, [this, leader] { wake_to_reads(*leader); }, stage_.random.between(1500ms, 3s));
+}
+
+void Faults::wake_to_reads(size_t node) {
+  stage_.nodes.resume(node);
+  stage_.read_everywhere();
 }
 
 void Faults::skew_clock(size_t /*node*/) {

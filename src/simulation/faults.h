@@ -69,6 +69,7 @@ class Faults {
   void lose_messages(size_t node);
   void delay_messages(size_t node);
   void strand_leader(size_t node);
+  void wake_to_reads(size_t node);
   void skew_clock(size_t node);
   void cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length = {});
   void apply_cuts();
@@ -105,6 +106,8 @@ class Faults {
   void return_to_old_machine(size_t node);
   void swap_majority(size_t node);
   void swap_majority_on_old_machine(size_t node);
+  void wake_leader_to_a_forgetful_follower(size_t node);
+  Task<> plot_wake_leader_to_a_forgetful_follower();
   Task<> plot_swap_majority(void (Faults::*forget)(size_t node));
   Task<> plot_swap_majority_on_old_machine();
 
