@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Shows that the simulation can fail: applies each patch in tests/planted to a copy of the sources, and
-expects some seed to catch it."""
+expects some seed to catch it. A bug in replication may instead be caught by that layer's own tests."""
 
 import argparse
 import filecmp
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -36,29 +37,41 @@ def run(*command: object) -> None:
         sys.exit(f"{' '.join(map(str, command))} failed:\n{done.stdout[-4000:]}{done.stderr[-4000:]}")
 
 
-def build(jobs: int) -> None:
-    run("ninja", "-C", "build/release", "-j", jobs, "millrace_simulate")
+def build(jobs: int, target: str) -> Path:
+    run("ninja", "-C", "build/release", "-j", jobs, target)
+    return COPY / "build/release/bin" / target
 
 
 def patch_options(patch: Path) -> list[str]:
     return ["--strip=1", "--no-backup-if-mismatch", "--force", f"--input={patch}"]
 
 
+def catch_in_simulation(seeds: int, jobs: int) -> str:
+    results, _ = run_seeds(build(jobs, "millrace_simulate"), range(seeds), jobs, failures_max=1)
+    if not results.failures:
+        return ""
+    seed, text = min(results.failures.items())
+    return f"seed {seed}: {text.splitlines()[0][:150]}"
+
+
+def catch_in_replication_tests(seeds: int, jobs: int) -> str:
+    done = subprocess.run([build(jobs, "consensus_test")], env=os.environ | {"MILLRACE_SEEDS": f"0:{seeds}"},
+                          capture_output=True, text=True)
+    failed = sorted(set(re.findall(r"FAILED +\] (\w+\.\w+)", done.stdout)))
+    return "" if done.returncode == 0 else ", ".join(failed) or done.stderr[-150:].strip()
+
+
 def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
     options = patch_options(patch)
     run("patch", *options)
     try:
-        build(jobs)
+        catcher = catch_in_simulation(seeds, jobs)
+        if not catcher and "src/consensus/" in patch.read_text():
+            catcher = catch_in_replication_tests(seeds, jobs)
     finally:
         run("patch", "--reverse", *options)
-    program = COPY / "build/release/bin/millrace_simulate"
-    results, done = run_seeds(program, range(seeds), jobs, failures_max=1)
-    if not results.failures:
-        print(f"{patch.stem}: NOT CAUGHT by {done} seeds", flush=True)
-        return False
-    seed, text = min(results.failures.items())
-    print(f"{patch.stem}: caught by seed {seed}: {text.splitlines()[0][:150]}", flush=True)
-    return True
+    print(f"{patch.stem}: {f'caught by {catcher}' if catcher else 'NOT CAUGHT'}", flush=True)
+    return bool(catcher)
 
 
 def main() -> int:
@@ -72,7 +85,7 @@ def main() -> int:
     # With the usual flags, so that the compiler's cache serves. Only then are warnings turned off, since a
     # bug may leave a variable unused.
     run("cmake", "--preset", "release")
-    build(args.jobs)
+    build(args.jobs, "millrace_simulate")
     os.environ["CCC_OVERRIDE_OPTIONS"] = "# +-w"
     caught = [is_caught(patch.resolve(), args.seeds, args.jobs) for patch in args.patches]
     return 0 if all(caught) else 1
