@@ -70,11 +70,31 @@ The first was easy to repeat: with two of three nodes killed, `millrace feed` ex
 
 ## Draining
 
-The nemesis moves no replicas, so a script that is not in the repository ran the same clients and checker at 30400c4, for 10 minutes on five nodes
+Before the nemesis moved replicas, a script that is not in the repository ran the same clients and checker at 30400c4, for 10 minutes on five nodes
 (seed 32588). It drained a node and undid that, 38 times, and struck one fault within a second of each step: a kill, a reboot, a pause, a cut or
 a kill of all. No check failed, over 972,115 acknowledged records and 6,319 finals, and the slowest timed final took 1.2 s.
 `millrace verify` ran throughout. It matched 226 times and never differed. Nine times it declined because a restatement was under way,
 and once it could not connect, as did one `drain`, with all nodes killed. No node was added or removed.
+
+## Moves
+
+Those drains lost nothing, nor did 307 more moves among 609 random faults, on a release that could lose a fifth of a table. So `--moves` has plots
+beside its plain drains. Each was run on 0.2.0 with seed 1:
+
+| `--only` | nodes | times struck | what 0.2.0 did |
+|---|--:|--:|---|
+| `old_machine` | 3 | 4 | Lost 20,078 of 92,714 acknowledged records |
+| `there_and_back` | 5 | 3 | Lost 214 of 186,342, and gave 19 wrong finals |
+| `outlive_newcomers`, striking any founder with any bad disk | 5 | 4 | Lost nothing |
+| The same, mostly with an empty disk, on a founder whose partition has no other founder | 5 | 3 | Lost 1,708 of 134,599, and gave 112 wrong finals |
+| `pause kill` | 3 | 8 | Acknowledged 2 of 27 values of a new column, and stored NULL |
+
+- **An old disk is the weaker fault here.** A copy from after the move still names the new voters, so only an empty disk elects nothing.
+- **With moves, outages are judged from all triples of nodes.** The placement that the nemesis read a moment ago may be wrong. An outage is
+  certain only if no two nodes can talk, and possible if some three have no pair. One fault at a time still excuses no delay.
+- **A table that gains columns is not made again under its old name.** A `DROP` that timed out on a paused node would drop its successor.
+
+The new rule passed 5.6 minutes with all 33 kinds on five nodes (seed 1, at the commit that brought it): 515,984 acknowledged records, and the slowest timed final took 0.9 s.
 
 ## Separate machines
 
@@ -85,7 +105,7 @@ It tears no block, and leaves `/dev/shm`, so the witness was removed by hand in 
 |---|---|---|
 | 10 minutes, beside `bench grid` at 300,000 records a second | 25: power loss of one node, of two and five times of all; two-way, one-way and partial cuts; loss, delay and reordering; slow and full disks, on one and on all; clocks off by an hour and a day; a machine replaced | 814,908 records, 6,439 finals, 9,338 reads. The benchmark gave no verdict: see below |
 | 4 minutes, likewise | Three slow disks in turn; power loss of all, twice | 367,696 records, and the benchmark's 66 million and 11,655 windows |
-| Three runs of `bench grid` alone, at 1.5 million | 13: see [failover under load](../docs/promises.md#failover-under-load) | Every outcome, and one window in four or eight |
+| Three runs of `bench grid` alone, at 1.5 million | 13: see [failover under load](#failover-under-load) | Every outcome, and one window in four or eight |
 
 No saved record was lost, and no answer was wrong, repeated or missing. What failed was time, and one host had shown none of it:
 
@@ -99,6 +119,29 @@ No saved record was lost, and no answer was wrong, repeated or missing. What fai
 
 The first two are now `slow_disk` and `full_disk`, which both failed under `--enforce-delay` at 6ce146e. Since 460a12c flushes have threads of
 their own and a leader short of disk hands over, and both pass on one host. They have not been tried again on separate machines.
+
+## Failover under load
+
+Six virtual machines of four AMD EPYC cores, linked by TLS through tunnels, under `millrace bench grid --cluster` at 1.5M
+records a second from a seventh. One node is struck for 3 to 12 s, mostly just before a window is due. The figures are the worst
+of three runs at commit 60a0f5d, in which every answer was right.
+
+| fault | times | slowest acknowledgement | final, from the watermark | from the window's end plus lateness |
+|---|---|---|---|---|
+| Killed | 2 | 1.4 s | 0.4 s | 1.8 s |
+| Paused | 3 | 2.4 s | 1.4 s | 3.3 s |
+| Cut off from nodes and clients | 2 | 2.0 s | 1.0 s | 2.7 s |
+| Wiped; whole again 15 and 33 s after its start | 2 | 1.9 s | 0.8 s | 2.0 s |
+
+Two more faults are measured on one busy 32-core host, with six nodes linked through proxies under `millrace bench grid --cluster`.
+The figures are the worst of three runs, in which every answer was right: at 150,000 and 300,000 records a second at commit
+30400c4, and at 500,000 at 6c72299. Neither fault has been repeated on separate machines, or at 1.5M, since
+[both made finals late there](#separate-machines).
+
+| fault | times | slowest final |
+|---|---|---|
+| One node is cut off from the others for 8 s, which its subscribers wait out | 7 | 1.2 s after the cut ends, and 6.4 s from the watermark |
+| All six are killed, and start without their witnesses after 2 s | 2 | 0.8 s from the watermark, and 6.0 s after the last node listens |
 
 ## The cut and the restart, again
 

@@ -1,6 +1,6 @@
 # The whole-cluster simulation
 
-[docs/simulation.md](../docs/simulation.md) says what it does. A seed takes about 0.2 s of one core. Seeds below
+[docs/testing.md](../docs/testing.md#the-simulation) says what it does. A seed takes about 0.2 s of one core. Seeds below
 repeat only on the code of their day, since any change reorders events.
 
 ## Bugs that it found
@@ -84,10 +84,48 @@ inside writes to chosen files, and ambushes wait for the start.
 On commit `985d9ba`, with that bound restored, seeds 8,000,000 to 8,099,999 all passed, in eight minutes on 32 cores.
 
 With the harsher disk, the scrubber and the 2 s bound for partial cuts, seeds 30,000,000 to 30,100,099 first gave 18 failures. On commit
-`8be4861` three are left, none of them a lost record or a wrong answer. In 30048219 and 30091209 a damaged manifest stays on a disk; in the
-second, at least, because deleting a dropped tree failed and is never tried again. In 30077551 a write takes 2,103 ms, for a reason not found.
-The fixes were made from these same seeds, so fresh ones may show more.
+`8be4861` three were left, which are the next section's.
 
-**Known from reading, and not mended.** A former voter that comes back as a learner, and has not yet been sent a single entry, reports an empty
-log and names no newer voters. If the third replica has missed the whole move and the second is given an old disk just then, they can still elect
-a stale leader. No seed has reached this. The learner must say that it is new, and the others must then find the voter that replaced it.
+## The last three seeds of 0.2.0
+
+| seed | cause | fix |
+|---|---|---|
+| 30048219, 30091209 | A replica moved away while its disk refused writes, so its tree could not be renamed into the trash. Strays were looked for in the log, which had forgotten the group, so the files stayed for good, damage and all | `partition/sweeper.h` goes by the directory, and tries again |
+| 30077551 | A node restarted with a catalog that still had a dropped table, and so watched a peer that shared no group with it. That peer sent no heartbeats, was told five times a second that it was unheard, and each time failed all its calls to the node. Its writes had been crawling for 4 s before the fault that got the blame | A heartbeat is answered, and only a watched peer is called unheard. `peers_test.cpp` |
+
+The third looked like a slow failover, since a node was cut off a second before. Logging each try of the router, and each giving up, showed
+otherwise. Log lines draw no random numbers, so the seed still repeated with them.
+
+## Moves, old machines and plots
+
+0.2.0 passed 100,000 seeds and lost records in three directed cases on real processes: see [replication](replication.md). Half the seeds had
+`--replace-after` at 4 s, so replicas did move, but each loss needs five or six faults in one order, and a catalog that keeps its majority through them.
+
+- **Plots are coroutines** that hold nodes down, wait for a move, and let go. Each draws its victims, its waits and which steps to leave out. Half of
+  them run with the other faults held off.
+- **A plot moves one partition by a change to the catalog,** as the steward might in a larger cluster. Draining nodes moves the catalog too, onto the
+  very nodes that then go down. On real processes the same story needs eight nodes.
+- **The next bad disk waits for the real `status --wait`,** asked of any node. Before, the simulation looked into every replica, which no operator can.
+- **A disk's copy may be of any age.** Before, it was taken anew whenever another disk's turn came, so it never predated a move.
+
+On the old rule (commit 5a50587 with these faults), 200 of seeds 0 to 4,999 failed. By what each had met:
+
+| | seeds | first ones |
+|---|--:|---|
+| A return to an old machine | about 80 | 182, 193, 252 |
+| A move there and back, with a bad disk | about 105 | 26, 46, 131 |
+| The same, with no bad disk at all | 14 | 1186, 1326, 1711 |
+| Only growth, newcomers that were replaced, and a bad disk | 1 | 2958 |
+| A write that took over 2 s | 2 | 1272, 1981 |
+
+The last loss shows what the operator's commands find alone: one seed in 5,000, against one in 42 for the plot that moves a partition directly.
+The new rule then passed 9,000 seeds without a loss or a wrong answer. What failed was time:
+
+| how rare | bug | fix |
+|---|---|---|
+| 1 in 3,000 | A replica that had just been removed named the deposed leader. That one knew of none, so the router took the next replica after it, which was the first again | Replicas take turns whatever the hints say. `router_test.cpp` |
+| 1 in 6,000 | A leader went mute just as it removed a voter, which then won the election. It took that one's requests for a stranger's, still heard everybody, and held a write until its sender gave up | A peer that says that it hears nothing counts as lost. `peers_test.cpp` |
+
+**A check that was replaced.** A full log was allowed 256 KiB for the catalog, votes and writes under way. With drains and added columns, 25 s of
+jammed tables saw more than that in entries which a full log must take. It is now allowed 128 KiB, and a page for each change of the catalog,
+a leader or the members.
