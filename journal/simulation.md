@@ -127,5 +127,5 @@ The new rule then passed 9,000 seeds without a loss or a wrong answer. What fail
 | 1 in 6,000 | A leader went mute just as it removed a voter, which then won the election. It took that one's requests for a stranger's, still heard everybody, and held a write until its sender gave up | A peer that says that it hears nothing counts as lost. `peers_test.cpp` |
 
 **A check that was replaced.** A full log was allowed 256 KiB for the catalog, votes and writes under way. With drains and added columns, 25 s of
-jammed tables saw more than that in entries which a full log must take. It is now allowed 128 KiB, and a page for each change of the catalog,
-a leader or the members.
+jammed tables saw more than that in entries which a full log must take. Beyond 32 changes of the catalog, a leader or the members, it is now allowed a
+page more for each.

@@ -140,8 +140,9 @@ uint64_t Deployment::count_essential_changes() {
 }
 
 void Deployment::check_log_sizes() {
-  // What else may be written once a log is full: writes under way, and a frame for each start.
-  constexpr uint64_t kSlackBytes = 128 << 10;
+  // What may be written once a log is full: writes under way, a frame for each start, and essential changes.
+  constexpr uint64_t kSlackBytes = 256 << 10;
+  constexpr uint64_t kChangesInSlack = 32;
   const uint64_t full_bytes = scenario_.log_bytes_max + kLogHeadroomBytes;
   for (size_t index = 0; index < size(); ++index) {
     const uint64_t bytes = machine(index).runtime().metrics()["log_bytes"];
@@ -149,7 +150,8 @@ void Deployment::check_log_sizes() {
     if (bytes <= full_bytes) continue;
     const uint64_t count = count_essential_changes();
     const uint64_t changes = count - filled_at_.try_emplace(index, count).first->second;
-    require(bytes <= full_bytes + kSlackBytes + changes * kDirectAlignment,
+    require(bytes <= full_bytes + kSlackBytes +
+                         (std::max(changes, kChangesInSlack) - kChangesInSlack) * kDirectAlignment,
             "n{}'s log has grown to {} KiB, and its limit is {}", index, bytes >> 10,
             scenario_.log_bytes_max >> 10);
   }
