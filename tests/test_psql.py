@@ -57,7 +57,7 @@ def test_privileges_are_listed(cluster: Cluster) -> None:
     node.sql(f"""CREATE USER boss PASSWORD 'his'; CREATE USER ana PASSWORD 'hers';
                  GRANT SELECT ON {meters.view} TO ana""")
     node.dsn += " user=boss password=his"
-    assert "table|boss=arwd/millrace|" in psql(node, rf"\dp {meters.table}")
+    assert "table|boss=arwdD/millrace|" in psql(node, rf"\dp {meters.table}")
     assert "view|ana=r/millrace" in psql(node, rf"\dp {meters.view}")
     assert re.search(r"ana\|.*\n *boss\|Superuser", psql(node, r"\du"))
 

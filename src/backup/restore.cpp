@@ -208,7 +208,8 @@ Task<> restore_users(const Target& target, const catalog::State& original) {
 
   catalog::AddUsers add;
   for (const auto& [name, user] : original.users) {
-    catalog::User& restored = add.users.emplace_back(name, user->verifier);
+    catalog::User& restored = add.users.emplace_back(*user);
+    restored.rights.clear();
     for (const auto& [relation, rights] : user->rights) {
       if (new_ids.contains(relation)) restored.rights[new_ids[relation]] = rights;
     }

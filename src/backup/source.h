@@ -25,7 +25,7 @@ struct ReadChunk {
   uint64_t reading = 0;  // Chosen by the caller.
   uint64_t step = 0;
 
-  Permission permission() const { return {Right::kAdmin}; }
+  Permission permission() const { return {Right::kAdmin, table}; }
 };
 
 class Source {

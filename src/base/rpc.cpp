@@ -425,7 +425,18 @@ std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> ha
 
 void Rpc::set_cluster(uint64_t id) { impl_->set_cluster(id); }
 
-void Rpc::set_gate(Gate gate) { impl_->set_gate(std::move(gate)); }
+void Rpc::set_gate(Gate gate, Confirm confirm) {
+  impl_->set_gate(std::move(gate));
+  confirm_ = std::move(confirm);
+}
+
+Task<> Rpc::confirm(Address from, Permission permission) {
+  if (!confirm_) co_return;
+  co_await confirm_(permission);
+  // A client whose link has broken meanwhile has no credentials, and would pass for a node.
+  if (!runtime_.network().credentials(from)) throw Error(sqlstate::kUnavailable, "the client has left");
+  or_throw(pass_gate(from, permission));
+}
 
 Result<std::string> Rpc::pass_gate(const Address& from, std::optional<Permission> permission) {
   return impl_->pass_gate(from, permission);

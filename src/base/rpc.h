@@ -43,6 +43,8 @@ class Rpc {
     return serve_encoded(method_id(Request::kName),
                          [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Buffer> {
                            auto [caller, request] = admit<Request>(std::move(from), std::move(body));
+                           if (const auto permission = to_confirm(caller, request))
+                             co_await confirm(caller.address, *permission);
                            const typename Request::Reply reply =
                                co_await handler(std::move(caller), std::move(request));
                            co_return with_header_room(reply);
@@ -83,7 +85,9 @@ class Rpc {
   // Judges each message from a client, and returns the user's name. No permission means "only for nodes".
   // Without a gate, clients may do all that nodes may.
   using Gate = std::function<Result<std::string>(const Credentials&, std::optional<Permission>)>;
-  void set_gate(Gate gate);
+  // Returns once the gate's judgement of a request to read or to administer cannot be out of date, or throws.
+  using Confirm = std::function<Task<>(Permission)>;
+  void set_gate(Gate gate, Confirm confirm = {});
 
   // From now on, refuses processes that belong to another cluster, such as one that had these addresses.
   void set_cluster(uint64_t id);
@@ -126,6 +130,16 @@ class Rpc {
     return {Caller{std::move(from), std::move(user)}, std::move(request)};
   }
 
+  template <class Request>
+  static std::optional<Permission> to_confirm(const Caller& caller, const Request& request) {
+    if constexpr (requires { request.permission(); }) {
+      const Right right = request.permission().right;
+      if (!caller.user.empty() && (right == Right::kRead || right == Right::kAdmin))
+        return request.permission();
+    }
+    return std::nullopt;
+  }
+
   template <class Reply>
   static Task<Result<Reply>> decoded(Task<Result<Bytes>> call) {
     Result<Bytes> reply = co_await call;
@@ -134,6 +148,7 @@ class Rpc {
   }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);
+  Task<> confirm(Address from, Permission permission);
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
   void send_encoded(const Address& to, Frame frame);
   std::shared_ptr<void> serve_encoded(uint32_t method, std::function<Task<Buffer>(Address, Bytes)> handler);
@@ -143,6 +158,7 @@ class Rpc {
 
   Runtime& runtime_;
   std::shared_ptr<Impl> impl_;
+  Confirm confirm_;
 };
 
 }  // namespace millrace

@@ -154,7 +154,7 @@ void apply_change(State& state, CreateUser create) {
   if (state.users.contains(create.user.name)) {
     throw Error(sqlstate::kDuplicateObject, "role \"{}\" already exists", create.user.name);
   }
-  if (state.users.empty()) create.user.rights[kEveryRelation] |= static_cast<uint8_t>(Right::kAdmin);
+  if (state.users.empty()) create.user.rights[kEveryRelation] |= bit(Right::kAdmin);
   put(state.users, std::move(create.user));
 }
 
@@ -259,6 +259,11 @@ void apply_change(State& state, Together together) {
 }
 
 }  // namespace
+
+Grant Grant::decode(Reader& in) {
+  return {millrace::decode<std::string>(in), in.get<uint32_t>(), decode_rights(in),
+          millrace::decode<bool>(in)};
+}
 
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);

@@ -83,6 +83,8 @@ struct Grant {
   uint32_t relation = kEveryRelation;
   uint8_t rights = 0;
   bool revoke = false;
+
+  static Grant decode(Reader& in);
 };
 
 // Adds the node, or changes all but its state.
@@ -135,6 +137,9 @@ using Step =
 // by this number, the second by the next, and so on.
 inline constexpr uint32_t kFirstDraftId = uint32_t{1} << 31;
 constexpr bool is_draft_id(uint32_t id) { return id >= kFirstDraftId; }
+
+// Of the next thing that is created in a transaction which sees `state`.
+inline uint32_t next_draft_id(const State& state) { return std::max(state.next_id, kFirstDraftId); }
 
 // Visits the ids by which a step refers to relations.
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit);

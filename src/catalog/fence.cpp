@@ -14,21 +14,35 @@ using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
 
-bool takes_a_right(const State& before, const State& after, partition::TableId table) {
+// Whether rights on `relation` are rights on the table's records.
+bool concerns(const State& state, uint32_t relation, partition::TableId table) {
+  if (relation == kEveryRelation || relation == table) return true;
+  const auto view = find(state.views, relation);
+  return view && view->table == table;
+}
+
+// A new password takes all of a user's rights from whoever has the old one, or a token.
+bool takes_a_right(const State& before, const State& after,
+                   const std::function<bool(uint32_t)>& on_relation) {
   if (before.users == after.users) return false;
   if (before.users.empty()) return true;
-  return std::ranges::any_of(std::views::keys(before.users), [&](const std::string& user) {
-    return std::ranges::any_of(std::array{Right::kWrite, Right::kAdmin}, [&](Right right) {
-      return before.allows(user, right, table) && !after.allows(user, right, table);
-    });
-  });
+  for (const auto& [name, old] : before.users) {
+    const auto user = find(after.users, name);
+    if (user == old) continue;
+    const bool is_same = user && user->incarnation == old->incarnation && user->verifier == old->verifier;
+    for (const auto& [relation, rights] : old->rights) {
+      const uint8_t kept = is_same ? user->granted(relation) : 0;
+      if ((rights & ~kept) != 0 && on_relation(relation)) return true;
+    }
+  }
+  return false;
 }
 
 // A statement that is repeated because its fence was not complete changes nothing, yet has to wait again.
-bool may_be_a_repeat(const Change& change, const TableDef& before, const TableDef& after) {
+bool may_be_a_repeat(const State& state, const Change& change, const TableDef& before,
+                     const TableDef& after) {
   const auto repeats = [&]<class Kind>(const Kind& step) {
-    if constexpr (std::is_same_v<Kind, Grant>)
-      return step.revoke && (step.relation == after.id || step.relation == kEveryRelation);
+    if constexpr (std::is_same_v<Kind, Grant>) return step.revoke && concerns(state, step.relation, after.id);
     return std::is_same_v<Kind, AlterTable> && before.version != after.version &&
            before.options == after.options;
   };
@@ -76,7 +90,9 @@ void raise_epochs(const State& before, const Change& change, State& after) {
     if (!old || old->id != table->id) continue;
     const bool reads_alike =
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
-    if (reads_alike && !takes_a_right(before, after, table->id) && !may_be_a_repeat(change, *old, *table))
+    const auto on_table = [&](uint32_t relation) { return concerns(after, relation, old->id); };
+    if (reads_alike && !takes_a_right(before, after, on_table) &&
+        !may_be_a_repeat(after, change, *old, *table))
       continue;
     const auto raised = std::make_shared<TableDef>(*table);
     ++raised->epoch;
@@ -93,6 +109,15 @@ Result<State> replayed(const State& before, Bytes logged_change) {
   // Some nodes applied a change of layout 1 when there were no epochs, and all must come to the same state.
   if (after && in.layout() > 1) raise_epochs(before, change, *after);
   return after;
+}
+
+bool may_take_a_right(const State& before, const State& after) {
+  const auto is_fenced_anew = [&](const auto& named) {
+    const partition::TablePtr old = find(before.tables, named.first);
+    return old && old->epoch < named.second->epoch;
+  };
+  return before.users != after.users && (takes_a_right(before, after, [](uint32_t) { return true; }) ||
+                                         std::ranges::any_of(after.tables, is_fenced_anew));
 }
 
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,

@@ -11,8 +11,11 @@
 namespace millrace::catalog {
 
 // The state after a change from the catalog's log. A table's epoch rises if writes to it could mean something
-// else than before, or be allowed no longer.
+// else than before, or if a user loses a right on it or on one of its views.
 Result<State> replayed(const State& before, Bytes logged_change);
+
+// Also true if the step only repeats a REVOKE, whose first try may not have been seen through.
+bool may_take_a_right(const State& before, const State& after);
 
 // Returns once no partition can save a write that was parsed or authorised under `before` and would not be
 // under `after`. Fails with kUnavailable if one has no majority; it gets there by itself when it has.

@@ -11,7 +11,12 @@ constexpr Duration kBurstTime = 1s;
 }  // namespace
 
 Gate::Gate(Rpc& rpc, Service& catalog) : rpc_(rpc), catalog_(catalog) {
-  rpc.set_gate(std::bind_front(&Gate::admit, this));
+  rpc.set_gate(std::bind_front(&Gate::admit, this), std::bind_front(&Gate::confirm, this));
+}
+
+Task<> Gate::confirm(Permission permission) {
+  if (permission.in_emergency) co_return co_await catalog_.sync_if_out_of_touch();
+  or_throw(co_await catalog_.confirm_rights({&permission.relation, 1}));
 }
 
 Result<std::string> Gate::admit(const Credentials& credentials, std::optional<Permission> permission) {

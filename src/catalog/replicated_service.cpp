@@ -153,7 +153,11 @@ Task<Result<>> ReplicatedService::change(Change change) {
   const StatePtr before = state_;
   const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
   if (!made) co_return made;
-  co_return co_await await_fences(router_, before, state_);
+  const StatePtr after = state_;
+  const Result<> fenced = co_await await_fences(router_, before, after);
+  // Until then a partition could still renew a lease.
+  if (fenced && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
+  co_return fenced;
 }
 
 Task<Result<>> ReplicatedService::sync() {
@@ -176,7 +180,10 @@ Task<> ReplicatedService::run_syncs() {
     const auto waiters = std::exchange(sync_waiters_, {});
     const Instant asked_at = runtime_.now();
     const Result<> result = co_await consult(std::nullopt, kSyncPatience);
-    if (result) in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
+    if (result) {
+      in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
+      lease_.renew(asked_at);
+    }
     if (result && !std::exchange(has_synced_, true)) {
       if (state_->version != first_version_) doubted_until_ = runtime_.now() + consensus::kAnswerLifetime;
       publish(state_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/keeper.h"
+#include "catalog/lease.h"
 #include "catalog/steward.h"
 #include "partition/router.h"
 
@@ -32,6 +33,9 @@ class ReplicatedService final : public Service {
   Task<Result<>> change(Change change) override;
   Task<Result<>> sync() override;
   Task<> sync_if_out_of_touch() override;
+  Task<Result<>> confirm_rights(std::span<const uint32_t> relations) override {
+    return lease_.hold(relations);
+  }
 
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
@@ -93,6 +97,7 @@ class ReplicatedService final : public Service {
   bool syncing_ = false;
   std::vector<Future<Result<>>> sync_waiters_;
 
+  Lease lease_{router_, *this};
   std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;
 };

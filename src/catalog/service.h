@@ -16,7 +16,7 @@ class Service {
   // Notified after state() has changed.
   virtual Signal& changes() = 0;
 
-  // Returns once state() shows the change, which is made at most once, and no write can get past it. After
+  // Returns once state() shows the change, which is made at most once, and no request can get past it. After
   // kUnavailable it may or may not have been made.
   virtual Task<Result<>> change(Change change) = 0;
   // Returns once state() shows every change that any node finished before this call. Costs one round trip,
@@ -25,6 +25,9 @@ class Service {
   virtual Task<Result<>> sync() = 0;
   // Tries that only if the node has missed its regular one, as after a pause or a restart.
   virtual Task<> sync_if_out_of_touch() { co_return; }
+  // Returns once state() gives no right on these relations that a finished change has taken away. That is
+  // usually known already; see lease.h. Fails with kUnavailable.
+  virtual Task<Result<>> confirm_rights(std::span<const uint32_t> /*relations*/) { co_return {}; }
 };
 
 // A catalog that lives in memory and belongs to one process, for testing the layers that use one. Several

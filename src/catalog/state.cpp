@@ -31,6 +31,13 @@ std::optional<uint32_t> State::id_of(std::string_view relation) const {
   return std::nullopt;
 }
 
+std::optional<std::string> State::name_of(uint32_t relation) const {
+  if (const auto table = find(tables, relation)) return table->name;
+  if (const auto table = find(reference_tables, relation)) return table->name;
+  if (const auto view = find(views, relation)) return view->name;
+  return std::nullopt;
+}
+
 partition::TablePtr State::table_of_aside(std::string_view name) const {
   if (!name.ends_with(kAsideSuffix)) return nullptr;
   return find(tables, name.substr(0, name.size() - kAsideSuffix.size()));

@@ -115,6 +115,7 @@ struct State {
   bool has_relation(std::string_view name) const;
   // Records set aside have no id of their own.
   std::optional<uint32_t> id_of(std::string_view relation) const;
+  std::optional<std::string> name_of(uint32_t relation) const;
   // The stream table whose records set aside have this name, if any.
   partition::TablePtr table_of_aside(std::string_view name) const;
 

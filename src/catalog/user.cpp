@@ -70,13 +70,29 @@ bool Verifier::accepts(std::string_view password) const {
   return secrets_equal(derive(password, salt, iterations).stored_key, stored_key);
 }
 
+uint8_t decode_rights(Reader& in) {
+  const auto rights = in.get<uint8_t>();
+  return in.layout() == 1 && (rights & bit(Right::kWrite)) != 0 ? rights | kAllWrites : rights;
+}
+
+User User::decode(Reader& in) {
+  User user{millrace::decode<std::string>(in), millrace::decode<Verifier>(in)};
+  for (auto left = in.get<uint32_t>(); left > 0; --left) {
+    const auto relation = in.get<uint32_t>();
+    user.rights[relation] = decode_rights(in);
+  }
+  if (in.layout() > 1) user.incarnation = in.get<uint64_t>();
+  return user;
+}
+
+uint8_t User::granted(uint32_t relation) const {
+  const auto found = rights.find(relation);
+  return found == rights.end() ? 0 : found->second;
+}
+
 bool User::has(Right right, uint32_t relation, uint32_t table) const {
-  const int sufficient = static_cast<int>(right) | static_cast<int>(Right::kAdmin);
-  return right == Right::kLogin ||
-         std::ranges::any_of(std::array{kEveryRelation, relation, table}, [&](uint32_t id) {
-           const auto granted = rights.find(id);
-           return granted != rights.end() && (granted->second & sufficient) != 0;
-         });
+  const int held = granted(kEveryRelation) | granted(relation) | granted(table);
+  return right == Right::kLogin || (held & (bit(right) | bit(Right::kAdmin))) != 0;
 }
 
 bool AcceptedPasswords::contains(const User& user, std::string_view password) const {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/access.h"
+#include "base/codec.h"
 
 namespace millrace::sqlstate {
 inline constexpr std::string_view kWrongPassword = "28P01";
@@ -37,11 +38,24 @@ struct Verifier {
   bool operator==(const Verifier&) const = default;
 };
 
+constexpr uint8_t bit(Right right) { return static_cast<uint8_t>(right); }
+inline constexpr uint8_t kAllWrites =
+    bit(Right::kWrite) | bit(Right::kUpdate) | bit(Right::kDelete) | bit(Right::kTruncate);
+
+// Reads a set of rights. In layout 1, kWrite stood for all kinds of write.
+uint8_t decode_rights(Reader& in);
+
 struct User {
   std::string name;
   Verifier verifier;
   std::map<uint32_t, uint8_t> rights;  // By the id of a relation, or kEveryRelation.
+  // Random, and tells the user from others who had the name. Zero for those of layout 1.
+  uint64_t incarnation = 0;
 
+  static User decode(Reader& in);
+
+  // On that very relation.
+  uint8_t granted(uint32_t relation) const;
   // For a view, pass its `table` too.
   bool has(Right right, uint32_t relation, uint32_t table = kEveryRelation) const;
 };

@@ -14,7 +14,7 @@ struct AcceptLoss {
   GroupId group;
   std::vector<Address> survivors;
 
-  Permission permission() const { return {Right::kAdmin}; }
+  Permission permission() const { return {.right = Right::kAdmin, .in_emergency = true}; }
 };
 
 }  // namespace millrace::consensus

@@ -3,6 +3,7 @@
 
 #include "backup/source.h"
 #include "node/storage.h"
+#include "partition/epoch.h"
 #include "query/service.h"
 #include "window/service.h"
 
@@ -14,6 +15,7 @@ struct Node : Storage {
   window::Service windows{rpc, catalog, partitions, router};
   query::Service queries{rpc, catalog, partitions, feeds, windows};
   backup::Source backups{router, partitions};
+  std::shared_ptr<void> epochs = partition::serve_epochs(rpc, partitions);
 };
 
 }  // namespace millrace::node

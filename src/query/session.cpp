@@ -30,12 +30,13 @@ Environment environment_of(const SessionState& session) {
   const Timestamp now = session.block ? session.block->began : session.engine.runtime().wall_time();
   return {
       .virtual_tables = &session.engine.virtual_tables,
-      .user = session.user,
+      .user = session.login.user,
       .settings = session.settings,
       .context = {session.settings.show("TimeZone"), now, date_order_in(session.settings.show("DateStyle"))}};
 }
 
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
+  session.check_login();
   given.catalog = co_await session.draft.catalog();
   const auto bound = std::make_shared<Bound>(std::move(statement), Binder{std::move(given)});
   const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
@@ -49,6 +50,15 @@ Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment giv
   co_return bound;
 }
 
+// Writes are fenced by their partitions instead.
+Task<bool> has_current_rights(SessionState& session, const Bound& bound) {
+  const Environment& environment = bound.binder.environment;
+  const auto ids = std::views::keys(environment.relations_used);
+  const std::vector<uint32_t> relations(ids.begin(), ids.end());
+  const bool confirmed = (co_await session.engine.catalog.confirm_rights(relations)).has_value();
+  co_return confirmed&& environment.catalog == co_await session.draft.catalog();
+}
+
 // While the catalog is out of reach, records are read and written by this node's copy of it. That may be old,
 // so it is no ground for refusing a statement, and no source of a reference table's rows.
 Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment, Statement statement) {
@@ -56,7 +66,8 @@ Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment
     std::string doubt = "which this statement needs";
     try {
       const std::shared_ptr<Bound> bound = co_await bind_by_copy(session, environment, statement);
-      if (!bound->binder.needs_confirmed_catalog) co_return bound;
+      if (!bound->binder.needs_confirmed_catalog && co_await has_current_rights(session, *bound))
+        co_return bound;
     } catch (const Error& refusal) {
       doubt = fmt::format("to confirm this refusal: {}", refusal.message());
     }
@@ -193,8 +204,10 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
 
 }  // namespace
 
-Session::Session(Service& service, std::string user)
-    : state_(std::make_unique<State>(*service.engine_, std::move(user))) {}
+Session::Session(Service& service, catalog::Login login)
+    : state_(std::make_unique<State>(*service.engine_, std::move(login))) {}
+
+Session::Session(Service& service, std::string user) : Session(service, catalog::Login{std::move(user)}) {}
 
 Session::~Session() = default;
 
@@ -224,7 +237,7 @@ const Schema* Session::cursor_columns(const std::string& name) const {
   return found == state_->cursors.end() ? nullptr : &found->second->columns;
 }
 std::vector<Error> Session::take_warnings() { return std::exchange(state_->warnings, {}); }
-const std::string& Session::user() const { return state_->user; }
+void Session::check_login() const { state_->check_login(); }
 std::string Session::show(std::string_view name) const { return state_->settings.show(name); }
 bool Session::sets_invalid_aside() const { return state_->settings.expects_aside(); }
 

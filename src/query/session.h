@@ -7,6 +7,10 @@
 #include "query/execution.h"
 #include "query/statement.h"
 
+namespace millrace::catalog {
+struct Login;
+}
+
 namespace millrace::query {
 
 class Service;
@@ -34,7 +38,8 @@ class Session {
   // The protocol's status letters.
   enum class Transaction : char { kIdle = 'I', kOpen = 'T', kAborted = 'E' };
 
-  // `user` has been authenticated. On a cluster without users, any name has every right.
+  Session(Service& service, catalog::Login login);
+  // On a cluster without users, any name has every right.
   Session(Service& service, std::string user);
   ~Session();
 
@@ -68,7 +73,8 @@ class Session {
   // The warnings raised since the last call. Send them before a statement's tag or error.
   std::vector<Error> take_warnings();
 
-  const std::string& user() const;
+  // Throws if the user has been dropped, as far as this node knows.
+  void check_login() const;
   Transaction transaction() const;
 
   // As SET and SHOW; names ignore case. `as_default` is for a startup packet: RESET returns to that value.

@@ -67,9 +67,11 @@ std::optional<Token> Token::claimed_by(std::string_view text) {
   return token;
 }
 
-std::string Token::signed_with(const catalog::Verifier& verifier) const {
+std::string Token::signed_by(const catalog::User& owner) const {
   const std::string claim = fmt::format("{}.{}", absl::WebSafeBase64Escape(user), micros(expiry));
-  const std::string key = hmac(verifier.server_key, "millrace token key");
+  std::string key = hmac(owner.verifier.server_key, "millrace token key");
+  // A later user of that name may be given the same verifier.
+  if (owner.incarnation != 0) key = hmac(key, std::to_string(owner.incarnation));
   return claim + "." + absl::WebSafeBase64Escape(hmac(key, claim));
 }
 

@@ -1,12 +1,12 @@
 // Who a client is. Rights are checked where they are used.
 #pragma once
 
-#include "catalog/state.h"
+#include "catalog/login.h"
 #include "server/socket.h"
 
 namespace millrace::server {
 
-inline constexpr std::string_view kRefusedClient = "28000";
+using sqlstate::kRefusedClient;
 
 // Throws unless the node serves requests yet.
 void require_ready(const Services& services);
@@ -34,7 +34,7 @@ struct Token {
 
   // What `text` claims, which is not yet to be believed.
   static std::optional<Token> claimed_by(std::string_view text);
-  std::string signed_with(const catalog::Verifier& verifier) const;
+  std::string signed_by(const catalog::User& owner) const;
 };
 
 // The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. Malformed messages throw.

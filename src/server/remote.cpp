@@ -13,6 +13,10 @@ RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
 
 Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
   const auto key = std::tuple(caller.address, request.view, request.id);
+  const auto user = catalog::find(services_.catalog.state()->users, caller.user);
+  catalog::ReadRights rights(services_.runtime, services_.catalog,
+                             user ? catalog::Login::of(*user) : catalog::Login(),
+                             {{request.view, services_.catalog.state()->name_of(request.view).value_or("")}});
   std::unique_ptr<window::Subscription> subscription;
   if (const auto resting = resting_.extract(key)) {
     subscription = std::move(resting.mapped().subscription);
@@ -23,6 +27,8 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
         {{co_await find_view(request.view)}, request.finals_only, request.after, request.from, true});
   }
   WatchRequest::Reply events = co_await subscription->next();
+  // Whoever has the secret is no user.
+  if (user) co_await rights.check();
   resting_[key] = {std::move(subscription),
                    services_.runtime.after(30s, [this, key] { resting_.erase(key); })};
   co_return events;

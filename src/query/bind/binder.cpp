@@ -37,10 +37,11 @@ void Environment::set_parameters(const std::vector<Column>& given) {
 }
 
 void Environment::require(Right right, uint32_t relation, std::string_view name) const {
+  if (right == Right::kRead || right == Right::kAdmin) relations_used.emplace(relation, name);
   if (catalog->allows(user, right, relation)) return;
   if (name.empty())
     throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" is no administrator", user);
-  throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
+  throw catalog::permission_denied(name);
 }
 
 std::optional<Expr> Binder::constant(const Node& node, Type type, std::string_view clause) {

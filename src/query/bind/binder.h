@@ -2,6 +2,7 @@
 // touches no node state, so it may run on any thread.
 #pragma once
 
+#include "catalog/login.h"
 #include "query/plan/plan.h"
 #include "query/service.h"
 #include "query/settings.h"
@@ -26,6 +27,8 @@ struct Environment {
   // While it is described: their types, as far as they are known.
   std::vector<std::optional<Type>> parameter_types;
   ArrayParameters array_parameters;
+  // The relations that require() has let the user read or administer.
+  mutable catalog::Relations relations_used;
 
   // Each has one row.
   void set_parameters(const std::vector<Column>& given);

@@ -46,6 +46,7 @@ struct Session::State {
   // When the statement that starts now must have ended.
   std::optional<Instant> deadline() const;
 
+  void check_login() const { login.check(*engine.catalog.state(), engine.runtime().wall_time()); }
   // Throws if the block is aborted, unless `statement` may end that.
   void check_not_aborted(const Node& statement) const;
   // Both throw in a read-only transaction. The second is for changes to the catalog and to reference tables.
@@ -59,7 +60,7 @@ struct Session::State {
   Draft take_draft() { return std::exchange(draft, Draft(engine)); }
 
   Engine& engine;
-  std::string user;
+  catalog::Login login;
   Settings settings;
   std::map<std::string, std::string> reported_settings;
   Draft draft{engine};
@@ -126,6 +127,7 @@ Task<> change_catalog(SessionState& session, const Environment& environment, std
 // The view that a CREATE MATERIALIZED VIEW defines.
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create);
 
+std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role);
 Duration duration_of(const Option& option);
 // ISOLATION LEVEL, READ ONLY and DEFERRABLE. `prefix` is "default_" where they outlast the transaction.
 void set_characteristics(Settings& settings, Nodes definitions, std::string_view prefix);

@@ -17,7 +17,7 @@ using catalog::ReplaceReferenceTable;
 constexpr int kRetriesMax = 50;
 
 Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
-  state.next_id = std::max(state.next_id, kFirstDraftId);
+  state.next_id = catalog::next_draft_id(state);
   if (const Result<> placed = catalog::place_new_tables(state.nodes, 0, change); !placed)
     return std::unexpected(placed.error());
   return catalog::changed(std::move(state), change);
@@ -72,7 +72,7 @@ Task<> Draft::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows) {
 void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits) {
   catalog::State state = *seen;
   for (Edit& edit : edits) {
-    const uint32_t next_id = std::max(state.next_id, kFirstDraftId);
+    const uint32_t next_id = catalog::next_draft_id(state);
     state = or_throw(drafted(std::move(state), catalog::Together{{edit.step}}));
     if (state.next_id != next_id) edit.created = next_id;
     if (const catalog::ReferenceTable* table = replacement_in(edit.step)) {

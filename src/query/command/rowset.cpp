@@ -54,7 +54,7 @@ class QueryExecution : public Execution {
   uint64_t count_ = 0;
 };
 
-Allowance allowance_for(const SessionState& session, PlanTraits traits) {
+Allowance allowance_for(const SessionState& session, const PlanTraits& traits) {
   return {.query = session.engine.runtime().random(),
           .memory_bytes = session.settings.size_in_bytes("millrace.query_memory").value_or(UINT64_MAX),
           .work_bytes = session.settings.size_in_bytes("work_mem").value_or(UINT64_MAX),
@@ -101,12 +101,13 @@ Task<> Execution::finish() { co_return; }
 
 Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
     : run_{.engine = session.engine,
-           .user = session.user,
+           .rights = catalog::ReadRights{session.engine.runtime(), session.engine.catalog, session.login,
+                                         traits.relations},
            .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
            .allow_incomplete = session.settings.allows_incomplete(),
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
            .catalog = [&session] { return session.draft.catalog(); }},
-      traits_(traits),
+      traits_(std::move(traits)),
       types_(plan.types),
       rows_(open_plan(run_, over_saved_tables(session, std::move(plan)))) {}
 

@@ -8,11 +8,14 @@ namespace millrace::query {
 // What the binder found out about a plan.
 struct PlanTraits {
   explicit PlanTraits(const Binder& binder)
-      : endless(binder.subscribes), heavy(binder.reads_records && !endless) {}
+      : endless(binder.subscribes),
+        heavy(binder.reads_records && !endless),
+        relations(endless ? binder.environment.relations_used : catalog::Relations()) {}
   PlanTraits() = default;
 
   bool endless = false;
-  bool heavy = false;  // It waits for its turn.
+  bool heavy = false;            // It waits for its turn.
+  catalog::Relations relations;  // Those that it reads, if it is endless.
 };
 
 // Must not outlive its session.

@@ -138,6 +138,7 @@ void SessionState::note_write() {
 
 Task<> SessionState::commit() {
   Draft taken = take_draft();
+  if (!taken.empty()) check_login();
   co_await std::move(taken).save();
 }
 

@@ -1,4 +1,4 @@
-// Users and their rights.
+// Users and their passwords.
 #include <absl/strings/escaping.h>
 #include <re2/re2.h>
 
@@ -8,12 +8,7 @@
 namespace millrace::query {
 namespace {
 
-constexpr uint8_t bit(Right right) { return static_cast<uint8_t>(right); }
-
-std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role) {
-  refuse_if(role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC, "PUBLIC as a user");
-  return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename : session.user;
-}
+using catalog::bit;
 
 struct UserOptions {
   std::optional<std::string> password;
@@ -53,7 +48,11 @@ std::optional<catalog::Verifier> hashed_by_client(const std::string& password) {
   return verifier;
 }
 
-Task<catalog::Verifier> verifier_of(Runtime& runtime, std::string password) {
+Task<catalog::Verifier> verifier_of(const SessionState& session, std::string password) {
+  // Whoever knows a password can log in after the token has expired.
+  if (session.login.token_expiry)
+    throw Error(sqlstate::kNotAllowed, "a token cannot set a password; log in with one");
+  Runtime& runtime = session.engine.runtime();
   if (password.empty()) throw Error(sqlstate::kInvalidParameter, "a user needs a PASSWORD that is not empty");
   if (std::optional<catalog::Verifier> hashed = hashed_by_client(password)) co_return *hashed;
   Buffer salt;
@@ -64,66 +63,22 @@ Task<catalog::Verifier> verifier_of(Runtime& runtime, std::string password) {
                              });
 }
 
-// No privileges stands for ALL.
-uint8_t rights_of(Nodes privileges) {
-  static const std::map<std::string_view, Right> kRights{
-      {"select", Right::kRead},  {"read", Right::kRead},    {"insert", Right::kWrite},
-      {"update", Right::kWrite}, {"delete", Right::kWrite}, {"write", Right::kWrite},
-      {"admin", Right::kAdmin},
-  };
-  uint8_t rights = privileges.empty() ? bit(Right::kRead) | bit(Right::kWrite) : 0;
-  for (const Node* node : privileges) {
-    refuse_if(node->access_priv->n_cols > 0, "a privilege on columns");
-    const auto found = kRights.find(node->access_priv->priv_name);
-    if (found == kRights.end()) unsupported(fmt::format("privilege \"{}\"", node->access_priv->priv_name));
-    rights |= bit(found->second);
-  }
-  return rights;
-}
-
-std::vector<uint32_t> relations_of(const catalog::State& state, const PgQuery__GrantStmt& grant) {
-  const bool on_tables = grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
-  const bool on_all = on_tables && grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA;
-  if (on_all || grant.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) {
-    const std::vector<std::string> whole{on_all ? "public" : "millrace"};
-    refuse_if(strings_of(MILLRACE_LIST(grant, objects)) != whole,
-              "a schema other than public, or a database other than millrace,");
-    return {kEveryRelation};
-  }
-  refuse_if(!on_tables, "a privilege on anything but tables, views or the database");
-  std::vector<uint32_t> ids;
-  for (const Node* object : MILLRACE_LIST(grant, objects)) {
-    const std::string name = relation_name(*object->range_var);
-    const std::optional<uint32_t> id = state.id_of(name);
-    if (!id) throw undefined_relation(name);
-    ids.push_back(*id);
-  }
-  return ids;
-}
-
-Task<std::string> change_rights(SessionState& session, const Environment& environment, Nodes users,
-                                std::vector<uint32_t> relations, uint8_t rights, bool grants) {
-  environment.require(Right::kAdmin);
-  std::vector<catalog::Step> steps;
-  for (const Node* user : users) {
-    for (const uint32_t relation : relations)
-      steps.emplace_back(catalog::Grant{user_name(session, *user->role_spec), relation, rights, !grants});
-  }
-  co_await change_catalog(session, environment, std::move(steps));
-  co_return grants ? "GRANT" : "REVOKE";
-}
-
 }  // namespace
+
+std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role) {
+  refuse_if(role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC, "PUBLIC as a user");
+  return role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING ? role.rolename : session.login.user;
+}
 
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create) {
   binder.environment.require(Right::kAdmin);
   const UserOptions options = user_options(MILLRACE_LIST(create, options));
-  catalog::User user{create.role,
-                     co_await verifier_of(session.engine.runtime(), options.password.value_or(""))};
+  catalog::User user{create.role, co_await verifier_of(session, options.password.value_or(""))};
+  user.incarnation = session.engine.runtime().random();
   if (options.administrator.value_or(false)) user.rights[kEveryRelation] = bit(Right::kAdmin);
-  co_await change_catalog(session, binder.environment, {catalog::CreateUser{std::move(user)}});
+  co_await change_catalog(session, binder.environment, {catalog::CreateUser{user}});
   if (!binder.environment.catalog->requires_login()) {
-    session.user = create.role;
+    session.login = catalog::Login::of(user);
     session.warn(Error(code::kNotice,
                        "\"{}\" is the first user and an administrator, and this session's user from now on; "
                        "every client must now log in",
@@ -135,11 +90,10 @@ Task<std::string> create_user(SessionState& session, Binder& binder, const PgQue
 Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuery__AlterRoleStmt& alter) {
   const std::string name = user_name(session, *alter.role);
   const UserOptions options = user_options(MILLRACE_LIST(alter, options));
-  if (name != session.user || options.administrator) binder.environment.require(Right::kAdmin);
+  if (name != session.login.user || options.administrator) binder.environment.require(Right::kAdmin);
   std::vector<catalog::Step> steps;
   if (options.password)
-    steps.emplace_back(
-        catalog::SetPassword{name, co_await verifier_of(session.engine.runtime(), *options.password)});
+    steps.emplace_back(catalog::SetPassword{name, co_await verifier_of(session, *options.password)});
   if (options.administrator)
     steps.emplace_back(catalog::Grant{name, kEveryRelation, bit(Right::kAdmin), !*options.administrator});
   co_await change_catalog(session, binder.environment, std::move(steps));
@@ -165,20 +119,6 @@ Task<std::string> drop_users(SessionState& session, Binder& binder, const PgQuer
   for (std::string& name : names) steps.emplace_back(catalog::DropUser{std::move(name)});
   co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "DROP ROLE";
-}
-
-Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__GrantStmt& grant) {
-  refuse_if(grant.grant_option, "GRANT OPTION");
-  return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantees),
-                       relations_of(*binder.environment.catalog, grant),
-                       rights_of(MILLRACE_LIST(grant, privileges)), grant.is_grant);
-}
-
-Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
-                                   const PgQuery__GrantRoleStmt& grant) {
-  refuse_if(grant.admin_opt, "ADMIN OPTION");
-  return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantee_roles), {kEveryRelation},
-                       rights_of(MILLRACE_LIST(grant, granted_roles)), grant.is_grant);
 }
 
 }  // namespace millrace::query

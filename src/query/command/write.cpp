@@ -105,7 +105,7 @@ Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environ
 }
 
 Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
-  const Target target(binder, table);
+  const Target target(binder, table, assignments.empty() ? Right::kDelete : Right::kUpdate);
   refuse_if(target.stream != nullptr, "UPDATE or DELETE on a stream table, which is append-only,");
   Plan plan = bind_update(binder, table, assignments, where);
   return {{},
@@ -248,7 +248,7 @@ Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate) 
   std::set<uint32_t> listed;
   std::vector<catalog::Step> steps;
   for (const Node* relation : MILLRACE_LIST(truncate, relations)) {
-    const Target target(binder, *relation->range_var);
+    const Target target(binder, *relation->range_var, Right::kTruncate);
     refuse_if(target.stream != nullptr, "TRUNCATE on a stream table, which is append-only,");
     catalog::ReferenceTable table = *target.reference;
     table.rows = BatchBuilder(types_of(table.columns)).view();

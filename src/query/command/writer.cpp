@@ -43,7 +43,8 @@ class StreamWriter : public Writer {
  private:
   void authorise() const {
     const partition::TableDef& table = *request_.table();
-    if (session_.engine.catalog.state()->allows(session_.user, Right::kWrite, table.id)) return;
+    session_.check_login();
+    if (session_.engine.catalog.state()->allows(session_.login.user, Right::kWrite, table.id)) return;
     throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
   }
 
@@ -113,12 +114,13 @@ class ReferenceWriter : public Writer {
 
 }  // namespace
 
-Target::Target(Binder& binder, const PgQuery__RangeVar& relation) : catalog(binder.environment.catalog) {
+Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
+    : catalog(binder.environment.catalog) {
   const std::string name = relation_name(relation);
   reference = catalog::find(catalog->reference_tables, name);
   if (!reference) stream = stream_table(*catalog, name);
   binder.needs_confirmed_catalog |= reference != nullptr;
-  binder.environment.require(Right::kWrite, stream ? stream->id : reference->id, name);
+  binder.environment.require(stream ? Right::kWrite : right, stream ? stream->id : reference->id, name);
 }
 
 Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table) {

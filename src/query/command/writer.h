@@ -7,7 +7,7 @@ namespace millrace::query {
 
 // A table that the user may write to.
 struct Target {
-  Target(Binder& binder, const PgQuery__RangeVar& relation);
+  Target(Binder& binder, const PgQuery__RangeVar& relation, Right right = Right::kWrite);
 
   const Schema& columns() const { return stream ? stream->schema : reference->columns; }
 

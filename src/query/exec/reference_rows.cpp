@@ -74,6 +74,7 @@ class FollowingStream : public Stream {
     // Old rows would make wrong results, so a window waits for the catalog as it would for a partition.
     while (!co_await run_.engine.confirm_catalog()) co_await sleep(run_.engine.runtime(), kRetryPause);
     const std::shared_ptr<const catalog::State> state = co_await run_.catalog();
+    co_await run_.rights->check();
     if (std::exchange(state_, state) == state) co_return false;
     bool changed = false;
     for_each_source(steps_, [&](Plan& plan) { changed |= renew_source(plan); });
@@ -91,8 +92,6 @@ class FollowingStream : public Stream {
     const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type == b.type; };
     if (!table || !std::ranges::equal(table->columns | std::views::take(columns.size()), columns, same))
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" has been dropped", name);
-    if (!state_->allows(run_.user, Right::kRead, table->id))
-      throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
     if (table == source->reference_table) return false;
     *source = reference_rows(table, columns.size());
     return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/task.h"
+#include "catalog/login.h"
 #include "query/exec/memory.h"
 #include "query/plan/plan.h"
 
@@ -19,7 +20,7 @@ struct Run {
   };
 
   Engine& engine;
-  std::string user;
+  std::optional<catalog::ReadRights> rights;  // For a subscription to check.
   MemoryPtr memory;
   bool allow_incomplete = false;
   std::function<void(Error)> warn;

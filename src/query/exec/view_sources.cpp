@@ -62,16 +62,13 @@ class SubscriptionStream : public Stream {
  public:
   SubscriptionStream(Run& run, window::SubscribeRequest request)
       : run_(run),
-        view_(request.views.front()),
         outputs_(from_bytes<window::ViewPlan>(request.views.front()->plan).outputs),
         subscription_(run.engine.windows.subscribe(std::move(request))) {}
 
   Task<std::optional<Batch>> next() override {
     while (ready_.empty()) {
       const std::vector<window::EventPtr> events = co_await subscription_->next();
-      // A subscription may outlast the grant that it started under.
-      if (!run_.engine.catalog.state()->allows(run_.user, Right::kRead, view_->id))
-        throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", view_->name);
+      co_await run_.rights->check();
       for (const window::EventPtr& event : events) {
         if (event->type == window::Event::Type::kWindow) add(*event);
       }
@@ -117,8 +114,7 @@ class SubscriptionStream : public Stream {
     ready_.push_back(std::move(rows));
   }
 
-  const Run& run_;
-  window::ViewPtr view_;
+  Run& run_;
   std::vector<Expr> outputs_;
   std::unique_ptr<window::Subscription> subscription_;
   std::deque<Batch> ready_;

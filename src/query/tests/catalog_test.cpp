@@ -121,7 +121,7 @@ TEST_F(CatalogTest, ADropDoesNotTakeAnotherTableOfThatName) {
 
 TEST_F(CatalogTest, ListsOfUsersAndGrantsChangeAllOrNone) {
   run(0, {"CREATE USER root PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'"});
-  Session ann(cluster[1].queries, "ann");
+  Session ann(cluster[1].queries, cluster.login("ann"));
   EXPECT_THAT(cluster.sql("GRANT SELECT ON t, topo TO ann, nobody"), fails_with("42704"));
   EXPECT_THAT(cluster.sql(ann, "TABLE topo"), fails_with("42501"));
   EXPECT_THAT(cluster.sql("DROP USER ann, nobody"), fails_with("42704"));

@@ -68,7 +68,7 @@ TEST_F(SessionTest, CopyFillsTheColumnsThatItDoesNotListWithNull) {
 TEST_F(SessionTest, AUserMayDoOnlyWhatWasGranted) {
   cluster.sql("CREATE USER root PASSWORD 'a'");
   EXPECT_THAT(cluster.sql("CREATE USER ann PASSWORD 'b'"), ElementsAre("CREATE ROLE"));
-  Session ann(cluster[1].queries, "ann");
+  Session ann(cluster[1].queries, cluster.login("ann"));
   const auto denied = ElementsAre(StartsWith("ERROR 42501"));
   for (const char* sql :
        {"TABLE t", "TABLE t_aside", "SELECT (SELECT 1 FROM TUMBLE(t, ts, '1 s'))", "COPY t TO STDOUT"}) {

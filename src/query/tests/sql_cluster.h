@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/client.h"
+#include "catalog/login.h"
 #include "format/print.h"
 #include "node/node.h"
 #include "query/settings.h"
@@ -69,6 +70,11 @@ class SqlCluster {
     const node::Options options{.catalog = {.join = {address(0), address(1), address(2)}}, .trees = tuning};
     machine(node).start();
     nodes_[node] = &machine(node).emplace<Node>(machine(node).runtime(), options);
+  }
+
+  // As node 0 knows the user.
+  catalog::Login login(std::string_view user) {
+    return catalog::Login::of(*catalog::find(nodes_[0]->catalog.state()->users, user));
   }
 
   Lines sql(std::string text, size_t node = 0) { return sql(nodes_[node]->session, std::move(text)); }

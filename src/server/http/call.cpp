@@ -10,14 +10,13 @@
 namespace millrace::server::http {
 
 void Call::require(Right right, uint32_t relation, std::string_view name) const {
-  if (services.catalog.state()->allows(user, right, relation)) return;
-  throw Error(sqlstate::kNotAllowed, "permission denied for \"{}\"", name);
+  login.check(*services.catalog.state(), services.runtime.wall_time());
+  if (!services.catalog.state()->allows(login.user, right, relation)) throw catalog::permission_denied(name);
 }
 
 Task<std::shared_ptr<const catalog::State>> Call::catalog_for(Right right, std::string relation) const {
-  co_await services.catalog.sync_if_out_of_touch();
   const auto state = services.catalog.state();
-  const auto allows = [&](const auto& def) { return def && state->allows(user, right, def->id); };
+  const auto allows = [&](const auto& def) { return def && state->allows(login.user, right, def->id); };
   if (!allows(catalog::find(state->tables, relation)) && !allows(catalog::find(state->views, relation)))
     or_throw(co_await services.catalog.sync());
   co_return services.catalog.state();

@@ -1,7 +1,7 @@
 // What a route is given, and the routes themselves.
 #pragma once
 
-#include "catalog/service.h"
+#include "catalog/login.h"
 #include "server/http/connection.h"
 
 namespace millrace::server::http {
@@ -11,7 +11,7 @@ struct Call {
   const Services& services;
   Connection& connection;
   const Request& request;
-  std::string user;
+  catalog::Login login;
 
   // Throws unless the user has the right now.
   void require(Right right, uint32_t relation, std::string_view name) const;

@@ -41,15 +41,15 @@ void refuse_other_sites(const Request& request, bool logs_in) {
   }
 }
 
-bool has_password(const Request& request) {
-  return absl::StartsWithIgnoreCase(std::string(request.header("authorization")), "basic ");
+catalog::Login login_of(const catalog::User& user, std::optional<Timestamp> token_expiry = {}) {
+  return {user.name, user.incarnation, user.verifier.stored_key, token_expiry};
 }
 
 Task<> post_token(const Call& call) {
   constexpr int64_t kSecondsMax = 10LL * 366 * 86400;
   call.request.allow_parameters({"seconds"});
-  const auto user = catalog::find(call.services.catalog.state()->users, call.user);
-  if (!user || !has_password(call.request)) {
+  const auto user = catalog::find(call.services.catalog.state()->users, call.login.user);
+  if (!user || call.login.token_expiry) {
     throw Error(sqlstate::kNotAllowed, "a token is given only for a user's name and password");
   }
   const int64_t seconds = format::parse_integer(call.request.parameter("seconds").value_or("86400"));
@@ -58,7 +58,7 @@ Task<> post_token(const Call& call) {
   }
   const Token token{user->name, call.services.runtime.wall_time() + std::chrono::seconds(seconds)};
   co_await call.connection.respond(
-      {}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n", token.signed_with(user->verifier),
+      {}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n", token.signed_by(*user),
                       format::to_rfc3339(micros(token.expiry))));
 }
 
@@ -121,14 +121,15 @@ Task<> Port::serve_request(Connection& connection) {
     co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
   }
 
-  Call call{services_, connection, request, std::string(kAnonymous)};
+  Call call{services_, connection, request, {std::string(kAnonymous)}};
+  co_await services_.catalog.sync_if_out_of_touch();
   if (needs_login(*services_.catalog.state(), channel)) {
-    call.user = co_await authenticate(std::string(request.header("authorization")));
+    call.login = co_await authenticate(std::string(request.header("authorization")));
   }
   co_await route(call);
 }
 
-Task<std::string> Port::authenticate(std::string authorization) {
+Task<catalog::Login> Port::authenticate(std::string authorization) {
   if (authorization.empty())
     throw Error(sqlstate::kWrongPassword, "this cluster has users: send a password or a token");
   const std::string credentials = authorization.substr(authorization.find(' ') + 1);
@@ -137,14 +138,15 @@ Task<std::string> Port::authenticate(std::string authorization) {
     const auto token = Token::claimed_by(credentials);
     if (token && token->expiry > services_.runtime.wall_time()) {
       const auto user = co_await find_user(services_, token->user);
-      if (user && catalog::secrets_equal(token->signed_with(user->verifier), credentials))
-        co_return user->name;
+      if (user && catalog::secrets_equal(token->signed_by(*user), credentials))
+        co_return login_of(*user, token->expiry);
     }
   } else if (absl::StartsWithIgnoreCase(authorization, "basic ") &&
              absl::Base64Unescape(credentials, &pair) && pair.contains(':')) {
     const size_t colon = pair.find(':');
     const auto user = co_await find_user(services_, pair.substr(0, colon));
-    if (co_await passwords_.accepts(services_.runtime, user, pair.substr(colon + 1))) co_return user->name;
+    if (co_await passwords_.accepts(services_.runtime, user, pair.substr(colon + 1)))
+      co_return login_of(*user);
   }
   ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
   throw Error(sqlstate::kWrongPassword, "the password or the token is not accepted");

@@ -14,7 +14,7 @@ class Port {
 
  private:
   Task<> serve_request(Connection& connection);
-  Task<std::string> authenticate(std::string authorization);
+  Task<catalog::Login> authenticate(std::string authorization);
 
   const Services& services_;
   TlsContext tls_;

@@ -47,7 +47,7 @@ uint64_t rows_max_of(const Request& request) {
 class SqlCall {
  public:
   explicit SqlCall(const Call& call)
-      : call_(call), session_(call.services.queries, call.user), body_(call.connection, {}) {}
+      : call_(call), session_(call.services.queries, call.login), body_(call.connection, {}) {}
 
   Task<> run() {
     const std::optional<Error> error = co_await failure_of(answer());

@@ -41,6 +41,7 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
   for (const std::string& name : request.parameter_list("view")) {
     window::ViewPtr view = catalog::find((co_await call.catalog_for(Right::kRead, name))->views, name);
     if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    call.require(Right::kRead, view->id, name);
     if (std::ranges::count(wanted.views, view) == 0) wanted.views.push_back(std::move(view));
   }
   if (wanted.views.empty())
@@ -54,14 +55,12 @@ class Subscriber {
   Subscriber(const Call& call, window::SubscribeRequest wanted)
       : call_(call),
         as_events_(call.request.header("accept").contains("text/event-stream")),
-        views_(wanted.views),
-        cursors_(by_view(wanted.after)) {
-    check_rights();
-    subscription_ = call.services.windows.subscribe(std::move(wanted));
-  }
+        rights_(call.services.runtime, call.services.catalog, call.login, relations_of(wanted)),
+        cursors_(by_view(wanted.after)),
+        subscription_(call.services.windows.subscribe(std::move(wanted))) {}
 
   Task<> run() {
-    std::vector<window::EventPtr> events = co_await subscription_->next();
+    std::vector<window::EventPtr> events = co_await next();
     call_.connection.begin_stream({.content_type = as_events_ ? "text/event-stream" : "application/x-ndjson",
                                    .headers = "X-Accel-Buffering: no\r\n"});
     std::vector<Task<>> tasks;
@@ -76,10 +75,15 @@ class Subscriber {
  private:
   Task<> follow(std::vector<window::EventPtr> events) {
     while (true) {
-      check_rights();
       co_await send(std::move(events));
-      events = co_await subscription_->next();
+      events = co_await next();
     }
+  }
+
+  Task<std::vector<window::EventPtr>> next() {
+    std::vector<window::EventPtr> events = co_await subscription_->next();
+    co_await rights_.check();
+    co_return events;
   }
 
   // The client is not reading, so it cannot be told why.
@@ -111,19 +115,17 @@ class Subscriber {
     return fmt::format("id: {}\n", fmt::join(std::views::values(cursors_), ","));
   }
 
-  // A subscription may outlast the grant that it started under.
-  void check_rights() {
-    const uint64_t version = call_.services.catalog.state()->version;
-    if (std::exchange(checked_version_, version) == version) return;
-    for (const window::ViewPtr& view : views_) call_.require(Right::kRead, view->id, view->name);
+  static catalog::Relations relations_of(const window::SubscribeRequest& wanted) {
+    catalog::Relations views;
+    for (const window::ViewPtr& view : wanted.views) views[view->id] = view->name;
+    return views;
   }
 
   const Call& call_;
   bool as_events_;
-  std::vector<window::ViewPtr> views_;
+  catalog::ReadRights rights_;
 
   std::map<uint32_t, std::string> cursors_;  // By view.
-  std::optional<uint64_t> checked_version_;
   std::unique_ptr<window::Subscription> subscription_;
 };
 

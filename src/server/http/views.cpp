@@ -51,7 +51,7 @@ std::string describe_all(const catalog::State& state, const std::string& user) {
 Task<> get_views(const Call& call) {
   const std::string json = co_await offload(
       call.services.runtime, Priority::kScan,
-      [state = call.services.catalog.state(), user = call.user] { return describe_all(*state, user); });
+      [state = call.services.catalog.state(), user = call.login.user] { return describe_all(*state, user); });
   co_await call.connection.respond({}, json);
 }
 

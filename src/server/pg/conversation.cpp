@@ -1,8 +1,6 @@
 #include "server/pg/conversation.h"
 
-#include "catalog/service.h"
 #include "query/errors.h"
-#include "server/access.h"
 #include "server/parse_sql.h"
 #include "server/pg/catalog_dialect.h"
 #include "server/pg/types.h"
@@ -55,11 +53,10 @@ bool names_statement(Message& message) {
 
 }  // namespace
 
-Conversation::Conversation(const Services& services, Wire& wire, std::string user)
+Conversation::Conversation(const Services& services, Wire& wire, catalog::Login login)
     : runtime_(services.runtime),
-      catalog_(services.catalog),
       wire_(wire),
-      session_(services.queries, std::move(user)),
+      session_(services.queries, std::move(login)),
       runner_(services.runtime, wire, session_) {}
 
 Task<> Conversation::run() {
@@ -71,8 +68,7 @@ Task<> Conversation::run() {
     const Message message = co_await next_message();
     const char type = message.type();
     if (type == kTerminate) co_return;
-    if (!catalog_.state()->allows(session_.user(), Right::kLogin))
-      throw Error(kRefusedClient, "role \"{}\" does not exist", session_.user());
+    session_.check_login();
     if (!kKnown.contains(type))
       throw Error(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{type});
     // The rest of a COPY that has failed is dropped too.

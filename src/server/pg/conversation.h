@@ -1,13 +1,14 @@
 // One client that has logged in: the simple and the extended query protocols.
 #pragma once
 
+#include "catalog/login.h"
 #include "server/pg/insert_batch.h"
 
 namespace millrace::server::pg {
 
 class Conversation {
  public:
-  Conversation(const Services& services, Wire& wire, std::string user);
+  Conversation(const Services& services, Wire& wire, catalog::Login login);
 
   query::Session& session() { return session_; }
 
@@ -36,7 +37,6 @@ class Conversation {
   Portal& portal(const std::string& name);
 
   Runtime& runtime_;
-  const catalog::Service& catalog_;
   Wire& wire_;
   InputCharge parsed_{runtime_};
   query::Session session_;

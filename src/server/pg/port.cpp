@@ -113,8 +113,10 @@ Task<> Port::converse(Wire& wire) {
   const std::string user = take("user");
   if (user.empty()) throw Error(kRefusedClient, "no user name is given in the startup packet");
   require_ready(services_);
+  catalog::Login login{user};
+  co_await services_.catalog.sync_if_out_of_touch();
   if (needs_login(*services_.catalog.state(), wire.socket().channel()))
-    co_await authenticate(wire, user, deadline);
+    login = co_await authenticate(wire, user, deadline);
   wire.send('R').number(kAuthenticated);
   wire.admit_large_messages();
   wire.socket().set_idle(false);
@@ -125,7 +127,7 @@ Task<> Port::converse(Wire& wire) {
     throw Error(kUndefinedDatabase, "database \"{}\" does not exist; the only one is \"{}\"", database,
                 kDatabase);
   }
-  Conversation conversation(services_, wire, user);
+  Conversation conversation(services_, wire, std::move(login));
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
 
@@ -159,7 +161,7 @@ Task<std::optional<Port::Parameters>> Port::read_startup(Wire& wire, Instant dea
   }
 }
 
-Task<> Port::authenticate(Wire& wire, std::string user, Instant deadline) {
+Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant deadline) {
   // Catching up first means that a password changed through another node no longer works here.
   std::ignore = co_await services_.catalog.sync();
   const auto known = catalog::find(services_.catalog.state()->users, user);
@@ -180,6 +182,7 @@ Task<> Port::authenticate(Wire& wire, std::string user, Instant deadline) {
     throw Error(sqlstate::kWrongPassword, "password authentication failed for user \"{}\"", user);
   }
   wire.send('R').number(kSaslFinal).bytes(*signature);
+  co_return catalog::Login::of(*known);
 }
 
 }  // namespace millrace::server::pg

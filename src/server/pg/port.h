@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "catalog/login.h"
 #include "server/pg/wire.h"
 
 namespace millrace::server::pg {
@@ -21,7 +22,7 @@ class Port {
   Task<> converse(Wire& wire);
   // Nothing if the client only came to cancel a statement.
   Task<std::optional<Parameters>> read_startup(Wire& wire, Instant deadline);
-  Task<> authenticate(Wire& wire, std::string user, Instant deadline);
+  Task<catalog::Login> authenticate(Wire& wire, std::string user, Instant deadline);
 
   const Services& services_;
   TlsContext tls_;

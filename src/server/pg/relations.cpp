@@ -32,15 +32,19 @@ std::string options_of(const partition::TableDef& table) {
   return text;
 }
 
-// In PostgreSQL's letters: append, read, write, delete.
 std::string privileges_of(const catalog::State& state, uint32_t relation, uint32_t table) {
+  constexpr std::pair<Right, char> kLetters[] = {{Right::kWrite, 'a'},
+                                                 {Right::kRead, 'r'},
+                                                 {Right::kUpdate, 'w'},
+                                                 {Right::kDelete, 'd'},
+                                                 {Right::kTruncate, 'D'}};
   std::string text;
   for (const auto& [name, user] : state.users) {
-    const bool reads = user->has(Right::kRead, relation, table);
-    const bool writes = user->has(Right::kWrite, relation, table);
-    if (!reads && !writes) continue;
-    text += fmt::format("{}{}={}{}{}/millrace", text.empty() ? "" : "\n", name, writes ? "a" : "",
-                        reads ? "r" : "", writes ? "wd" : "");
+    std::string letters;
+    for (const auto& [right, letter] : kLetters) {
+      if (user->has(right, relation, table)) letters += letter;
+    }
+    if (!letters.empty()) text += fmt::format("{}{}={}/millrace", text.empty() ? "" : "\n", name, letters);
   }
   return text;
 }

@@ -1,0 +1,89 @@
+"""Rights that are taken away are gone on every port, and a login belongs to the user who made it."""
+
+import json
+import os
+import subprocess
+
+import psycopg
+import pytest
+
+from cluster import PROGRAM, Cluster, Node
+from meters import Meters, at, stream
+from test_logins import basic
+
+BOSS = {"user": "boss", "password": "b0ss"}
+ANA = {"user": "ana", "password": "hers"}
+
+
+@pytest.fixture
+def meters(cluster: Cluster) -> Meters:
+    made = Meters(cluster[0])
+    cluster[0].sql("CREATE USER boss PASSWORD 'b0ss'; CREATE USER ana PASSWORD 'hers'; "
+                   f"GRANT SELECT ON {made.view} TO ana")
+    return made
+
+
+def token(node: Node, login: dict[str, str], seconds: int = 600) -> dict[str, str]:
+    reply = node.http(f"/v1/tokens?seconds={seconds}", b"", basic(**login))
+    return {"Authorization": "Bearer " + reply.json()["token"]}
+
+
+def close_window(node: Node, meters: Meters, meter: int) -> None:
+    node.sql(f"INSERT INTO {meters.table} (meter, ts) VALUES ({meter}, '{at(100 * meter)}'); "
+             f"CALL seal('{meters.table}', '{at(100 * meter + 90)}')", **BOSS)
+
+
+@pytest.mark.parametrize("withdrawal", [
+    "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM ana",
+    "DROP USER ana; CREATE USER ana PASSWORD 'other' SUPERUSER"])
+def test_subscriptions_on_a_paused_node_get_nothing_more(
+        cluster: Cluster, meters: Meters, withdrawal: str) -> None:
+    node = cluster[2]
+    watching = subprocess.Popen(
+        [PROGRAM, "watch", meters.view, "--json", "--emit", "final", "--from", at(0),
+         "--cluster", node.address, "--user", "ana"],
+        env=os.environ | {"MILLRACE_PASSWORD": "hers"}, stdout=subprocess.PIPE, text=True)
+    try:
+        with node.connect(**ANA) as connection, stream(
+                node, f"/v1/subscribe?view={meters.view}&emit=final", token(node, ANA)) as response:
+            connection.execute(
+                f"DECLARE news CURSOR FOR SELECT 1 FROM subscribe('{meters.view}', 'final', "
+                f"since => '{at(0)}')".encode())
+            close_window(cluster[0], meters, 1)
+            assert connection.execute("FETCH 10 FROM news").fetchall() == [(1,)]
+            assert watching.stdout and any('"final"' in line for line in watching.stdout)
+            assert any(b'"final"' in line for line in response)
+
+            node.pause()
+            cluster[0].sql(withdrawal, **BOSS)
+            close_window(cluster[0], meters, 2)
+            node.resume()
+
+            with pytest.raises(psycopg.Error, match="permission denied|does not exist"):
+                connection.execute("FETCH 1 FROM news")
+            assert [event["type"] for event in map(json.loads, response)
+                    if event["type"] not in ("progress", "incomplete")] == ["error"]
+            assert '"final"' not in watching.stdout.read() and watching.wait() == 1
+    finally:
+        watching.kill()
+
+
+def test_a_session_does_not_pass_to_a_new_user_of_its_name(cluster: Cluster, meters: Meters) -> None:
+    with cluster[1].connect(**ANA) as connection:
+        cluster[0].sql("DROP USER ana; CREATE USER ana PASSWORD 'hers' SUPERUSER", **BOSS)
+        with pytest.raises(psycopg.Error, match='role "ana" does not exist'):
+            connection.execute(f"SELECT * FROM {meters.table}".encode())
+    assert cluster[1].sql(f"SELECT * FROM {meters.table}", **ANA) == []
+
+
+def test_a_token_does_not_become_a_lasting_login(cluster: Cluster, meters: Meters) -> None:
+    node = cluster[1]
+    for login, sql in [(ANA, "ALTER USER ana PASSWORD 'x'"), (BOSS, "ALTER USER ana PASSWORD 'x'"),
+                       (BOSS, "CREATE USER mine PASSWORD 'x'")]:
+        assert node.http("/v1/sql", sql, token(node, login)).status == 403
+    with stream(node, f"/v1/subscribe?view={meters.view}", token(node, ANA, seconds=2)) as response:
+        assert json.loads(list(response)[-1])["error"]["message"] == "the token has expired"
+
+    earlier = token(node, ANA)
+    assert node.http("/v1/sql", "ALTER USER ana PASSWORD 'new'", basic(**ANA)).status == 200
+    assert [each.http("/v1/views", headers=earlier).status for each in cluster.nodes] == [401] * 3
