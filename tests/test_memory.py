@@ -2,6 +2,7 @@
 
 import http.client
 import itertools
+import os
 import socket
 import subprocess
 import time
@@ -93,13 +94,15 @@ def test_compressed_bodies_with_large_windows(small: Cluster) -> None:
 
 def test_a_body_that_finds_no_room_is_not_taken_for_saved(small: Cluster) -> None:
     body = subprocess.check_output(["zstd", "--long=25"], input=HEADER + next(bodies(0, 20_000)))
+    rows = b"".join(b"%d,2024-01-01,1,%s\n" % (row, os.urandom(500).hex().encode()) for row in range(8000))
+    steady = subprocess.check_output(["zstd", "--long=25"], input=HEADER + rows)
     head = b"POST /v1/tables/t/records HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999999\r\n\r\n"
     with socket.create_connection(("127.0.0.1", small[0].http_port)) as slow, ThreadPoolExecutor(1) as pool:
-        slow.sendall(head + body[:100])
+        slow.sendall(head + steady[:100])
         eventually(lambda: small[0].metric('millrace_client_input_bytes{of="compression_windows"}') > 0)
         waiting = pool.submit(small[0].http, "/v1/tables/t/records", body)
-        for at in itertools.takewhile(lambda _: not waiting.done(), itertools.count(100)):
-            slow.sendall(body[at:at + 1])
+        for at in itertools.takewhile(lambda _: not waiting.done(), itertools.count(100, 10_000)):
+            slow.sendall(steady[at:at + 10_000])
             time.sleep(0.2)
     reply = waiting.result()
     assert (reply.status, "Retry-After" in reply.headers) == (429, True)

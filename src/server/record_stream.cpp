@@ -41,6 +41,14 @@ Task<> RecordStream::make_room() {
   co_await long_record_->wait_to_set(kCopies * format::kRecordBytesMax);
 }
 
+Task<Bytes> RecordStream::receive() {
+  Task<Bytes> read = window_.await_sender(source_(piece_bytes()));
+  Bytes chunk = co_await (long_record_ ? long_record_->await_sender(std::move(read)) : std::move(read));
+  window_.note_received(chunk.size());
+  if (long_record_) long_record_->note_received(chunk.size());
+  co_return chunk;
+}
+
 Task<std::optional<format::Records>> RecordStream::next() {
   while (true) {
     co_await make_room();
@@ -58,7 +66,7 @@ Task<std::optional<format::Records>> RecordStream::next() {
     }
     if (records) continue;
     if (ended_) co_return std::nullopt;
-    Bytes chunk = co_await source_(piece_bytes());
+    Bytes chunk = co_await receive();
     ended_ = chunk.empty();
     ended_ ? reader_->finish() : reader_->push(std::move(chunk));
   }

@@ -29,6 +29,7 @@ class RecordStream {
  private:
   size_t piece_bytes() const;
   Task<> make_room();
+  Task<Bytes> receive();
 
   Runtime& runtime_;
   Metrics::Value& streams_;
