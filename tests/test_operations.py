@@ -54,6 +54,12 @@ def test_status_names_what_is_down(cluster: Cluster) -> None:
     assert f"Replica on {cluster[0].address} (down)" in status.stdout
 
 
+def test_status_names_the_feed_that_keeps_a_table_from_its_first_watermark(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 1)")
+    cluster[0].sql("CALL open_feed('t', 'north')")
+    assert "no watermark yet, held by feed north" in cluster.run("status").stdout
+
+
 def test_each_node_in_turn_comes_back_from_an_empty_disk(cluster: Cluster) -> None:
     fill(cluster[0])
     for node in cluster.nodes:

@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from cluster import Cluster, eventually
-from meters import Meters
+from meters import Meters, at, reading
 
 
 def test_only_present_views_hold_retention(cluster: Cluster) -> None:
@@ -22,3 +22,27 @@ def test_only_present_views_hold_retention(cluster: Cluster) -> None:
         meters.create_view(meters.table, "TUMBLE({table}, ts, INTERVAL '365 days')")
     eventually(lambda: meters.count() == 0)
     assert node.sql(held_by) == [(None,)]
+
+
+def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_deleted(cluster: Cluster) -> None:
+    node = cluster[0]
+    emptied, unused = Meters(node, view=False), Meters(node, view=False)
+    assert emptied.send(reading(1, 1), reading(1, 11)).status == 200
+    for meters in emptied, unused:
+        node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
+        assert meters.send(reading(1, 21)).json()["aside"] == [{"row": 1, "reason": "expired"}]
+    for meters in emptied, unused:
+        eventually(lambda: meters.count() == 0 and meters.aside() == [])
+
+    node.sql(f"ALTER TABLE {emptied.table} SET (retention = '1 day')")
+    node.sql(f"ALTER TABLE {unused.table} RESET (retention)")
+    records = reading(1, 11), reading(1, 12), reading(1, 21)
+    assert unused.send(*records).json()["saved"] == 3
+    reply = emptied.send(*records).json()
+    assert (reply["saved"], reply["aside"]) == (2, [{"row": 1, "reason": "expired"}])
+
+    cluster.restart()
+    assert emptied.count() == 2
+    emptied.create_view(emptied.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    node.sql(f"CALL seal('{emptied.table}', '{at(30)}')")
+    assert emptied.finals() == [(at(30), 1, 1)]

@@ -90,8 +90,10 @@ void raise_epochs(const State& before, const Change& change, State& after) {
     if (!old || old->id != table->id) continue;
     const bool reads_alike =
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
+    const bool judges_alike = old->options.retention == table->options.retention &&
+                              old->options.max_ahead == table->options.max_ahead;
     const auto on_table = [&](uint32_t relation) { return concerns(after, relation, old->id); };
-    if (reads_alike && !takes_a_right(before, after, on_table) &&
+    if (reads_alike && judges_alike && !takes_a_right(before, after, on_table) &&
         !may_be_a_repeat(after, change, *old, *table))
       continue;
     const auto raised = std::make_shared<TableDef>(*table);

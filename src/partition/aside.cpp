@@ -91,7 +91,7 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
 }
 
 AsideReader::AsideReader(const TableDef& table, const View& view)
-    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.cutoff, table)) {
+    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.aside_cutoff(), table)) {
   cursors_ = view_.aside.scan(spec_);
   std::ranges::reverse(cursors_);
 }
@@ -131,7 +131,8 @@ LateRecords read_late_records(const TableDef& table, const View& view, TimeRange
   BatchBuilder found(types);
   Timestamp until = kEndOfTime;
   const auto in_order = [&] { return lsm::sorted_by(found.view(), std::array<uint32_t, 1>{kAt}); };
-  for (const auto& cursor : view.aside.scan(all_columns_from(std::max(from, view.header.cutoff), table))) {
+  for (const auto& cursor :
+       view.aside.scan(all_columns_from(std::max(from, view.header.aside_cutoff()), table))) {
     if (cursor->extent().begin >= until) break;
     while (const std::optional<Batch> stored = cursor->next()) {
       found.append(*stored, rows_where(stored->rows, [&](size_t row) {

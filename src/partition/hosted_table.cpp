@@ -98,12 +98,17 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
 
 NodeReport HostedTable::describe() const {
   NodeReport report{.restated = UINT32_MAX, .views = views_};
+  const Timestamp expiring_before =
+      context_.clock ? context_.clock->reading().marks.expiring_before : kBeginningOfTime;
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
     report.leads.push_back(id);
     const Header& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
+    if (header.cutoff >= expiring_before) continue;
+    if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, expiring_before}))
+      report.expiring_end = std::max(report.expiring_end, expiring->end);
   }
   // The next restatement starts only when the clock has heard all of this one, so a mix is never used.
   coalesce(report.changed);

@@ -78,11 +78,15 @@ void Leader::follow_clock() {
   const Marks& marks = context_.clock->reading().marks;
   if (!header_.changed.empty() && marks.restatements_done() >= header_.restated)
     amend([](Header& header) { header.changed.clear(); });  // The clock has them now.
-  if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff) return;
+  if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff &&
+      marks.expiring_before <= header_.expiring_before)
+    return;
   amend([&](Header& header) {
     header.seal = std::max(header.seal, marks.seal());
     header.cutoff = std::max(header.cutoff, marks.cutoff);
-    std::erase_if(header.moved, [&](const Moved& moved) { return moved.set_aside_through < header.cutoff; });
+    header.expiring_before = std::max(header.expiring_before, marks.expiring_before);
+    std::erase_if(header.moved,
+                  [&](const Moved& moved) { return moved.set_aside_through < header.aside_cutoff(); });
   });
 }
 
@@ -128,7 +132,8 @@ void Leader::propose() {
     search_later(take_unknown(part));
     if (part.rows.empty()) continue;
     if (!decide(part, limits)) {
-      if (!aside) aside.emplace(*context_.table, std::max(now, header_.cutoff), header_.last_aside_at);
+      if (!aside)
+        aside.emplace(*context_.table, std::max(now, header_.aside_cutoff()), header_.last_aside_at);
       set_aside(part, *aside);
     }
     proposal.pledges.emplace_back(std::move(part));

@@ -64,11 +64,11 @@ void Store::follow(lsm::Position position, const Entry& entry) {
 }
 
 void Store::adopt(const Bytes& header) {
-  const Timestamp cutoff = header_.cutoff;
+  const std::pair cutoffs(header_.cutoff, header_.aside_cutoff());
   header_ = header.empty() ? Header{} : from_stored<Header>(header);
-  if (header_.cutoff == cutoff) return;
+  if (cutoffs == std::pair(header_.cutoff, header_.aside_cutoff())) return;
   records_.drop_before(header_.cutoff);
-  aside_.drop_before(header_.cutoff);
+  aside_.drop_before(header_.aside_cutoff());
 }
 
 lsm::Position Store::durable_position() const {

@@ -32,7 +32,10 @@ struct Header {
   Since<2> since_2;
   // Writes that were parsed or authorised under an older one are refused.
   Epoch epoch = 0;
+  Timestamp expiring_before = kBeginningOfTime;  // The latest that the table's marks have had.
 
+  // As `cutoff`, for the rows set aside, by their aside_at.
+  Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
   bool operator==(const Header&) const = default;
 };
 

@@ -50,6 +50,8 @@ struct NodeReport {
   uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
   std::vector<TimeRange> changed;  // By that restatement.
   ViewDemands views;
+  // Just past the newest record of `leads` that is to be deleted, or a little later.
+  Timestamp expiring_end = kBeginningOfTime;
 };
 
 template <class Answer>

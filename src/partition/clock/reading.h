@@ -54,11 +54,16 @@ struct Marks {
   std::optional<Timestamp> watermark;
   // Whether the watermark makes records late: true from the first view or CALL seal.
   bool sealing = false;
-  // Records before this are past retention.
+  // Records before this have been deleted. It moves only to just past the newest of them, so that a longer
+  // retention can take any record which is not perhaps a resend of one of those.
   Timestamp cutoff = kBeginningOfTime;
   std::vector<Absence> absences;
   // Oldest first. The first also stands for those that have been forgotten.
   std::vector<Restatement> recent_restatements;
+
+  Since<2> since_2;
+  // Records before this are to be deleted. It alone goes back, when a longer retention or view needs them.
+  Timestamp expiring_before = kBeginningOfTime;
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }

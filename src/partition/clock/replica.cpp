@@ -155,10 +155,10 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   if (!term) co_return redirect<FollowClock::Reply>();
   const bool knew_time = term->census.cluster_time(runtime_.now()).has_value();
   term->census.hear(request.report, runtime_.now());
-  term->timekeeper.follow_views(request.report.views);
+  term->timekeeper.hear_of_node(request.report);
   for (const NodeReport& report : request.passed_on) {
     term->census.hear_of_partitions(report, runtime_.now());
-    term->timekeeper.follow_views(report.views);
+    term->timekeeper.hear_of_node(report);
   }
   if (!knew_time) progress_.notify();
 

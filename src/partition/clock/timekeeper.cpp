@@ -70,7 +70,7 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
     : record_(std::move(record)),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       delivered_at_(now),
-      cutoff_moved_at_(now) {}
+      expired_at_(now) {}
 
 Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   if (report.feed.empty()) {
@@ -181,8 +181,18 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*m
   activity_.erase(command.feed);
 }
 
+void Timekeeper::hear_of_node(const NodeReport& report) {
+  follow_views(report.views);
+  Marks& marks = record_.marks;
+  const Timestamp cutoff = std::min(report.expiring_end, marks.expiring_before);
+  if (cutoff <= marks.cutoff) return;
+  marks.cutoff = cutoff;
+  std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < cutoff; });
+}
+
 void Timekeeper::follow_views(const ViewDemands& views) {
   if (views.catalog_version <= record_.catalog_version) return;
+  if (views.window_size > record_.window_size_max) record_.marks.expiring_before = kBeginningOfTime;
   record_.catalog_version = views.catalog_version;
   record_.longest_view = views.longest_view;
   record_.window_size_max = views.window_size;
@@ -244,7 +254,7 @@ void Timekeeper::advance(const Moment& moment) {
   }
   raise(watermark, least_progress());
   raise(record_.marks.watermark, limited_by_holds(watermark, moment));
-  move_cutoff(moment);
+  follow_retention(moment);
 }
 
 void Timekeeper::note_restated(const Census& census) {
@@ -342,18 +352,20 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
          (feed == record_.feeds.end() ? "the watermark" : "feed " + feed->first);
 }
 
-void Timekeeper::move_cutoff(const Moment& moment) {
+void Timekeeper::follow_retention(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
+  const std::optional<Duration> retention = moment.options.retention;
+  Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
+  Marks& marks = record_.marks;
+  if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
+
   if (doubts_time(moment)) return;
   believed_ = {moment.now, moment.cluster_time};
   // A newer catalog than this node has may have lengthened the retention.
-  if (!moment.options.retention || moment.views.catalog_version < record_.catalog_version) return;
-  const Duration retention = *moment.options.retention;
-  if (moment.now - cutoff_moved_at_ < std::clamp<Duration>(retention / 20, 1s, 10s)) return;
-  cutoff_moved_at_ = moment.now;
+  if (!retention || moment.views.catalog_version < record_.catalog_version) return;
+  if (moment.now - expired_at_ < std::clamp<Duration>(*retention / 20, 1s, 10s)) return;
+  expired_at_ = moment.now;
 
-  Marks& marks = record_.marks;
-  Timestamp cutoff = moment.cluster_time - retention;
   if (record_.window_size_max > Duration::zero()) {
     if (marks.watermark) recent_watermarks_.emplace_back(moment.now, *marks.watermark);
     Timestamp published = kBeginningOfTime;
@@ -361,11 +373,9 @@ void Timekeeper::move_cutoff(const Moment& moment) {
       published = recent_watermarks_.front().second;
       recent_watermarks_.pop_front();
     }
-    cutoff = std::min(cutoff, published - record_.window_size_max);
+    due = std::min(due, published - record_.window_size_max);
   }
-  if (cutoff <= marks.cutoff) return;
-  marks.cutoff = std::max(marks.cutoff, floor_to(cutoff, 1s));
-  std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < marks.cutoff; });
+  if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 
 }  // namespace millrace::partition

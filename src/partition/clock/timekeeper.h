@@ -70,10 +70,9 @@ class Timekeeper {
   Refusals hear(const FeedReport& report, const Moment& moment);
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
-  // Ignores them unless they are from the newest catalog heard of.
-  void follow_views(const ViewDemands& views);
+  void hear_of_node(const NodeReport& report);
 
-  // Derives the watermark and the cutoff from all that has been heard.
+  // Derives the watermark, and what is to expire, from all that has been heard.
   void advance(const Moment& moment);
   // Marks the running restatement done, if every partition has finished it.
   void note_restated(const Census& census);
@@ -109,7 +108,8 @@ class Timekeeper {
   std::optional<Timestamp> least_progress() const;
   std::optional<Timestamp> limited_by_holds(std::optional<Timestamp> watermark, const Moment& moment);
   bool doubts_time(const Moment& moment) const;
-  void move_cutoff(const Moment& moment);
+  void follow_views(const ViewDemands& views);
+  void follow_retention(const Moment& moment);
 
   void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
@@ -131,7 +131,7 @@ class Timekeeper {
   Duration delivery_{};
   Instant delivered_at_;
 
-  Instant cutoff_moved_at_;
+  Instant expired_at_;
   // The last reading of the cluster's clock that was not doubted, and when it was taken.
   std::optional<std::pair<Instant, Timestamp>> believed_;
   std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;

@@ -142,32 +142,32 @@ TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   moment_.options.retention = 1min;
   moment_.views = {1, "load", 5min};
   for (int i = 0; i < 4; ++i, pass(10s)) state("north", 1'000 + i);
-  EXPECT_EQ(marks().cutoff, at(701));
+  EXPECT_EQ(marks().expiring_before, at(701));
 }
 
 TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   moment_.options.retention = 1min;
   moment_.options.feed_timeout.reset();
-  const auto cutoff_later = [&] {
+  const auto edge_later = [&] {
     for (int i = 0; i < 4; ++i) {
       pass(10s);
       hear({.feed = "north", .stated = {moment_.cluster_time}});
     }
-    return marks().cutoff;
+    return marks().expiring_before;
   };
   moment_.views = {1, "hourly", 1h};
-  EXPECT_EQ(cutoff_later(), moment_.cluster_time - 20s - 1h);
+  EXPECT_EQ(edge_later(), moment_.cluster_time - 20s - 1h);
   EXPECT_EQ(keeper_.retention_held_by(moment_), "view hourly");
   EXPECT_TRUE(marks().sealing);
 
   // This node's options may be out of date too.
-  const Timestamp held = marks().cutoff;
-  keeper_.follow_views({3});
-  keeper_.follow_views({2, "daily", 24h});
-  EXPECT_EQ(cutoff_later(), held);
+  const Timestamp held = marks().expiring_before;
+  keeper_.hear_of_node({.views = {3}});
+  keeper_.hear_of_node({.views = {2, "daily", 24h}});
+  EXPECT_EQ(edge_later(), held);
 
   moment_.views = {3};
-  EXPECT_EQ(cutoff_later(), moment_.cluster_time - 1min);
+  EXPECT_EQ(edge_later(), moment_.cluster_time - 1min);
   EXPECT_EQ(keeper_.retention_held_by(moment_), "");
 
   moment_.views = {4, "load", 10s};
@@ -175,6 +175,27 @@ TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   EXPECT_EQ(keeper_.retention_held_by(moment_), "");
   pass(2min);
   EXPECT_EQ(keeper_.retention_held_by(moment_), "view load, which waits for feed north");
+}
+
+TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
+  moment_.options.retention = 1'000s;
+  pass(100s);
+  keeper_.advance(moment_);
+  keeper_.hear_of_node({});
+  EXPECT_EQ(marks().cutoff, kBeginningOfTime);
+  keeper_.hear_of_node({.expiring_end = at(2'000)});
+  EXPECT_EQ(marks().cutoff, at(2'000));
+
+  // Reports that were on their way take nothing that a longer retention, or a new view, needs.
+  moment_.options.retention = 5'100s;
+  keeper_.advance(moment_);
+  keeper_.hear_of_node({.expiring_end = at(9'000)});
+  EXPECT_EQ(marks().cutoff, at(5'000));
+  pass(100s);
+  keeper_.advance(moment_);
+  perform(ClockCommand::FollowViews{{1, "daily", 24h}});
+  keeper_.hear_of_node({.expiring_end = at(9'000)});
+  EXPECT_EQ(marks().cutoff, at(5'000));
 }
 
 TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
@@ -213,19 +234,19 @@ TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
 
 TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {
   moment_.options.retention = 1'000s;
-  const auto cutoff_after = [&](Duration time) {
+  const auto edge_after = [&](Duration time) {
     pass(time);
     keeper_.advance(moment_);
-    return marks().cutoff;
+    return marks().expiring_before;
   };
-  EXPECT_EQ(cutoff_after(100s), at(9'100));
+  EXPECT_EQ(edge_after(100s), at(9'100));
   moment_.cluster_time += 24h;
-  EXPECT_EQ(cutoff_after(100s), at(9'100));
+  EXPECT_EQ(edge_after(100s), at(9'100));
   moment_.cluster_time -= 24h;
-  EXPECT_EQ(cutoff_after(100s), at(9'300));
+  EXPECT_EQ(edge_after(100s), at(9'300));
   moment_.cluster_time += 24h;
-  EXPECT_EQ(cutoff_after(59min), at(9'300));
-  EXPECT_EQ(cutoff_after(1min), at(9'300) + 25h);
+  EXPECT_EQ(edge_after(59min), at(9'300));
+  EXPECT_EQ(edge_after(1min), at(9'300) + 25h);
 }
 
 TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
