@@ -1,12 +1,13 @@
 """Saved records outlast empty disks, old machines and moves back to former nodes, on real processes."""
 
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Node, eventually
+from cluster import Cluster, Node, eventually, millrace
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
            WITH (event_time = 'ts', partitions = {})"""
@@ -144,6 +145,27 @@ def test_health_fails_on_a_node_that_cannot_vote_and_the_other_ports_still_answe
     eventually(lambda: cluster[1].http("/health").status == 200)
     cluster[0].kill()
     save(cluster[1], 1, 100)
+
+
+def test_a_witness_that_is_placed_elsewhere_spares_a_restarted_container_the_wait(cluster: Cluster) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as kept:
+        cluster[1].arguments += ["--witness", kept]
+        cluster[1].restart()
+        cluster[0].sql(TABLE.format(4))
+        cluster.await_health()
+        cluster[2].kill()
+        cluster[1].kill()
+        cluster[1].forget_witness()
+        cluster[1].start()
+        save(cluster[1], 1, 100)
+
+
+def test_a_witness_that_could_be_restored_with_the_data_is_refused(tmp_path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as data:
+        refusals = {data: "outside --data", "/proc": "must be on a tmpfs", f"{tmp_path}/no": "cannot find"}
+        for witness, why in refusals.items():
+            done = millrace("node", "--data", data, "--witness", witness, check=False, timeout=20)
+            assert done.returncode == 1 and why in done.stderr, done.stderr
 
 
 def test_what_only_a_given_up_node_holds_is_kept_until_that_loss_is_accepted(cluster: Cluster) -> None:

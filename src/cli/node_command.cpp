@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <filesystem>
 
 #include "cli/allocator.h"
 #include "cli/certificate.h"
@@ -11,6 +12,7 @@
 #include "node/gauges.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
+#include "runtime/witness.h"
 #include "server/server.h"
 
 namespace millrace::cli {
@@ -20,6 +22,7 @@ constexpr size_t kMemoryBytesMin = size_t{128} << 20;
 
 struct Options {
   std::string data;
+  std::string witness = kWitnessDirectory;
   Address listen = "127.0.0.1:7400";
   Address sql = "127.0.0.1:7432";
   Address http = "127.0.0.1:7480";
@@ -50,6 +53,10 @@ void read_config(CLI::App& app, const std::string& path) {
 void check(const Options& options) {
   const auto refuse = [](const std::string& why) { throw Error(sqlstate::kInvalidParameter, "{}", why); };
   if (options.data.empty()) refuse("--data is required");
+  if (options.witness != kWitnessDirectory) Witness::check_directory(options.witness);
+  const auto way = std::filesystem::relative(options.witness, std::filesystem::absolute(options.data));
+  if (*way.begin() != "..")
+    refuse("--witness must be outside --data, or a copy of the data would vouch for itself");
   if (options.memory_bytes > 0 && options.memory_bytes < kMemoryBytesMin)
     refuse("--memory must be 128MiB or more");
   if (options.certificate_file.empty() != options.key_file.empty())
@@ -101,7 +108,8 @@ size_t threads_for(const Options& options) {
        .network = {options.listen, options.advertise, authority ? authority->node_context() : nullptr},
        .threads = threads_for(options),
        .memory_bytes = options.memory_bytes,
-       .after_work = trim_thread_cache});
+       .after_work = trim_thread_cache,
+       .witness_directory = options.witness});
 
   const Address& name = runtime.network().self();
   const catalog::NodeDef self{.address = name,
@@ -144,6 +152,10 @@ const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) ->
   };
   app.add_option("--data", options->data, "The node's own directory, which is created if need be")
       ->type_name("DIR");
+  app.add_option("--witness", options->witness,
+                 "A tmpfs that outlasts the process, by which it tells a restart from a restored disk")
+      ->type_name("DIR")
+      ->capture_default_str();
   add_address("--listen", options->listen, "For other nodes, and for the millrace commands")
       ->capture_default_str();
   add_address("--sql", options->sql, "For PostgreSQL clients")->capture_default_str();

@@ -95,10 +95,10 @@ class PosixFile final : public File {
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(const std::string& directory, const Address& node)
+  PosixDisk(const std::string& directory, const Address& node, const std::string& witness_directory)
       : root_(fs::weakly_canonical(fs::absolute(directory))),
         lock_(make_durably(root_), O_RDONLY | O_DIRECTORY) {
-    if (!node.empty()) witness_.emplace(node);
+    if (!node.empty()) witness_.emplace(node, witness_directory);
     if (flock(lock_.number(), LOCK_EX | LOCK_NB) != 0) {
       throw Error(sqlstate::kIo, "another process is using {}", root_.native());
     }
@@ -160,8 +160,9 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node) {
-  return std::make_unique<PosixDisk>(directory, node);
+std::unique_ptr<Disk> open_posix_disk(const std::string& directory, const Address& node,
+                                      const std::string& witness_directory) {
+  return std::make_unique<PosixDisk>(directory, node, witness_directory);
 }
 
 }  // namespace millrace

@@ -46,7 +46,8 @@ struct SystemRuntime::Parts {
         after_work(options.after_work),
         memory(options.memory_bytes > 0 ? options.memory_bytes : usable_memory_bytes() / 2),
         network(make_tcp_network(io, metrics, options.network)) {
-    if (!options.data_directory.empty()) disk = open_posix_disk(options.data_directory, network->self());
+    if (!options.data_directory.empty())
+      disk = open_posix_disk(options.data_directory, network->self(), options.witness_directory);
   }
 
   size_t threads;

@@ -4,6 +4,7 @@
 #include "base/runtime.h"
 #include "base/task.h"
 #include "runtime/limits.h"
+#include "runtime/posix_disk.h"
 #include "runtime/tcp_network.h"
 
 namespace millrace {
@@ -15,6 +16,7 @@ struct RuntimeOptions {
   size_t threads = 0;            // Zero for one on each core that the process may use.
   size_t memory_bytes = 0;       // Zero for half of the memory that the process may use.
   void (*after_work)() = [] {};  // Called on a worker after each job.
+  std::string witness_directory = kWitnessDirectory;
 };
 
 // A process may have several, each run by its own thread.

@@ -1,8 +1,10 @@
 #include "runtime/witness.h"
 
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <atomic>
@@ -20,14 +22,23 @@ struct Witness::Page {
   Slot slots[2];
 };
 
-std::string Witness::path_for(const Address& node) {
-  std::string name = node;
-  std::ranges::replace(name, '/', '_');
-  return fmt::format("/dev/shm/millrace-{}-{}", geteuid(), name);
+void Witness::check_directory(const std::string& directory) {
+  struct statfs status{};
+  if (statfs(directory.c_str(), &status) != 0) throw_io_error("find", directory);
+  if (status.f_type == TMPFS_MAGIC) return;
+  throw Error(sqlstate::kInvalidParameter, "the witness must not outlast a reboot, so {} must be on a tmpfs",
+              directory);
 }
 
-Witness::Witness(const Address& node) : file_(path_for(node), O_RDWR | O_CREAT | O_NOFOLLOW) {
-  const std::string path = path_for(node);
+std::string Witness::path_for(const Address& node, const std::string& directory) {
+  std::string name = node;
+  std::ranges::replace(name, '/', '_');
+  return fmt::format("{}/millrace-{}-{}", directory, geteuid(), name);
+}
+
+Witness::Witness(const Address& node, const std::string& directory)
+    : file_(path_for(node, directory), O_RDWR | O_CREAT | O_NOFOLLOW) {
+  const std::string path = path_for(node, directory);
   struct stat status{};
   if (fstat(file_.number(), &status) != 0 || status.st_uid != geteuid()) {
     throw Error(sqlstate::kIo, "{} belongs to another user", path);
