@@ -12,8 +12,9 @@ constexpr size_t kOutcomesKept = 4096;
 // Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
 constexpr Duration kPausePerNode = 100us;
 
-// Its commands are rare, and dropping a table is a way to empty a full disk.
-consensus::GroupOptions essential(consensus::GroupOptions options) {
+consensus::GroupOptions options_in(const State& state) {
+  auto options = partition::group_options(state.keepers, state.keeper_history, state.first_lineages);
+  // Its commands are rare, and dropping a table is a way to empty a full disk.
   options.essential = true;
   return options;
 }
@@ -25,11 +26,10 @@ Keeper::Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announc
       copy_(copy),
       announcer_(announcer),
       applied_(rpc.runtime()),
-      group_(groups, kGroup, essential(partition::group_options(state.keeper_history, state.first_lineages)),
-             kPath, *this) {}
+      group_(groups, kGroup, options_in(state), kPath, *this) {}
 
 bool Keeper::must_hold(consensus::Host& groups, const State& state, const Address& self) {
-  groups.raise_floor(kGroup, state.keeper_history.floor);
+  partition::follow_moves(groups, kGroup, options_in(state));
   return state.is_keeper(self) || (state.cluster != 0 && groups.must_keep(kGroup));
 }
 

@@ -268,6 +268,10 @@ void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
 
 void Host::raise_floor(GroupId id, EntryId floor) { impl_->raise_floor(id, floor); }
 
+void Host::set_holders(GroupId id, std::vector<Address> holders) {
+  if (Replica* replica = impl_->find(id)) replica->set_holders(std::move(holders));
+}
+
 bool Host::must_keep(GroupId id) const {
   const Replica* replica = impl_->find(id);
   const GroupLog* log = impl_->find_log(id);
@@ -279,6 +283,8 @@ std::vector<GroupId> Host::groups_needing_floors() const {
   std::erase_if(ids, [&](GroupId id) { return find(id) == nullptr || !impl_->find(id)->needs_floor(); });
   return ids;
 }
+
+bool Host::has_record_of(GroupId id) const { return impl_->find_log(id) != nullptr; }
 
 Group* Host::find(GroupId id) const { return impl_->find(id); }
 

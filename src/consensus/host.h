@@ -33,9 +33,10 @@ struct GroupOptions {
   // first election needs them all.
   Lineages first_lineages;
   EntryId floor;  // See Host::raise_floor().
-  // The group has moved under a release that kept no floors. Until it has one, an empty replica does not
-  // vote.
-  bool moved_without_floor = false;
+  // Only while a group that an earlier release may have moved has no floor: all the nodes that hold a
+  // replica. Nothing else shows which log is the newest, so until a leader has named a voter, an election
+  // needs them all.
+  std::vector<Address> holders;
   // Followers hear of each commit at once, at the cost of a message, rather than within 100 ms.
   bool prompt_commits = false;
   // It takes commands even when the log is full. For a group whose commands are rare, and may be what makes
@@ -69,12 +70,16 @@ class Host {
   // Notes an entry that was committed after the group's last removal. The node will neither stand with a log
   // behind it nor vote for one. Does nothing unless the node holds the group, or has.
   void raise_floor(GroupId id, EntryId floor);
+  // Replaces GroupOptions::holders, if the group is open.
+  void set_holders(GroupId id, std::vector<Address> holders);
   // Whether the replica must stay even if the catalog has let it go: it has entries past the floor, and so
   // may have been made a voter again, or it has diverged.
   bool must_keep(GroupId id) const;
   // Those with a removal, or an unwanted replica here, that is later than their floor.
   std::vector<GroupId> groups_needing_floors() const;
 
+  // Whether the node holds the group, or has left it.
+  bool has_record_of(GroupId id) const;
   // Null unless it is open.
   Group* find(GroupId id) const;
   // Every group in the log that has not been dropped, open or not. One that is never opened should be.

@@ -19,7 +19,7 @@ constexpr Duration kUnreadableRetry = 200ms;
 Raft::Options raft_options(const GroupOptions& options, Lineage node_lineage) {
   Membership founders{.voters = options.first_members, .lineages = options.first_lineages};
   if (!options.first_lineages.empty()) founders.last_removal = EntryId{};
-  return {node_lineage, std::move(founders), options.moved_without_floor, options.prompt_commits};
+  return {node_lineage, std::move(founders), options.prompt_commits};
 }
 
 }  // namespace
@@ -35,6 +35,7 @@ Replica::Replica(const Services& services, GroupId id, const GroupOptions& optio
       origin_(runtime_.random()),
       raft_(*this, log_, raft_options(options, services.log.lineage())),
       changed_(runtime_) {
+  set_holders(options.holders);
   note_recognition();
   wake();
 }

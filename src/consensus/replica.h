@@ -59,6 +59,7 @@ class Replica final : public Group, private Surroundings {
 
   bool diverged() const { return raft_.diverged(); }
   bool needs_floor() const;
+  void set_holders(std::vector<Address> holders) { raft_.set_holders(std::move(holders)); }
 
   // Tries to compact the log through `index`, whatever followers lack if `forced`, and asks the machine to
   // persist if `urged`.

@@ -3,16 +3,19 @@
 namespace millrace::partition {
 
 consensus::GroupOptions group_options(const TableDef& table, PartitionId partition) {
+  const Replicas& replicas = table.replicas(partition);
   const auto moved = table.relocations.find(partition);
-  return group_options(
-      moved == table.relocations.end() ? Relocation{table.replicas(partition)} : moved->second,
-      table.first_lineages);
+  return group_options(replicas, moved == table.relocations.end() ? Relocation{replicas} : moved->second,
+                       table.first_lineages);
 }
 
-consensus::GroupOptions group_options(const Relocation& moved, const consensus::Lineages& first_lineages) {
-  consensus::GroupOptions options{.first_members = moved.founders,
-                                  .floor = moved.floor,
-                                  .moved_without_floor = first_lineages.empty() && !moved.newcomer.empty()};
+consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
+                                      const consensus::Lineages& first_lineages) {
+  consensus::GroupOptions options{.first_members = moved.founders, .floor = moved.floor};
+  if (first_lineages.empty() && moved.floor == consensus::EntryId{}) {
+    options.holders = replicas;
+    options.holders.insert(options.holders.end(), moved.leaving.begin(), moved.leaving.end());
+  }
   for (const Address& founder : moved.founders) {
     if (const auto found = first_lineages.find(founder); found != first_lineages.end())
       options.first_lineages.insert(*found);
@@ -20,10 +23,14 @@ consensus::GroupOptions group_options(const Relocation& moved, const consensus::
   return options;
 }
 
+void follow_moves(consensus::Host& groups, consensus::GroupId id, const consensus::GroupOptions& options) {
+  groups.raise_floor(id, options.floor);
+  groups.set_holders(id, options.holders);
+}
+
 bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self) {
   const consensus::GroupId id = group_id(table.id, partition);
-  const auto moved = table.relocations.find(partition);
-  if (moved != table.relocations.end()) groups.raise_floor(id, moved->second.floor);
+  if (groups.has_record_of(id)) follow_moves(groups, id, group_options(table, partition));
   return table.is_held_by(self, partition) || groups.must_keep(id);
 }
 

@@ -8,9 +8,12 @@ namespace millrace::partition {
 
 inline consensus::GroupId group_id(TableId table, PartitionId partition) { return {table, partition}; }
 consensus::GroupOptions group_options(const TableDef& table, PartitionId partition);
-consensus::GroupOptions group_options(const Relocation& moved, const consensus::Lineages& first_lineages);
+consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
+                                      const consensus::Lineages& first_lineages);
 
-// Passes the group's floor on to `groups`, and returns whether this node should have a replica of it open.
+// Passes on to `groups` what the catalog now says of one of them.
+void follow_moves(consensus::Host& groups, consensus::GroupId id, const consensus::GroupOptions& options);
+// Does that, and returns whether this node should have a replica of it open.
 bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self);
 
 inline constexpr const char* kTablesDirectory = "tables";

@@ -1,5 +1,7 @@
 // Elections. Each begins with a trial, which a replica that has a leader refuses, so one replica's bad link
 // or slow loop deposes nobody.
+#include <set>
+
 #include "consensus/raft/raft.h"
 
 namespace millrace::consensus {
@@ -37,10 +39,19 @@ void Raft::lose_leader() {
 }
 
 bool Raft::meets_floor(EntryId candidate) const {
-  if (forced_members_) return true;
-  const EntryId floor = log_.ballot().floor;
-  if (options_.moved_without_floor && floor == EntryId{}) return log_.last_index() > 0;
-  return candidate >= floor;
+  return forced_members_ || candidate >= log_.ballot().floor;
+}
+
+// A log that names a lineage was led under the present rule, so it is past every move that left no floor.
+std::optional<std::vector<Address>> Raft::holders_to_ask() const {
+  if (forced_members_ || !members().lineages.empty()) return std::nullopt;
+  return holders_;
+}
+
+bool Raft::may_support(const VoteRequest& request) const {
+  const auto is_asked = [&](const Address& node) { return std::ranges::count(*request.holders, node) > 0; };
+  if (request.holders && !std::ranges::all_of(holders_, is_asked)) return false;
+  return !diverged_ && request.last >= log_.last() && meets_floor(request.last);
 }
 
 // Even a learner may stand: it can hold the best log, and be a voter in all the others.
@@ -76,8 +87,12 @@ void Raft::stand(Candidacy candidacy) {
   candidacy_ = candidacy;
   supporters_.clear();
   stood_at_ = world_.now();
-  for (const Address& voter : members().voters) {
-    if (voter != world_.self()) world_.send(voter, VoteRequest{log_.last(), candidacy == Candidacy::kTrial});
+  const VoteRequest request{log_.last(), candidacy == Candidacy::kTrial, holders_to_ask()};
+  awaited_holders_ = request.holders.value_or(std::vector<Address>());
+  std::set<Address> electors(members().voters.begin(), members().voters.end());
+  electors.insert(awaited_holders_.begin(), awaited_holders_.end());
+  for (const Address& elector : electors) {
+    if (elector != world_.self()) world_.send(elector, request);
   }
   tally(world_.self(), lineage());
 }
@@ -88,7 +103,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
-  if (diverged_ || request.last < log_.last() || !meets_floor(request.last)) {
+  if (!may_support(request)) {
     stand_soon();
     return;
   }
@@ -125,7 +140,8 @@ void Raft::tally(const Address& voter, Lineage lineage) {
     quorum.add(vote == supporters_.end() ? Quorum::Answer{}
                                          : Quorum::Answer{1, members().recognises(node, vote->second)});
   }
-  if (quorum.value() == 0) return;
+  const auto has_voted = [&](const Address& node) { return supporters_.contains(node); };
+  if (quorum.value() == 0 || !std::ranges::all_of(awaited_holders_, has_voted)) return;
   candidacy_ == Candidacy::kTrial ? stand(Candidacy::kReal) : win();
 }
 

@@ -219,6 +219,15 @@ bool Leadership::can_commit() const {
   return quorum.value() > 0;
 }
 
+bool Leadership::has_renaming_due() const {
+  if (!has_unrecognised_) return false;
+  return (votes_ && !recognised_) ||
+         std::ranges::any_of(std::views::values(followers_), [&](const Follower& follower) {
+           return follower.votes && !follower.is_recognised() &&
+                  (follower.named != kNoLineage || follower.synced >= log_.last_membership_index());
+         });
+}
+
 Lineage Leadership::lineage_of(const Address& node) const {
   return node == world_.self() ? lineage_ : followers_.at(node).lineage;
 }

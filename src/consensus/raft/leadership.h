@@ -40,8 +40,8 @@ class Leadership {
   // Whether it also has the state, so that its acknowledgements count.
   bool can_commit() const;
 
-  // Whether some voter is struck out, or answers under another lineage than the one named.
-  bool has_unrecognised() const { return has_unrecognised_; }
+  // Whether some voter answers under another lineage than the one named, or is struck out and has caught up.
+  bool has_renaming_due() const;
   // What the node last answered under. It may be the leader.
   Lineage lineage_of(const Address& node) const;
   // Whether it has synced the newest membership.

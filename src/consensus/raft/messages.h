@@ -11,6 +11,8 @@ namespace millrace::consensus {
 struct VoteRequest {
   EntryId last;
   bool trial = false;
+  // Only if its membership names no lineage: the nodes whose votes it will await, besides its voters'.
+  std::optional<std::vector<Address>> holders;
 };
 
 // Refusals are not sent.

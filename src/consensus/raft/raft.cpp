@@ -98,7 +98,7 @@ void Raft::flush() {
   if (leadership_) {
     leadership_->flush(options_.prompt_commits);
     // This does not wait for a tick, since until it is done the group survives no further failure.
-    if (leadership_->has_unrecognised() && may_change_members() && change_members(renamed_members()))
+    if (leadership_->has_renaming_due() && may_change_members() && change_members(renamed_members()))
       leadership_->flush(options_.prompt_commits);
   } else if (leader_ && (reply_due_ || std::min(matched_, log_.synced()) > acknowledged_)) {
     reply(true, matched_);

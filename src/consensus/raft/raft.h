@@ -11,7 +11,6 @@ class Raft {
   struct Options {
     Lineage node_lineage = kNoLineage;
     Membership first_members;  // In force while the log is empty.
-    bool moved_without_floor = false;
     bool prompt_commits = false;
   };
 
@@ -32,6 +31,7 @@ class Raft {
   // Empties the log if it has diverged(), and returns whether it had.
   bool discard_if_diverged();
   void set_voters(std::vector<Address> voters) { wanted_voters_ = std::move(voters); }
+  void set_holders(std::vector<Address> holders) { holders_ = std::move(holders); }
   const std::vector<Address>& wanted_voters() const { return wanted_voters_; }
   // Steps down in favour of `successor`, if that can take over.
   bool hand_over(const Address& successor);
@@ -74,7 +74,9 @@ class Raft {
   void adopt_term(Term term);
   void lose_leader();
   bool meets_floor(EntryId candidate) const;
+  std::optional<std::vector<Address>> holders_to_ask() const;
   bool may_stand() const;
+  bool may_support(const VoteRequest& request) const;
   void stand_soon();
   void stand(Candidacy candidacy);
   void tally(const Address& voter, Lineage lineage);
@@ -101,6 +103,7 @@ class Raft {
   GroupLog& log_;
   Options options_;
   std::vector<Address> wanted_voters_;
+  std::vector<Address> holders_;              // See GroupOptions.
   std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
   bool diverged_ = false;
 
@@ -115,6 +118,7 @@ class Raft {
 
   Candidacy candidacy_ = Candidacy::kNone;
   Lineages supporters_;
+  std::vector<Address> awaited_holders_;
   Instant stood_at_;
   Instant stand_at_;
   Instant wait_until_;  // An election is under way, and another would only disturb it.

@@ -90,14 +90,20 @@ TEST_F(Floors, AcceptingLossOverridesThem) {
   EXPECT_TRUE(cluster.write("from nothing"));
 }
 
-TEST_F(Floors, EmptyReplicasOfAGroupThatMovedWithoutOneElectNobody) {
+TEST_F(Floors, AGroupThatAnEarlierReleaseMayHaveMovedElectsOnlyWithAllItsHolders) {
   History history;
-  const GroupOptions options{.first_members = {"n0:1", "n1:1", "n2:1"}, .moved_without_floor = true};
-  for (const size_t node : {0, 1, 2})
+  GroupOptions options{.first_members = {"n0:1", "n1:1", "n2:1"}};
+  const auto open = [&](size_t node) {
     cluster.machine(node).emplace<Ledger>(cluster.host(node), GroupId{2, 0}, options, history);
+  };
+  open(0);  // Its catalog is from before the move.
+  options.holders = {"n0:1", "n1:1", "n2:1", "n3:1"};
+  for (const size_t node : {1, 2}) open(node);
   cluster.world.run_for(5s);
   EXPECT_THAT(history.leaders, IsEmpty());
-  for (const size_t node : {0, 1, 2}) cluster.machine(node).kill();
+  open(3);
+  EXPECT_TRUE(cluster.world.run_until([&] { return !history.leaders.empty(); }, 1s));
+  for (const size_t node : {0, 1, 2, 3}) cluster.machine(node).kill();
 }
 
 }  // namespace
