@@ -6,21 +6,13 @@
 disk looks valid from inside.
 
 **Choice.** The witness names a lineage and the sequence number of the last synced frame. Votes are in the log too,
-so one number covers every group. There are two ways out of recovery (the leader's log with the third replica's
-confirmation, or reports from both), and they became one mechanism: a follower's confirmation counts as a report
-equal to the leader's, and the best report is a floor for votes. The recovering state is itself in the log, because
-after one restart the witness would otherwise vouch for the bad disk.
-
-**New or lost?** A node with no record of a group cannot tell a new table from a wiped disk. Asking both peers is
-safe, but then no table could be created with a node down. A flag from the caller is wrong after a wipe, when the
-node replays the same catalog. So a replica carries the catalog version that placed it, and the node keeps a horizon:
-the catalog's version as read after its last doubtful start.
+so one number covers every group. What a replica may do when the witness does not vouch for it is in [lineages.md](lineages.md).
 
 ## Damage in the log
 
 Cutting the log at the first bad frame would lose every group's later entries, and usually the checkpoints too.
 Instead each entry names its predecessor, so whatever still chains from a group's base is a true Raft log. Bad frames
-are skipped, and the node recovers as from an old disk. Damage, a torn tail and an old disk then share one path.
+are skipped, and the node takes a new lineage, as after an old disk. Damage, a torn tail and an old disk then share one path.
 
 ## Syncs
 

@@ -10,7 +10,8 @@ workers that flushes and panes need. Within a pool every fourth job is taken by 
 
 Naming it after the data directory looks natural, and is unsafe. Run a node in directory A, copy A to B, run it in B,
 and go back to A: the old disk then meets the equally old witness of its path, and passes for current. An address has
-one witness, whichever directory it uses.
+one witness on a machine, whichever directory it uses. A machine that the node has left keeps an old one, which
+[lineages](lineages.md) make harmless.
 
 ## Silence is counted in ticks
 
