@@ -108,8 +108,10 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     return;
   }
   if (request.trial) {
-    // Yield to this candidate for a while, unless both stand at once and this one has the better claim.
-    if (candidacy_ == Candidacy::kTrial && request.last == log_.last() && world_.self() < from) return;
+    // Yield to this candidate for a while, unless both stand at once and this one has the better claim. A
+    // trial that has lingered is no claim: it may never succeed, and the other may need every vote.
+    const bool at_once = candidacy_ == Candidacy::kTrial && world_.now() - stood_at_ < kTrialInterval / 2;
+    if (at_once && request.last == log_.last() && world_.self() < from) return;
     if (candidacy_ == Candidacy::kTrial) candidacy_ = Candidacy::kNone;
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
     world_.send(from, VoteGrant{term() + 1, true, lineage()});

@@ -208,6 +208,27 @@ TEST(Reboot, ADeposedLeaderCannotReadWithAReplicaThatHasForgottenThat) {
   EXPECT_FALSE(cluster.world.run(cluster.group(0).read_index()));
 }
 
+bool commits_after_freezing_for(Duration time) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  cluster.machine(1).disk_faults.latency = 20ms;
+  const LogIndex index = cluster.group(0).propose(Bytes::copy_of("a"));
+  cluster.world.run_for(15ms);
+  cluster.machine(0).pause();
+  cluster.world.run_for(500ms);
+  cluster.machine(1).pause();
+  cluster.world.run_for(time);
+  cluster.machine(0).resume();
+  cluster.world.run_for(100ms);
+  return cluster.group(0).status().commit_index >= index;
+}
+
+TEST(Expiry, AnAnswerThatHasLongWaitedForAFrozenLeaderCommitsNothing) {
+  EXPECT_TRUE(commits_after_freezing_for(1s));
+  EXPECT_FALSE(commits_after_freezing_for(kAnswerLifetime));
+}
+
 TEST(Reboot, AllNodesLosePowerAndResumeTogether) {
   Cluster cluster({.groups = 3});
   ASSERT_TRUE(cluster.write("a"));
