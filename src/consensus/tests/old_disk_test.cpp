@@ -210,7 +210,7 @@ TEST(Reboot, ADeposedLeaderCannotReadWithAReplicaThatHasForgottenThat) {
 
 bool commits_after_freezing_for(Duration time) {
   Cluster cluster;
-  ASSERT_TRUE(cluster.converge());
+  EXPECT_TRUE(cluster.converge());
   cluster.machine(2).kill();
   cluster.machine(1).disk_faults.latency = 20ms;
   const LogIndex index = cluster.group(0).propose(Bytes::copy_of("a"));
