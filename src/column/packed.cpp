@@ -8,6 +8,8 @@
 namespace millrace {
 namespace {
 
+using Flags = BitPacking<uint8_t>;
+
 // Calls `visit(T{}, n)`, where each row is packed as n integers of type T.
 template <class Visit>
 decltype(auto) with_packed_type(Type type, Visit visit) {
@@ -18,92 +20,80 @@ decltype(auto) with_packed_type(Type type, Visit visit) {
 
 }  // namespace
 
-template <class T>
-PackedColumn::Integers PackedColumn::Integers::pack(std::span<const T> values, Arena& arena) {
-  using U = std::make_unsigned_t<T>;
-  if (values.empty()) return {};
-  const Frame<T> frame = frame_of(values);
-  if (frame.width() == 0) return {static_cast<U>(frame.low)};
-  return {static_cast<U>(frame.low), frame.width(),
-          arena.make(BitPacking<U>::bytes(values.size(), frame.width()), [&](char* bits) {
-            BitPacking<U>::pack({reinterpret_cast<const U*>(values.data()), values.size()}, frame.low,
-                                frame.width(), bits);
-          })};
-}
-
-template <class U>
-Buffer PackedColumn::Integers::unpack(size_t count) const {
-  Buffer values;
-  BitPacking<U>::unpack(bits.data(), base, width, {values.extend<U>(count), count});
-  return values;
-}
-
-template <class U>
-U PackedColumn::Integers::at(size_t index) const {
-  return BitPacking<U>::at(bits.data(), base, width, index);
-}
-
-template <class U>
-void PackedColumn::Integers::prefetch(size_t index) const {
-  if (width == 0) return;
-  const char* first = bits.data() + BitPacking<U>::offset_of(index, width);
-  __builtin_prefetch(first);
-  if (BitPacking<U>::straddles(index, width)) __builtin_prefetch(first + BitPacking<U>::kWordBytes);
-}
-
-PackedColumn::PackedColumn(const Column& column, Arena& arena)
-    : type_(column.type), rows_(column.size()), nulls_(Integers::pack(column.nulls.as<uint8_t>(), arena)) {
+PackedColumn::PackedColumn(const Column& column, Arena& arena) : type_(column.type), rows_(column.size()) {
   Bytes slots = column.values;
+  Strings strings;
   if (type_.layout() == Layout::kDouble) {
     Buffer integers;
     decimals_ =
         Decimals::convert(column.as<double>(), type_.id == TypeId::kReal, integers.extend<int64_t>(rows_));
     slots = integers.share();
   } else if (type_.layout() == Layout::kString) {
-    const Column compact = without_unused_strings(column);
-    slots = compact.values;
-    strings_ = {arena.copy_of(compact.strings.offsets.view()), arena.copy_of(compact.strings.chars.view())};
+    Column compact = without_unused_strings(column);
+    slots = std::move(compact.values);
+    strings = std::move(compact.strings);
   }
-  values_ = with_packed_type(type_, [&]<class T>(T, size_t) { return Integers::pack(slots.as<T>(), arena); });
+  with_packed_type(type_, [&]<class T>(T, size_t n) {
+    using U = std::make_unsigned_t<T>;
+    const Frame<T> frame = frame_of(slots.as<T>());
+    base_ = static_cast<U>(frame.low);
+    width_ = frame.width();
+    nulls_at_ = BitPacking<U>::bytes(rows_ * n, width_);
+    offsets_at_ = nulls_at_ + (column.nulls.view().contains('\1') ? Flags::bytes(rows_, 1) : 0);
+    chars_at_ = offsets_at_ + strings.offsets.size();
+    bytes_ = arena.make(chars_at_ + strings.chars.size(), [&](char* out) {
+      if (width_ > 0) BitPacking<U>::pack(slots.as<U>(), base_, width_, out);
+      if (has_nulls()) Flags::pack(column.nulls.as<uint8_t>(), 0, 1, out + nulls_at_);
+      std::ranges::copy(strings.offsets.view(), out + offsets_at_);
+      std::ranges::copy(strings.chars.view(), out + chars_at_);
+    });
+  });
+}
+
+Strings PackedColumn::strings_in(const Bytes& bytes) const {
+  if (chars_at_ == offsets_at_) return {};
+  return {bytes.slice(offsets_at_, chars_at_ - offsets_at_), bytes.slice(chars_at_)};
 }
 
 Column PackedColumn::unpack() const {
-  const Buffer values = with_packed_type(
-      type_, [this]<class T>(T, size_t n) { return values_.unpack<std::make_unsigned_t<T>>(rows_ * n); });
+  Buffer values;
+  with_packed_type(type_, [&]<class T>(T, size_t n) {
+    using U = std::make_unsigned_t<T>;
+    BitPacking<U>::unpack(bytes_.data(), base_, width_, {values.extend<U>(rows_ * n), rows_ * n});
+  });
   decimals_.restore(elements<int64_t>(values));
-  const bool has_nulls = nulls_.width > 0 || nulls_.base != 0;
-  return {type_, values.share(), has_nulls ? nulls_.unpack<uint8_t>(rows_).share() : Bytes(), strings_};
+  Buffer nulls;
+  if (has_nulls()) Flags::unpack(bytes_.data() + nulls_at_, 0, 1, {nulls.extend<uint8_t>(rows_), rows_});
+  return {type_, values.share(), nulls.share(), strings_in(bytes_)};
 }
 
 void PackedColumn::prefetch() const {
-  for (const Bytes* bytes : {&values_.bits, &nulls_.bits}) {
-    for (size_t at = 0; at < bytes->size(); at += kCacheLineBytes) __builtin_prefetch(bytes->data() + at);
-  }
+  for (size_t at = 0; at < offsets_at_; at += kCacheLineBytes) __builtin_prefetch(bytes_.data() + at);
 }
 
 void PackedColumn::prefetch(size_t row) const {
-  with_packed_type(type_, [&]<class T>(T, size_t n) { values_.prefetch<std::make_unsigned_t<T>>(row * n); });
-  nulls_.prefetch<uint8_t>(row);
-  if (strings_.offsets.empty()) return;
-  __builtin_prefetch(strings_.offsets.data());
-  __builtin_prefetch(strings_.chars.data());
+  with_packed_type(type_, [&]<class T>(T, size_t n) {
+    using Packing = BitPacking<std::make_unsigned_t<T>>;
+    const char* const first = bytes_.data() + Packing::offset_of(row * n, width_);
+    if (width_ > 0) __builtin_prefetch(first);
+    if (Packing::straddles(row * n, width_)) __builtin_prefetch(first + Packing::kWordBytes);
+  });
+  if (has_nulls()) __builtin_prefetch(bytes_.data() + nulls_at_ + Flags::offset_of(row, 1));
+  if (chars_at_ > offsets_at_) __builtin_prefetch(bytes_.data() + offsets_at_);
 }
 
 Column PackedColumn::at(size_t row, Cell& cell) const {
-  char* slot = reinterpret_cast<char*>(&cell.slot);
   with_packed_type(type_, [&]<class T>(T, size_t n) {
     T parts[2] = {};
-    for (size_t i = 0; i < n; ++i) parts[i] = values_.at<std::make_unsigned_t<T>>(row * n + i);
+    for (size_t i = 0; i < n; ++i)
+      parts[i] = BitPacking<std::make_unsigned_t<T>>::at(bytes_.data(), base_, width_, row * n + i);
     if constexpr (std::is_same_v<T, int64_t>) decimals_.restore({parts, 1});
-    std::memcpy(slot, parts, sizeof(parts));
+    std::memcpy(&cell.slot, parts, sizeof(parts));
   });
-  cell.null = nulls_.at<uint8_t>(row);
-  return cell.as_column(type_, {{nullptr, strings_.offsets.view()}, {nullptr, strings_.chars.view()}});
+  cell.null = has_nulls() ? Flags::at(bytes_.data() + nulls_at_, 0, 1, row) : 0;
+  return cell.as_column(type_, strings_in({nullptr, bytes_.view()}));
 }
 
-size_t PackedColumn::memory_bytes() const {
-  return sizeof(*this) + values_.bits.size() + nulls_.bits.size() + strings_.offsets.size() +
-         strings_.chars.size();
-}
+size_t PackedColumn::memory_bytes() const { return sizeof(*this) + bytes_.size(); }
 
 }  // namespace millrace

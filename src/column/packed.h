@@ -8,7 +8,7 @@
 namespace millrace {
 
 // Immutable, so any thread may read it.
-class PackedColumn {
+class alignas(64) PackedColumn {
  public:
   // `column` has rows. Nothing of it is kept.
   PackedColumn(const Column& column, Arena& arena);
@@ -22,28 +22,20 @@ class PackedColumn {
   size_t memory_bytes() const;
 
  private:
-  // Offsets from `base`, of `width` bits each.
-  struct Integers {
-    uint64_t base = 0;
-    unsigned width = 0;
-    Bytes bits;
+  bool has_nulls() const { return offsets_at_ > nulls_at_; }
+  Strings strings_in(const Bytes& bytes) const;
 
-    template <class T>
-    static Integers pack(std::span<const T> values, Arena& arena);
-    template <class U>
-    Buffer unpack(size_t count) const;
-    template <class U>
-    U at(size_t index) const;
-    template <class U>
-    void prefetch(size_t index) const;
-  };
-
+  // All this fills one cache line, since comparing a row reads it for every column.
   Type type_;
   Decimals decimals_;
+  uint8_t width_ = 0;  // Values are offsets from base_, of this many bits. A 128-bit value is two of them.
   uint32_t rows_;
-  Integers values_;  // A 128-bit value is two of them.
-  Integers nulls_;
-  Strings strings_;
+  // The values are followed by a bit for each row if any is NULL, and then by any dictionary's two parts.
+  uint32_t nulls_at_ = 0;
+  uint32_t offsets_at_ = 0;
+  uint32_t chars_at_ = 0;
+  uint64_t base_ = 0;
+  Bytes bytes_;
 };
 
 }  // namespace millrace

@@ -7,39 +7,12 @@
 #include "column/decimals.h"
 #include "column/integers.h"
 #include "column/row_frame_format.h"
+#include "column/row_frame_integers.h"
 
 namespace millrace {
 namespace {
 
 using namespace row_frame_format;
-
-uint64_t load_word(const char* at) {
-  uint64_t word;
-  std::memcpy(&word, at, sizeof word);
-  return word;
-}
-
-// Offsets from `base`, of `width` bits each.
-struct Integers {
-  const char* bits = nullptr;
-  uint64_t base = 0;
-  unsigned width = 0;
-
-  uint64_t mask() const { return width == 64 ? UINT64_MAX : (uint64_t{1} << width) - 1; }
-  uint64_t operator[](size_t i) const {
-    return (load_word(bits + i * width / 8) >> i * width % 8 & mask()) + base;
-  }
-
-  template <class T>
-  void unpack(size_t count, T* out) const {
-    vectorized([count, out, bits = bits, base = base, width = width, mask = mask()] {
-      T* __restrict const to = out;
-#pragma clang loop vectorize(disable) unroll_count(4)
-      for (size_t i = 0, bit = 0; i < count; ++i, bit += width)
-        to[i] = static_cast<T>((load_word(bits + bit / 8) >> bit % 8 & mask) + base);
-    });
-  }
-};
 
 // One column of one frame.
 struct FrameColumn {
@@ -113,14 +86,14 @@ class Columns {
   }
 
   template <class Base>
-  Integers integers(size_t count) {
+  [[gnu::always_inline]] Integers integers(size_t count) {
     const unsigned width = get<uint8_t>();
-    check_encoding(width <= kShiftedBitsMax || width == 64);
+    check_encoding(width <= 8 * sizeof(Base) && (width <= kShiftedBitsMax || width == 64));
     const auto base = get<Base>();
     return {take(bytes_for(count, width)), base, width};
   }
 
-  void read_strings(FrameColumn& column) {
+  [[gnu::always_inline]] void read_strings(FrameColumn& column) {
     if (!column.traits.entry_for_each_row) column.values = integers<uint32_t>(rows_);
     const char* const dictionary = rest_.data();
     column.entries = get<uint32_t>();
@@ -143,7 +116,7 @@ class Unpacker {
     if (layout_ == Layout::kString) offsets_.put(uint32_t{0});
   }
 
-  void add(const FrameColumn& column, size_t first, size_t rows) {
+  [[gnu::always_inline]] void add(const FrameColumn& column, size_t first, size_t rows) {
     switch (layout_) {
       case Layout::kUint8:
         for (size_t row = 0; row < rows; ++row) slots<uint8_t>(first)[row] = column.values[row] & 1;
@@ -152,10 +125,10 @@ class Unpacker {
         column.values.unpack(rows, slots<uint32_t>(first));
         break;
       case Layout::kInt64:
-        column.values.unpack(rows, slots<int64_t>(first));
+        column.values.unpack(rows, slots<uint64_t>(first));
         break;
       case Layout::kDouble:
-        column.values.unpack(rows, slots<int64_t>(first));
+        column.values.unpack(rows, slots<uint64_t>(first));
         column.decimals(type_).restore({slots<int64_t>(first), rows});
         break;
       case Layout::kInt128:
@@ -193,7 +166,7 @@ class Unpacker {
     return nulls_.data();
   }
 
-  void add_strings(const FrameColumn& column, uint32_t* codes, size_t rows) {
+  [[gnu::always_inline]] void add_strings(const FrameColumn& column, uint32_t* codes, size_t rows) {
     // Senders with few distinct strings tend to have the same dictionary.
     if (std::exchange(last_dictionary_, column.dictionary) != column.dictionary) {
       first_code_ = offsets_.size() / sizeof(uint32_t) - 1;
@@ -204,9 +177,9 @@ class Unpacker {
     }
     if (column.traits.entry_for_each_row) return std::iota(codes, codes + rows, first_code_);
     column.values.unpack(rows, codes);
-    vectorized([=, last = column.entries - 1, first_code = first_code_] {
-      for (size_t row = 0; row < rows; ++row) codes[row] = std::min(codes[row], last) + first_code;
-    });
+    const uint32_t last = column.entries - 1;
+    const uint32_t first_code = first_code_;
+    for (size_t row = 0; row < rows; ++row) codes[row] = std::min(codes[row], last) + first_code;
   }
 
   Type type_;
@@ -286,22 +259,28 @@ Batch unpack_frames(std::span<const RowFrame> frames, std::span<const Type> type
                     std::span<const uint32_t> wanted) {
   Batch batch{.columns = std::vector<Column>(types.size())};
   for (const RowFrame& frame : frames) batch.rows += frame.rows();
-  std::vector<Unpacker> unpackers;
-  unpackers.reserve(wanted.size());
-  for (const uint32_t column : wanted) unpackers.emplace_back(types[column], batch.rows);
+  std::vector<Columns> places;
+  places.reserve(frames.size());
+  for (const RowFrame& frame : frames) places.emplace_back(frame.bytes_, frame.rows_);
 
-  for (size_t first = 0; const RowFrame& frame : frames) {
-    Columns columns(frame.bytes_, frame.rows_);
-    for (size_t i = 0, next = 0; next < wanted.size(); ++i) {
-      if (i >= frame.columns_) {
-        unpackers[next++].add_nulls(first, frame.rows_);
-      } else if (const FrameColumn column = columns.next(types[i].layout()); i == wanted[next]) {
-        unpackers[next++].add(column, first, frame.rows_);
+  for (uint32_t i = 0; !wanted.empty(); ++i) {
+    const Layout layout = types[i].layout();
+    if (i < wanted.front()) {
+      for (size_t frame = 0; frame < frames.size(); ++frame) {
+        if (i < frames[frame].columns_) places[frame].next(layout);
       }
+      continue;
     }
-    first += frame.rows_;
+    Unpacker unpacker(types[i], batch.rows);
+    vectorized([&] {
+      for (size_t frame = 0, first = 0; frame < frames.size(); first += frames[frame++].rows_) {
+        i < frames[frame].columns_ ? unpacker.add(places[frame].next(layout), first, frames[frame].rows_)
+                                   : unpacker.add_nulls(first, frames[frame].rows_);
+      }
+    });
+    batch.columns[i] = unpacker.finish();
+    wanted = wanted.subspan(1);
   }
-  for (size_t i = 0; i < wanted.size(); ++i) batch.columns[wanted[i]] = unpackers[i].finish();
   return batch;
 }
 

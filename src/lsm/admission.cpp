@@ -24,6 +24,7 @@ class Admission {
   }
 
   void enter_new_rows(Route& route) {
+    route.slice->identity()->warm_for(offered_.times, route.rows);
     route.rows.resize(vectorized([this, &route, &set = *route.slice->identity(), rows = std::span(route.rows),
                                   size = route.slice->size(), times = offered_.times.data(),
                                   hashes = offered_.hashes.data(), verdicts = offered_.verdicts.data()] {
@@ -49,8 +50,9 @@ class Admission {
   void judge_suspects() {
     for (std::span rest = suspects_; !rest.empty();) {
       const std::span<const Suspect> step = rest.first(std::min(kSuspectsPerStep, rest.size()));
+      for (const Suspect& suspect : step) offered_.prefetch(suspect.row);
       for (int depth = 0; depth < PackedRows::kPrefetchDepths; ++depth) {
-        for (const Suspect& suspect : step) suspect.route->slice->rows().prefetch(suspect.alike, depth);
+        for (const Suspect& suspect : step) prefetch(*suspect.route->slice, suspect.alike, depth);
       }
       for (const Suspect& suspect : step) judge(*suspect.route, suspect.row);
       rest = rest.subspan(step.size());
@@ -65,6 +67,15 @@ class Admission {
   };
 
   [[gnu::noinline]] void add_suspect(Suspect suspect) { suspects_.push_back(suspect); }
+
+  void prefetch(const Slice& slice, size_t held, int depth) const {
+    const size_t filled = slice.rows().size();
+    if (held < filled) return slice.rows().prefetch(held, depth);
+    if (held >= slice.size()) return;
+    const uint32_t& waiting_row = slice.awaited()[held - filled];
+    if (depth == 0) __builtin_prefetch(&waiting_row);
+    if (depth == 1) waiting_.prefetch(waiting_row);
+  }
 
   void judge(Route& route, uint32_t row) {
     Slice& slice = *route.slice;

@@ -55,8 +55,17 @@ Offered::Offered(std::span<const Offer> offers) : offers(offers) {
   }
 }
 
+size_t Offered::offer_of(size_t row) const {
+  return std::ranges::upper_bound(starts, row) - starts.begin() - 1;
+}
+
+void Offered::prefetch(size_t row) const {
+  const std::string_view frame = offers[offer_of(row)].packed().bytes();
+  millrace::prefetch(frame.data(), frame.size());
+}
+
 void Offered::load(size_t row, std::span<const Type> types, BorrowedRow& out) const {
-  const size_t i = std::ranges::upper_bound(starts, row) - starts.begin() - 1;
+  const size_t i = offer_of(row);
   offers[i].packed().load(offers[i].row_in_frame(row - starts[i]), types, out);
 }
 

@@ -59,7 +59,9 @@ struct Offered {
   explicit Offered(std::span<const Offer> offers);
 
   size_t size() const { return starts.back(); }
+  void prefetch(size_t row) const;
   void load(size_t row, std::span<const Type> types, BorrowedRow& out) const;
+  size_t offer_of(size_t row) const;
   // Tells the offers.
   void give_verdicts() const;
 

@@ -1,12 +1,15 @@
 // Finds a slice's rows by the hash of their key.
 //
-// A key includes its time, and live records have nearly the same one. So each fortieth of a slice has a hash
-// table of its own, and almost all probes of one moment go to a table that fits the processor's cache.
+// A key includes its time, and live records have nearly the same one. So each thousand rows' worth of a
+// slice's time has a hash table of its own, and nearly all of one entry's probes go to two or three, which
+// can be read in order.
 #pragma once
 
 #include <array>
 #include <bit>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "base/time.h"
 
@@ -18,10 +21,16 @@ class IdentityTable {
  public:
   size_t memory_bytes() const { return group_count_ * sizeof(Group); }
   bool is_full() const { return size_ >= group_count_ * (kGroupSlots - 1); }
-  // To twice its size, or at once to suit `likely_rows`.
+  // By half, or at once to suit `likely_rows`.
   void grow(size_t likely_rows);
 
-  void prefetch(uint32_t hash) const { __builtin_prefetch(groups_.get() + home(hash), 1); }
+  // Before that many probes.
+  void warm_for(size_t probes) const;
+  void prefetch(uint32_t hash) const {
+    const Group* const group = groups_.get() + home(hash);
+    __builtin_prefetch(group, 1);
+    if (size_ > group_count_ * kGroupSlots / 2) __builtin_prefetch(group + 1, 1);  // The first may be full.
+  }
 
   // Whether `has_key(row)` holds for one of the rows that have this hash.
   template <class HasKey>
@@ -31,7 +40,7 @@ class IdentityTable {
 
   // Enters `row`, unless find() would be true. Returns whether it did. The table is not full.
   template <class HasKey>
-  bool insert(uint32_t hash, uint32_t row, HasKey has_key) {
+  [[gnu::always_inline]] bool insert(uint32_t hash, uint32_t row, HasKey has_key) {
     const auto [group, slot] = probe(hash, has_key);
     if (group == nullptr) return false;
     group->hashes[slot] = hash;
@@ -45,7 +54,7 @@ class IdentityTable {
 
   struct alignas(64) Group {
     // A bit for each slot with this hash.
-    unsigned select(uint32_t hash) const {
+    [[gnu::always_inline]] unsigned select(uint32_t hash) const {
       using Hashes = uint32_t __attribute__((ext_vector_type(kGroupSlots)));
       using Bits = bool __attribute__((ext_vector_type(kGroupSlots)));
       Hashes all;
@@ -63,7 +72,7 @@ class IdentityTable {
   };
 
   template <class HasKey>
-  FreeSlot probe(uint32_t hash, HasKey has_key) const {
+  [[gnu::always_inline]] FreeSlot probe(uint32_t hash, HasKey has_key) const {
     for (size_t at = home(hash);; at = at + 1 == group_count_ ? 0 : at + 1) {
       Group& group = groups_[at];
       for (unsigned alike = group.select(hash); alike != 0; alike &= alike - 1) {
@@ -88,6 +97,8 @@ class IdentitySet {
 
   size_t memory_bytes() const { return memory_bytes_; }
 
+  // Before the rows with these numbers are entered.
+  void warm_for(std::span<const int64_t> times, std::span<const uint32_t> rows) const;
   const IdentityTable& at(int64_t time) const { return tables_[place_of(time)]; }
   // With room for one more row.
   IdentityTable& to_enter(int64_t time) {
@@ -102,7 +113,7 @@ class IdentitySet {
   }
 
  private:
-  static constexpr size_t kTables = 40;
+  static constexpr size_t kTablesMax = 256;
 
   size_t place_of(int64_t time) const { return (static_cast<uint64_t>(time) - begin_) * scale_ >> 32; }
   [[gnu::noinline]] void grow(IdentityTable& table);
@@ -111,7 +122,7 @@ class IdentitySet {
   uint64_t scale_ = 0;
   size_t likely_rows_;  // Of each table.
   size_t memory_bytes_ = 0;
-  std::array<IdentityTable, kTables> tables_;
+  std::vector<IdentityTable> tables_;
 };
 
 }  // namespace millrace::lsm

@@ -145,10 +145,6 @@ Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
     route.slice->touched = now;
   }
   waiting_.add(entry);
-  if (waiting_.rows() >= 2 * tuning_.block_rows || waiting_.memory_bytes() >= kWaitingBytesMax ||
-      waiting_.entries() >= kWaitingEntriesMax) {
-    fill_slices();
-  }
   return entry.logged;
 }
 
@@ -175,10 +171,15 @@ void MemoryTable::commit(Position position, const Commit& preceding) {
   prefetch_slices();
   const auto commit = [&](Slice& slice) {
     slice.commit(position, preceding);
-    if (waiting_.rows() == 0) slice.pack();  // Otherwise filling it will.
+    slice.pack();
   };
   commit(strays_);
   for (const auto& slice : slices_) commit(*slice);
+  // Rows that are committed can be packed as they are filled in.
+  if (waiting_.rows() >= tuning_.block_rows || waiting_.memory_bytes() >= kWaitingBytesMax ||
+      waiting_.entries() >= kWaitingEntriesMax) {
+    fill_slices();
+  }
 }
 
 void MemoryTable::discard_staged() {

@@ -5,6 +5,28 @@
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
+namespace {
+
+using Chunk = PackedRows::Chunk;
+
+// They are about equally long, so the first guess is seldom far off.
+const Chunk* likely_chunk(std::span<const Chunk> chunks, size_t packed_rows, size_t row) {
+  return &chunks[row * chunks.size() / packed_rows];
+}
+
+const Chunk& chunk_of(std::span<const Chunk> chunks, size_t packed_rows, size_t row) {
+  const Chunk* chunk = likely_chunk(chunks, packed_rows, row);
+  while (row < chunk->begin) --chunk;
+  while (row >= chunk->end) ++chunk;
+  return *chunk;
+}
+
+}  // namespace
+
+size_t PackedRows::View::chunk_end(size_t row) const {
+  return row < packed_rows() ? chunk_of(chunks_, packed_rows(), row).end
+                             : std::min(size(), row + 2 * chunk_rows_);
+}
 
 Column PackedRows::View::read_within_chunk(uint32_t column, size_t begin, size_t end) const {
   if (begin >= packed_rows()) {
@@ -17,11 +39,10 @@ Column PackedRows::View::read_within_chunk(uint32_t column, size_t begin, size_t
             shared(part.nulls),
             {shared(part.strings.offsets), shared(part.strings.chars)}};
   }
-  const Chunk& chunk = *chunks_[begin / chunk_rows_];
-  if (column >= chunk.size()) return Column::all_null(tail_.columns[column].type, end - begin);
-  const size_t first = begin % chunk_rows_;
-  return end - begin == chunk_rows_ ? chunk[column].unpack()
-                                    : chunk[column].unpack().slice(first, first + end - begin);
+  const Chunk& chunk = chunk_of(chunks_, packed_rows(), begin);
+  if (column >= chunk.column_count) return Column::all_null(tail_.columns[column].type, end - begin);
+  const Column whole = chunk.columns[column].unpack();
+  return end - begin == whole.size() ? whole : whole.slice(begin - chunk.begin, end - chunk.begin);
 }
 
 Column PackedRows::View::read(uint32_t column, size_t begin, size_t end) const {
@@ -44,8 +65,8 @@ Batch PackedRows::View::read(std::span<const uint32_t> columns, size_t begin, si
 
 void PackedRows::View::prefetch(uint32_t column, size_t row) const {
   if (row >= packed_rows()) return;
-  const Chunk& chunk = *chunks_[row / chunk_rows_];
-  if (column < chunk.size()) chunk[column].prefetch();
+  const Chunk& chunk = chunk_of(chunks_, packed_rows(), row);
+  if (column < chunk.column_count) chunk.columns[column].prefetch();
 }
 
 Batch PackedRows::View::take(RowSpan rows) const {
@@ -68,29 +89,54 @@ void PackedRows::after_change() {
   if (std::exchange(tail_bytes_, bytes) != bytes) storage_ = nullptr;
 }
 
-void PackedRows::append(const Batch& batch, RowSpan rows) {
-  tail_.append(batch, rows);
+std::span<const Chunk> PackedRows::chunks() const { return elements<const Chunk>(chunks_); }
+
+size_t PackedRows::next_chunk_rows(size_t rows) const {
+  if (rows < chunk_rows_ - chunk_rows_ / 4) return 0;
+  return rows < 2 * chunk_rows_ ? rows : chunk_rows_;
+}
+
+void PackedRows::add_chunk(size_t rows, const std::function<Column(size_t)>& column) {
+  if (!packed_) packed_ = std::make_shared<std::vector<std::vector<PackedColumn>>>();
+  std::vector<PackedColumn>& columns = packed_->emplace_back();
+  columns.reserve(types_.size());
+  for (size_t i = 0; i < types_.size(); ++i)
+    packed_bytes_ += columns.emplace_back(column(i), arena_).memory_bytes();
+  const auto begin = static_cast<uint32_t>(std::exchange(packed_rows_, packed_rows_ + rows));
+  chunks_.put(Chunk{columns.data(), static_cast<uint32_t>(columns.size()), begin,
+                    static_cast<uint32_t>(packed_rows_)});
+  storage_ = nullptr;
+}
+
+// Rows that can be packed at once pass through one column's worth of memory, which stays in the cache.
+void PackedRows::append(const Batch& batch, RowSpan rows, size_t settled) {
+  settle(std::min(settled, size_));
   size_ += rows.size();
+  while (const size_t count = next_chunk_rows(std::min(settled, size_) - packed_rows_)) {
+    const Batch tail = tail_.borrow();
+    const RowSpan added = rows.first(count - tail.rows);
+    add_chunk(count, [&](size_t i) {
+      ColumnBuilder column(types_[i]);
+      column.reserve(count);
+      column.append(tail.columns[i], 0, tail.rows);
+      i < batch.columns.size() ? column.append(batch.columns[i], added) : column.add_nulls(added.size());
+      return column.view();
+    });
+    if (tail.rows > 0) tail_ = BatchBuilder(types_);
+    rows = rows.subspan(added.size());
+  }
+  if (!rows.empty()) tail_.append(batch, rows);
   after_change();
 }
 
 void PackedRows::settle(size_t rows) {
-  if (rows < packed_rows_ + chunk_rows_) return;
-  if (!chunks_) chunks_ = std::make_shared<std::deque<Chunk>>();
+  if (next_chunk_rows(rows - packed_rows_) == 0) return;
   const BatchBuilder old = std::exchange(tail_, BatchBuilder(types_));
   const Batch tail = old.borrow();
   size_t done = 0;
-  for (; packed_rows_ + chunk_rows_ <= rows; packed_rows_ += chunk_rows_, done += chunk_rows_) {
-    Chunk& chunk = chunks_->emplace_back();
-    chunk.reserve(types_.size());
-    for (const Column& column : tail.columns)
-      packed_bytes_ += chunk.emplace_back(column.slice(done, done + chunk_rows_), arena_).memory_bytes();
-    *chunk_addresses_.extend<const Chunk*>(1) = &chunk;
-  }
-  // The next chunk will probably overshoot by about as much.
-  tail_.reserve(chunk_rows_ + chunk_rows_ / 4);
+  for (; const size_t count = next_chunk_rows(rows - packed_rows_); done += count)
+    add_chunk(count, [&](size_t i) { return tail.columns[i].slice(done, done + count); });
   tail_.append(tail, done, tail.rows);
-  storage_ = nullptr;
   after_change();
 }
 
@@ -107,11 +153,11 @@ void PackedRows::add_column(Type type) {
 
 PackedRows::View PackedRows::view(size_t rows) const {
   if (!storage_)
-    storage_ = std::make_shared<std::tuple<Batch, Bytes, std::shared_ptr<void>>>(
-        tail_.view(), chunk_addresses_.share(), chunks_);
+    storage_ = std::make_shared<std::tuple<Batch, Bytes, std::shared_ptr<void>>>(tail_.view(),
+                                                                                 chunks_.share(), packed_);
   View view;
   view.chunk_rows_ = chunk_rows_;
-  view.chunks_ = elements<const Chunk* const>(chunk_addresses_);
+  view.chunks_ = chunks();
   view.tail_ = rows < size_ ? tail_.borrow().slice(0, rows - packed_rows_) : tail_.borrow();
   view.storage_ = storage_;
   return view;
@@ -119,12 +165,10 @@ PackedRows::View PackedRows::view(size_t rows) const {
 
 void PackedRows::prefetch(size_t row, int depth) const {
   if (row >= packed_rows_) return;
-  const Chunk* const* address = &elements<const Chunk* const>(chunk_addresses_)[row / chunk_rows_];
-  if (depth == 0) return __builtin_prefetch(static_cast<const void*>(address));
-  if (depth == 1) return __builtin_prefetch(*address);
-  const Chunk& chunk = **address;
-  if (depth == 2) return millrace::prefetch(chunk.data(), chunk.size() * sizeof(PackedColumn));
-  for (const PackedColumn& column : chunk) column.prefetch(row % chunk_rows_);
+  if (depth == 0) return __builtin_prefetch(likely_chunk(chunks(), packed_rows_, row));
+  const Chunk& chunk = chunk_of(chunks(), packed_rows_, row);
+  for (const PackedColumn& column : std::span(chunk.columns, chunk.column_count))
+    depth == 1 ? __builtin_prefetch(&column) : column.prefetch(row - chunk.begin);
 }
 
 void PackedRows::load(size_t row, BorrowedRow& record) const {
@@ -134,10 +178,10 @@ void PackedRows::load(size_t row, BorrowedRow& record) const {
     for (const Column& column : record.batch.columns) column.prefetch(record.row, record.row + 1);
     return;
   }
-  const Chunk& chunk = *elements<const Chunk* const>(chunk_addresses_)[row / chunk_rows_];
-  row %= chunk_rows_;
-  record.start(chunk.size());
-  for (size_t i = 0; i < chunk.size(); ++i) record.batch.columns.push_back(chunk[i].at(row, record.cells[i]));
+  const Chunk& chunk = chunk_of(chunks(), packed_rows_, row);
+  record.start(chunk.column_count);
+  for (size_t i = 0; i < chunk.column_count; ++i)
+    record.batch.columns.push_back(chunk.columns[i].at(row - chunk.begin, record.cells[i]));
 }
 
 }  // namespace millrace::lsm

@@ -4,7 +4,7 @@
 // them no dearer to scan, since unpacking into cache costs less than reading the difference from memory.
 #pragma once
 
-#include <deque>
+#include <functional>
 
 #include "column/builder.h"
 #include "column/packed.h"
@@ -13,7 +13,13 @@ namespace millrace::lsm {
 
 class PackedRows {
  public:
-  using Chunk = std::vector<PackedColumn>;
+  // Where a chunk is. Chunks have about chunk_rows() rows.
+  struct Chunk {
+    const PackedColumn* columns;
+    uint32_t column_count;  // Columns that were added since are NULL.
+    uint32_t begin;
+    uint32_t end;
+  };
 
   // The first so many rows. Immutable, and safe on any thread.
   class View {
@@ -21,7 +27,7 @@ class PackedRows {
     size_t size() const { return packed_rows() + tail_.rows; }
     size_t column_count() const { return tail_.columns.size(); }
     // The end of the chunk that holds `row`. A read within one chunk copies nothing more than it unpacks.
-    size_t chunk_end(size_t row) const { return std::min(size(), (row / chunk_rows_ + 1) * chunk_rows_); }
+    size_t chunk_end(size_t row) const;
     Column read(uint32_t column, size_t begin, size_t end) const;
     Batch read(std::span<const uint32_t> columns, size_t begin, size_t end) const;
     // Before reading a column of the chunk that holds `row`.
@@ -32,12 +38,12 @@ class PackedRows {
    private:
     friend class PackedRows;
 
-    size_t packed_rows() const { return chunks_.size() * chunk_rows_; }
+    size_t packed_rows() const { return chunks_.empty() ? 0 : chunks_.back().end; }
     Column read_within_chunk(uint32_t column, size_t begin, size_t end) const;
 
     size_t chunk_rows_ = 1;
     // Borrowed from `storage_`, since sharing each buffer would make a snapshot dear.
-    std::span<const Chunk* const> chunks_;
+    std::span<const Chunk> chunks_;
     Batch tail_;
     std::shared_ptr<const void> storage_;
   };
@@ -49,8 +55,9 @@ class PackedRows {
   const std::vector<Type>& types() const { return types_; }
   size_t chunk_rows() const { return chunk_rows_; }
 
-  void append(const Batch& batch, RowSpan rows);
-  // Says that the first `rows` will never be truncated.
+  // The first `settled` rows, counting those that are added, will never be truncated.
+  void append(const Batch& batch, RowSpan rows, size_t settled);
+  // Says that of the first `rows`.
   void settle(size_t rows);
   void truncate(size_t rows);
   void add_column(Type type);
@@ -58,11 +65,15 @@ class PackedRows {
   View view(size_t rows) const;
   // load() follows a chain of this many pointers. Asking for each depth in turn, for many rows, overlaps the
   // waits. A row beyond the end is ignored.
-  static constexpr int kPrefetchDepths = 4;
+  static constexpr int kPrefetchDepths = 3;
   void prefetch(size_t row, int depth) const;
   void load(size_t row, BorrowedRow& record) const;
 
  private:
+  std::span<const Chunk> chunks() const;
+  // How many of that many unpacked rows the next chunk takes. Zero if they are too few.
+  size_t next_chunk_rows(size_t rows) const;
+  void add_chunk(size_t rows, const std::function<Column(size_t)>& column);
   void after_change();
 
   size_t size_ = 0;
@@ -73,8 +84,8 @@ class PackedRows {
   Arena arena_;
   std::vector<Type> types_;
   BatchBuilder tail_;
-  std::shared_ptr<std::deque<Chunk>> chunks_;
-  Buffer chunk_addresses_;                       // Other threads may not walk the deque while it grows.
+  std::shared_ptr<std::vector<std::vector<PackedColumn>>> packed_;
+  Buffer chunks_;                                // Other threads may not walk packed_ while it grows.
   mutable std::shared_ptr<const void> storage_;  // For views. Dropped when a buffer moves.
 };
 

@@ -38,18 +38,16 @@ void Slice::announce(Position position, RowSpan waiting_rows) {
 }
 
 void Slice::fill(const Batch& waiting) {
-  if (!awaited_.empty()) rows_.append(waiting, awaited_);
+  if (!awaited_.empty()) rows_.append(waiting, awaited_, committed_);
   // A slice that has gone quiet gives the room back.
   awaited_.size() < awaited_.capacity() / 4 ? void(awaited_ = Rows()) : awaited_.clear();
-  pack();
 }
 
 void Slice::append(Position position, const Batch& batch, RowSpan rows) {
   if (rows.empty()) return;
   mark(position, rows.size());
-  rows_.append(batch, rows);
+  rows_.append(batch, rows, committed_);
   identity_.reset();
-  pack();
 }
 
 void Slice::commit(Position position, const Commit& preceding) {
@@ -80,7 +78,7 @@ void Slice::retain(Rows rows, size_t rest, const Commit& preceding) {
   for (size_t row = rest; row < size(); ++row) rows.push_back(row);
   const Batch kept_rows = rows_.view(size()).take(rows);
   rows_ = PackedRows(rows_.types(), rows_.chunk_rows());
-  if (!rows.empty()) rows_.append(kept_rows, consecutive(rows.size()));
+  if (!rows.empty()) rows_.append(kept_rows, consecutive(rows.size()), 0);
 
   const Buffer old_marks = std::exchange(marks_, {});
   committed_marks_ = 0;

@@ -13,13 +13,22 @@ void WaitingFrames::add(const FramedRows& entry) {
   for (const RowFrame& frame : entry.frames) starts_.push_back(std::exchange(rows_, rows_ + frame.rows()));
 }
 
+size_t WaitingFrames::frame_of(size_t row) const {
+  return std::ranges::upper_bound(starts_, row) - starts_.begin() - 1;
+}
+
+void WaitingFrames::prefetch(size_t row) const {
+  const std::string_view bytes = frames_[frame_of(row)].bytes();
+  millrace::prefetch(bytes.data(), bytes.size());
+}
+
 void WaitingFrames::load(size_t row, std::span<const Type> types, BorrowedRow& out) const {
-  const size_t frame = std::ranges::upper_bound(starts_, row) - starts_.begin() - 1;
+  const size_t frame = frame_of(row);
   frames_[frame].load(row - starts_[frame], types, out);
 }
 
 Batch WaitingFrames::take_all(std::span<const Type> types) {
-  for (const Bytes& entry : entries_) prefetch(entry.data(), entry.size());
+  for (const Bytes& entry : entries_) warm(entry.data(), entry.size());
   Batch all = unpack_frames(frames_, types);
   entries_.clear();
   frames_.clear();

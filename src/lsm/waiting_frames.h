@@ -16,11 +16,14 @@ class WaitingFrames {
   size_t entries() const { return entries_.size(); }
 
   void add(const FramedRows& entry);
+  void prefetch(size_t row) const;
   void load(size_t row, std::span<const Type> types, BorrowedRow& out) const;
   // Leaves none.
   Batch take_all(std::span<const Type> types);
 
  private:
+  size_t frame_of(size_t row) const;
+
   std::vector<Bytes> entries_;
   std::vector<RowFrame> frames_;
   Rows starts_;  // Of each frame's rows.
