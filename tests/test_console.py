@@ -1,7 +1,7 @@
 """The console, in headless Chromium."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +24,7 @@ def open_browser(profile: Path) -> Any:
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
+    options.accept_insecure_certs = True  # A test cluster is its own authority.
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     return webdriver.Chrome(service=Service("chromedriver"), options=options)
 
@@ -260,3 +261,19 @@ def test_as_many_pages_as_the_browser_has_connections_all_work(node: Node, page:
         page.browser.switch_to.window(handle)
         page.draws(5)
         page.shows("#records", "2")
+
+
+def test_it_works_over_tls_with_a_login(make_cluster: Callable[..., Cluster], tmp_path: Path,
+                                        page: Page) -> None:
+    secret, password = tmp_path / "secret", tmp_path / "password"
+    secret.write_text("a secret that the nodes share")
+    password.write_text("adm1n")
+    cluster = make_cluster(arguments=["--secret-file", secret])
+    cluster.form("--secret-file", secret, "--admin-password-file", password)
+    cluster[0].dsn += " user=admin password=adm1n"
+    meters = Meters(cluster[0])
+    page.browser.get(f"https://admin:adm1n@{cluster[0].http_address}/")
+    page.run_sql(f"INSERT INTO {meters.table} VALUES (1, '{at(1)}', 2)")
+    page.draws(2)
+    eventually(lambda: "sql=INSERT" in page.browser.current_url)
+    assert page.browser.get_log("browser") == []

@@ -84,6 +84,18 @@ def test_records_from_wrong_clocks_make_no_others_late(cluster: Cluster) -> None
     assert meters.aside() == [("future",)]
 
 
+@pytest.mark.parametrize("feed", ["north", ""])
+def test_a_request_of_nothing_but_wrong_clocks_closes_no_window(cluster: Cluster, feed: str) -> None:
+    meters = Meters(cluster[0])
+    meters.send(*(reading(meter, 0) for meter in range(5)), feed=feed)
+    time.sleep(1.1)  # Progress is the median of a second.
+    meters.send(*(reading(9, 1e6 + second) for second in range(5)), feed=feed)
+    with cluster[1].connect(options=f"-c millrace.feed={feed} -c millrace.on_error=aside") as connection:
+        connection.execute(f"INSERT INTO {meters.table} SELECT n, '2090-01-01' FROM generate_series(1, 9) n")
+    assert meters.watermark() == at(-5)
+    assert meters.send(reading(0, 1), feed=feed).status == 200
+
+
 def test_a_daily_view_shows_what_arrives_on_the_day_it_is_created(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '1 day')")
