@@ -1,0 +1,143 @@
+// The clauses of the rule whose absence takes too many faults in a row for a simulation to show. One replica
+// is given just the messages that would end each such story.
+#include <gtest/gtest.h>
+
+#include "consensus/raft/raft.h"
+#include "consensus/tests/cluster.h"
+
+namespace millrace::consensus {
+namespace {
+
+// Those of replica "a". It hears everybody, and its disk keeps up.
+class Script final : public Surroundings {
+ public:
+  const Address& self() const override { return self_; }
+  Instant now() const override { return time; }
+  uint64_t random() override { return 0; }
+  bool hears(const Address& /*peer*/) const override { return true; }
+  Fitness fitness() const override { return Fitness::kFit; }
+  LogIndex applied() const override { return 0; }
+  bool has_state() const override { return true; }
+  bool is_full() const override { return false; }
+  void send(const Address& to, Message::Body body) override { sent_.emplace_back(to, std::move(body)); }
+  void load_for(const Address& /*follower*/, LogIndex /*first*/, LogIndex /*last*/) override {}
+  void on_diverged() override {}
+  void count(std::string_view /*metric*/) override {}
+
+  template <class Body>
+  std::vector<Body> sent_to(const Address& peer) const {
+    std::vector<Body> bodies;
+    for (const auto& [to, body] : sent_) {
+      if (to == peer && std::holds_alternative<Body>(body)) bodies.push_back(std::get<Body>(body));
+    }
+    return bodies;
+  }
+
+  Instant time{1h};
+
+ private:
+  Address self_ = "a";
+  std::vector<std::pair<Address, Message::Body>> sent_;
+};
+
+class Clauses : public testing::Test {
+ protected:
+  static constexpr Lineage kFirst = 1;
+  static constexpr Lineage kSecond = 2;
+
+  void settle() {
+    raft.flush();
+    log.mark_state_written();
+    while (log.written() < log.last_index()) log.mark_entry_written({});
+    log.mark_synced();
+    raft.flush();
+  }
+
+  void receive(const Address& from, Term term, Message::Body body) {
+    raft.on_message(from, {term, std::move(body)});
+    settle();
+  }
+
+  void wait(Duration time) {
+    settle();
+    world.time += time;
+    raft.tick();
+    settle();
+  }
+
+  void win_election() {
+    wait(1s);
+    receive("b", 0, VoteGrant{1, true, kFirst});
+    receive("b", 1, VoteGrant{1, false, kFirst});
+    ASSERT_NE(raft.leadership(), nullptr);
+    for (const char* follower : {"b", "c"}) acknowledge(follower, kFirst);
+  }
+
+  void acknowledge(const Address& follower, Lineage lineage) {
+    receive(follower, 1,
+            AppendReply{.stamp = world.sent_to<Append>(follower).back().stamp,
+                        .accepted = true,
+                        .index = log.last_index(),
+                        .synced = log.last_index(),
+                        .lineage = lineage,
+                        .has_state = true});
+  }
+
+  Script world;
+  GroupLog log;
+  Raft raft{world,
+            log,
+            {.node_lineage = kFirst,
+             .first_members = {.voters = {"a", "b", "c"},
+                               .lineages = {{"a", kFirst}, {"b", kFirst}, {"c", kFirst}}}}};
+};
+
+// "b" may have won the term with the first vote, and lost its disk.
+TEST_F(Clauses, AVoteIsNotGivenTwiceEvenToOneNode) {
+  receive("b", 1, VoteRequest{});
+  receive("b", 1, VoteRequest{});
+  EXPECT_EQ(world.sent_to<VoteGrant>("b").size(), 1);
+}
+
+// The voters may have promoted it in an entry that it lacks, and then it alone may hold the best log.
+TEST_F(Clauses, ALearnerStands) {
+  const Membership members{.voters = {"b", "c", "d"},
+                           .learners = {"a"},
+                           .lineages = {{"b", kFirst}, {"c", kFirst}, {"d", kFirst}}};
+  log.append({1, Entry::Kind::kMembership, to_stored(members)});
+  wait(2s);
+  EXPECT_FALSE(world.sent_to<VoteRequest>("b").empty());
+}
+
+// "b" was deposed before the group moved on, and could commit with those who have left.
+TEST_F(Clauses, ALeaderFromBeforeTheFloorIsNotFollowed) {
+  log.raise_floor({.term = 5, .index = 10});
+  receive("b", 3, Append{});
+  EXPECT_EQ(raft.leader(), std::nullopt);
+}
+
+// "b" and "c" may have deposed this leader, and "b" forgotten that.
+TEST_F(Clauses, ALeaderCommitsNothingWithAFollowerThatMayHaveForgotten) {
+  win_election();
+  const LogIndex committed = log.commit();
+  ASSERT_GT(committed, 0);
+  for (int round = 0; round < 3; ++round) acknowledge("b", kSecond);
+  EXPECT_EQ(log.commit(), committed);
+
+  acknowledge("c", kFirst);
+  EXPECT_GT(log.commit(), committed);
+  EXPECT_TRUE(raft.members().recognises("b", kSecond));
+}
+
+// It may otherwise vote, be dropped, and vote again or help a deposed leader.
+TEST(Dropping, KeepsTheTerm) {
+  Cluster cluster({.nodes = 4});
+  ASSERT_TRUE(cluster.write("a"));
+  ASSERT_TRUE(cluster.move({0, 1, 3}));
+  const GroupStatus dropped = cluster.group(2).status();
+  ASSERT_EQ(dropped.last_index, 0);
+  EXPECT_GT(dropped.term, 0);
+}
+
+}  // namespace
+}  // namespace millrace::consensus
