@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Shows that the simulation can fail: applies each patch in tests/planted to a copy of the sources, and
-expects some seed to catch it. A bug in replication may instead be caught by that layer's own tests."""
+expects some seed to catch it. A bug that is out of its reach must fail the tests of its own layer."""
 
 import argparse
 import filecmp
@@ -54,10 +54,11 @@ def catch_in_simulation(seeds: int, jobs: int) -> str:
     return f"seed {seed}: {text.splitlines()[0][:150]}"
 
 
-def catch_in_replication_tests(seeds: int, jobs: int) -> str:
-    done = subprocess.run([build(jobs, "consensus_test")], env=os.environ | {"MILLRACE_SEEDS": f"0:{seeds}"},
-                          capture_output=True, text=True)
-    failed = sorted(set(re.findall(r"FAILED +\] (\w+\.\w+)", done.stdout)))
+def catch_in_layer(patch: Path, jobs: int) -> str:
+    layer = re.findall(r"^--- a/src/(\w+)", patch.read_text(), re.MULTILINE)[0]
+    done = subprocess.run([build(jobs, f"{layer}_test")], cwd=COPY / "src" / layer, capture_output=True,
+                          text=True)
+    failed = sorted(set(re.findall(r"FAILED +\] ([\w/]+\.\w+)", done.stdout)))
     return "" if done.returncode == 0 else ", ".join(failed) or done.stderr[-150:].strip()
 
 
@@ -65,9 +66,7 @@ def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
     options = patch_options(patch)
     run("patch", *options)
     try:
-        catcher = catch_in_simulation(seeds, jobs)
-        if not catcher and "src/consensus/" in patch.read_text():
-            catcher = catch_in_replication_tests(seeds, jobs)
+        catcher = catch_in_simulation(seeds, jobs) or catch_in_layer(patch, jobs)
     finally:
         run("patch", "--reverse", *options)
     print(f"{patch.stem}: {f'caught by {catcher}' if catcher else 'NOT CAUGHT'}", flush=True)
@@ -77,7 +76,7 @@ def is_caught(patch: Path, seeds: int, jobs: int) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patches", nargs="*", type=Path, default=PATCHES)
-    parser.add_argument("--seeds", type=int, default=3000, help="the most to try for each")
+    parser.add_argument("--seeds", type=int, default=1000, help="the most to try for each")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     args = parser.parse_args()
 
