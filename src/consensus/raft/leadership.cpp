@@ -63,6 +63,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   if (!reply.accepted) {
     world_.count("raft_appends_rejected_total");
     probe(follower, std::min(reply.index, log_.last_index()) + 1);
+    follower.due = !reply.full;
     return;
   }
   follower.probing = false;

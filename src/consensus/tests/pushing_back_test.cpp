@@ -33,6 +33,17 @@ TEST(PushingBack, AReplicaThatCannotPersistFallsBehindWhileTheOthersGoOn) {
   }
 }
 
+TEST(PushingBack, AFullLogDoesNotGrowWithEachMoveOfItsLeadersBase) {
+  Cluster cluster({.groups = 2, .host = kSmall});
+  ASSERT_TRUE(cluster.converge());
+  cluster.ledger(2, 1).jammed = true;
+  ASSERT_TRUE(cluster.write("holds the log", 1));
+  ASSERT_EQ(write_steadily(cluster, 600), 600);
+  EXPECT_LE(cluster.metric(2, "log_bytes"), kLogBytesMax + (64 << 10));
+  cluster.ledger(2, 1).jammed = false;
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
 TEST(PushingBack, WhenNoneCanPersistWritesStopAndReadsGoOnAcrossAnElection) {
   Cluster cluster({.host = kSmall});
   ASSERT_TRUE(cluster.converge());
