@@ -79,6 +79,7 @@ Task<> Copy::keep_saved() {
     // A full disk must not stop a node from following the catalog: dropping a table is a way to free it.
     if (runtime_.now() >= save_at || !may_be_saved_later(*published, *state)) {
       saved = state->version == 0 || co_await save(state);
+      is_unsaved_ = !saved;
       save_at = runtime_.now() + file_age_max_;
     }
     if (!saved) save_at = std::min(save_at, runtime_.now() + kSaveDelay);

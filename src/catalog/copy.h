@@ -23,6 +23,9 @@ class Copy {
 
   const StatePtr& newest() const { return newest_; }
 
+  // Whether the last try to write it failed, so that a restart would bring back an older one.
+  bool is_unsaved() const { return is_unsaved_; }
+
   // Both ignore what is no news. `change` led to `state` from the version before, and may be empty.
   void advance(StatePtr state, Bytes change = {});
   // False if changes are missing between this copy and the update.
@@ -41,6 +44,7 @@ class Copy {
   StatePtr newest_ = std::make_shared<State>();
   std::deque<Bytes> recent_;  // The last changes before newest_.
   size_t recent_bytes_ = 0;
+  bool is_unsaved_ = false;
   Signal advanced_;
   TaskScope tasks_;
 };

@@ -42,8 +42,9 @@ class ReplicatedService final : public Service {
 
   // Whether state() has been confirmed by the catalog's leader at some time since this process began.
   bool has_synced() const { return has_synced_; }
-  // Whether answers may still count that this node gave by an older catalog, and so without its floors.
-  bool is_doubted() const { return !has_synced_ || runtime_.now() < doubted_until_; }
+  // Whether answers may count that this node has given, or would after a restart, without the catalog's
+  // floors.
+  bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }
   // Whether this node leads the catalog, and may yet move a replica.
   bool has_moves_ahead() const;
   // Null unless this node keeps a replica of the catalog.

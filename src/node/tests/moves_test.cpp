@@ -43,6 +43,26 @@ TEST_P(MovesTest, NodesThatJoinTakeTheirShareThoughOthersCrashMeanwhile) {
   expect_all_stored(5);
 }
 
+TEST_P(MovesTest, HealthReturnsOnlyAfterTheLastStepOfARebalancing) {
+  found_with_records(3);
+  for (int node = 0; node < 3; ++node) cluster.add_node();
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster[0].catalog.state()->nodes.size() == 6; }));
+  const Survey healthy = cluster.world.run(await_health(cluster.client, cluster.addresses(), 120s));
+  ASSERT_TRUE(healthy.is_settled());
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster[0].catalog.state()->version, healthy.state.version);
+}
+
+TEST_P(MovesTest, HealthWaitsForANodeToStoreTheCatalog) {
+  found_with_records(3);
+  cluster.machine(1).disk_faults.unwritable_prefix = "catalog";
+  ASSERT_TRUE(cluster.change(0, cluster.table("u", 1)));
+  EXPECT_EQ(cluster.world.run(await_health(cluster.client, cluster.addresses(), 5s)).rejoining_nodes(),
+            std::vector<Address>{"n1:1"});
+  cluster.machine(1).disk_faults.unwritable_prefix.reset();
+  EXPECT_TRUE(cluster.settle());
+}
+
 TEST_P(MovesTest, LargeTablesWithFewPartitionsEndUpOnDifferentNodes) {
   while (cluster.size() < 6) cluster.add_node();
   ASSERT_TRUE(cluster.found());
