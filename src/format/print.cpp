@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <charconv>
 #include <cmath>
@@ -68,30 +69,88 @@ void print_float(Buffer& out, Float value, Float scientific_from) {
   });
 }
 
+constexpr uint64_t kEightDigits = 100'000'000;
+constexpr int kWordDigitsMax = 19;
+constexpr auto kPowersOfTen = [] {
+  std::array<uint64_t, kWordDigitsMax + 1> powers{1};
+  for (size_t i = 1; i < powers.size(); ++i) powers[i] = 10 * powers[i - 1];
+  return powers;
+}();
+
+// Writes a number below 10^8, with zeros before it to make `digits_min`. It works out all eight digits at
+// once in one word, and stores that whole.
+[[gnu::always_inline]] inline char* write_eight(char* at, uint64_t value, int digits_min) {
+  static_assert(std::endian::native == std::endian::little);
+  const uint64_t fours = value / 10'000 | value % 10'000 << 32;
+  const uint64_t hundreds = fours * 10'486 >> 20 & 0x0000007f0000007f;
+  const uint64_t twos = hundreds | (fours - 100 * hundreds) << 16;
+  const uint64_t tens = twos * 103 >> 10 & 0x000f000f000f000f;
+  const uint64_t ones = tens | (twos - 10 * tens) << 8;
+  const int count = std::max({8 - std::countr_zero(ones) / 8, digits_min, 1});
+  const uint64_t text = (ones | 0x3030303030303030) >> (64 - 8 * count);
+  std::memcpy(at, &text, sizeof text);
+  return at + count;
+}
+
+char* write_long(char* at, uint64_t value, int digits_min);
+
+// Likewise for any number.
+[[gnu::always_inline]] inline char* write_digits(char* at, uint64_t value, int digits_min = 1) {
+  return value < kEightDigits && digits_min <= 8 ? write_eight(at, value, digits_min)
+                                                 : write_long(at, value, digits_min);
+}
+
+char* write_long(char* at, uint64_t value, int digits_min) {
+  return write_eight(write_digits(at, value / kEightDigits, digits_min - 8), value % kEightDigits, 8);
+}
+
+char* write_wide(char* at, Uint128 value, int scale) {
+  char digits[40];
+  const char* const end = fmt::format_to(digits, FMT_COMPILE("{}"), value);
+  const auto count = static_cast<int>(end - digits);
+  const char* const point = end - std::min(count, scale);
+  at = count > scale ? std::copy(+digits, digits + count - scale, at) : std::fill_n(at, 1, '0');
+  if (scale == 0) return at;
+  *at++ = '.';
+  return std::copy(point, end, std::fill_n(at, scale - (end - point), '0'));
+}
+
 }  // namespace
 
 void print_integer(Buffer& out, int64_t value) {
-  write_up_to(out, 20, [&](char* begin, char* limit) { return std::to_chars(begin, limit, value).ptr; });
-}
-
-void print_numeric(Buffer& out, Int128 value, int scale) {
-  char digits[40];
-  const Uint128 magnitude = value < 0 ? 0 - static_cast<Uint128>(value) : static_cast<Uint128>(value);
-  const char* end = magnitude <= UINT64_MAX
-                        ? fmt::format_to(digits, FMT_COMPILE("{}"), static_cast<uint64_t>(magnitude))
-                        : fmt::format_to(digits, FMT_COMPILE("{}"), magnitude);
-  write_up_to(out, sizeof(digits) + 3 + scale, [&](char* at, char*) {
-    const auto count = static_cast<int>(end - digits);
-    if (value < 0) *at++ = '-';
-    const char* point = end - std::min(count, scale);
-    at = count > scale ? std::copy(+digits, digits + count - scale, at) : std::fill_n(at, 1, '0');
-    if (scale == 0) return at;
-    *at++ = '.';
-    return std::copy(point, end, std::fill_n(at, scale - (end - point), '0'));
+  write_up_to(out, 20, [&](char* at, char*) {
+    *at = '-';
+    return value < 0 ? write_digits(at + 1, 0 - static_cast<uint64_t>(value)) : write_digits(at, value);
   });
 }
 
-void print_double(Buffer& out, double value) { print_float(out, value, 1e15); }
+void print_numeric(Buffer& out, Int128 value, int scale) {
+  const Uint128 magnitude = value < 0 ? 0 - static_cast<Uint128>(value) : static_cast<Uint128>(value);
+  write_up_to(out, 43 + scale, [&](char* at, char*) {
+    if (value < 0) *at++ = '-';
+    if (scale > kWordDigitsMax || magnitude >> 64 >= kPowersOfTen[scale])
+      return write_wide(at, magnitude, scale);
+    const uint64_t one = kPowersOfTen[scale];
+    const auto low = static_cast<uint64_t>(magnitude);
+    const auto whole = static_cast<uint64_t>(magnitude == low ? low / one : magnitude / one);
+    at = write_digits(at, whole);
+    if (scale == 0) return at;
+    *at = '.';
+    return write_digits(at + 1, low - whole * one, scale);
+  });
+}
+
+void print_double(Buffer& out, double value) {
+  // Most readings have few decimals. No shorter text gives the same double as one of 15 digits or fewer.
+  constexpr int kScale = 3;
+  const bool is_modest = std::abs(value) >= 1 && std::abs(value) < 1e12;
+  const auto scaled = static_cast<int64_t>(is_modest ? value * 1000 + std::copysign(0.5, value) : 0);
+  if (!is_modest || static_cast<double>(scaled) / 1000 != value) return print_float(out, value, 1e15);
+  print_numeric(out, scaled, kScale);
+  const int zeros = (scaled % 10 == 0 ? 1 : 0) + (scaled % 100 == 0 ? 1 : 0) + (scaled % 1000 == 0 ? 2 : 0);
+  out.truncate(out.size() - zeros);
+}
+
 void print_real(Buffer& out, float value) { print_float(out, value, 1e6F); }
 
 void print_uuid(Buffer& out, Int128 value) {

@@ -161,6 +161,45 @@ std::string_view null_text(Style style) {
   return style == Style::kJson ? "null" : style == Style::kCopyText ? "\\N" : "";
 }
 
+constexpr size_t kTextChunkBytes = 32;
+
+// `text` is in a Buffer, whose padding lets whole chunks be copied. That spares a call of memcpy.
+[[gnu::always_inline]] inline void append_padded(Buffer& out, std::string_view text) {
+  char* const to = out.extend(text.size() + kTextChunkBytes);
+  for (size_t at = 0; at < text.size(); at += kTextChunkBytes) {
+    __builtin_memcpy_inline(to + at, text.data() + at, kTextChunkBytes);
+  }
+  out.truncate(out.size() - kTextChunkBytes);
+}
+
+template <class RowNumbers>
+bool is_one_timestamp(const Column& column, RowNumbers rows) {
+  if (column.type.id != TypeId::kTimestamp || !column.nulls.empty()) return false;
+  const int64_t* const times = column.as<int64_t>().data();
+  return std::ranges::all_of(
+      rows, [times, first = times[rows.front()]](size_t row) { return times[row] == first; });
+}
+
+// Where a timestamp is in the output.
+struct Printed {
+  int64_t micros = 0;
+  size_t offset = 0;
+  size_t size = 0;
+};
+
+void write_or_repeat(Buffer& out, const ValueWriter& writer, const Column& times, size_t row, Printed& last) {
+  if (times.is_null(row)) return writer.write(out, times, row);
+  const int64_t micros = times.as<int64_t>()[row];
+  if (last.size > 0 && last.micros == micros) {
+    char* const copy = out.extend(last.size);
+    std::memcpy(copy, out.data() + last.offset, last.size);
+    return;
+  }
+  const size_t offset = out.size();
+  writer.write(out, times, row);
+  last = {micros, offset, out.size() - offset};
+}
+
 }  // namespace
 
 ValueWriter::ValueWriter(Type type, Style style, Options options, char delimiter)
@@ -214,29 +253,41 @@ RowWriter RowWriter::copy_text(const Schema& schema, const Options& options, cha
 // Timestamps are slow to print, and often repeat: all rows of a window have the same start and end.
 template <class RowNumbers>
 void RowWriter::write_each(Buffer& out, const Batch& batch, RowNumbers rows) const {
-  struct Printed {
-    int64_t micros;
-    size_t offset;
-    size_t size = 0;
+  if (rows.empty()) return;
+  // Text that is the same in every row, and then a value that may not be.
+  struct Step {
+    size_t text_end;
+    const ValueWriter* writer;
+    const Column* column;
+    Printed last;
   };
-  std::vector<Printed> last(cells_.size());
-  for (std::string_view separator; const size_t row : rows) {
-    out.append(std::exchange(separator, between_rows_));
-    for (size_t i = 0; i < cells_.size(); ++i) {
-      const Column& column = batch.columns[i];
-      out.append(cells_[i].prefix);
-      const bool is_time = column.type.id == TypeId::kTimestamp && !column.is_null(row);
-      if (is_time && last[i].size > 0 && last[i].micros == column.as<int64_t>()[row]) {
-        char* copy = out.extend(last[i].size);
-        std::memcpy(copy, out.data() + last[i].offset, last[i].size);
-        continue;
-      }
-      const size_t offset = out.size();
-      cells_[i].writer.write(out, column, row);
-      if (is_time) last[i] = {column.as<int64_t>()[row], offset, out.size() - offset};
+  std::vector<Step> steps;
+  steps.reserve(cells_.size());
+  Buffer texts;
+  texts.reserve(kTextChunkBytes * cells_.size() + kTextChunkBytes);
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    const Column& column = batch.columns[i];
+    texts.append(cells_[i].prefix);
+    if (is_one_timestamp(column, rows)) {
+      cells_[i].writer.write(texts, column, rows.front());
+    } else {
+      steps.push_back({texts.size(), &cells_[i].writer, &column});
     }
-    out.append(suffix_);
   }
+  texts.append(suffix_);
+  texts.append(between_rows_);
+
+  for (const size_t row : rows) {
+    size_t text_begin = 0;
+    for (auto& [text_end, writer, column, last] : steps) {
+      append_padded(out, {texts.data() + text_begin, texts.data() + text_end});
+      text_begin = text_end;
+      column->type.id == TypeId::kTimestamp ? write_or_repeat(out, *writer, *column, row, last)
+                                            : writer->write(out, *column, row);
+    }
+    append_padded(out, {texts.data() + text_begin, texts.data() + texts.size()});
+  }
+  out.truncate(out.size() - between_rows_.size());
 }
 
 void RowWriter::write_rows(Buffer& out, const Batch& batch, size_t begin, size_t end) const {
