@@ -9,7 +9,9 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 64;
 constexpr size_t kCarriesMax = 256;
+constexpr size_t kCachedGroupsMax = 16'384;
 
+using Line = int64_t __attribute__((ext_vector_type(8)));
 using Words = int64_t __attribute__((ext_vector_type(4)));
 
 bool suits_block(const State& state) {
@@ -29,8 +31,17 @@ bool suits_block(const State& state) {
 }
 
 [[gnu::always_inline]] inline bool combine(Block* sums, std::array<const Block*, 2> others, size_t row) {
-  return static_cast<int>(combine(sums, std::array{others[0]}, row)) |
-         static_cast<int>(combine(sums + 1, std::array{others[1]}, row));
+  Line a;
+  std::memcpy(&a, sums, sizeof a);
+  const Line b = __builtin_shufflevector(__builtin_bit_cast(Words, others[0][row]),
+                                         __builtin_bit_cast(Words, others[1][row]), 0, 1, 2, 3, 4, 5, 6, 7);
+  const Line both =
+      __builtin_shufflevector(a + b, __builtin_elementwise_min(a, b), 0, 1, 10, 11, 4, 5, 14, 15);
+  std::memcpy(static_cast<void*>(sums), &both, sizeof both);
+  const auto full =
+      __builtin_convertvector((both & Line{Block::kValuesMax, 0, 0, 0, Block::kValuesMax, 0, 0, 0}) != 0,
+                              bool __attribute__((ext_vector_type(8))));
+  return __builtin_bit_cast(uint8_t, full) != 0;
 }
 
 }  // namespace
@@ -44,6 +55,7 @@ Tally::Tally(std::span<const State> states) : states_(states.begin(), states.end
         std::ranges::find(plan.inputs, expr, [](const Input& input) { return input.formula.expr(); });
     if (input == plan.inputs.end()) input = plan.inputs.insert(input, {Formula(expr)});
     input->states.push_back(state);
+    ++plan.block_states;
   }
   const auto counter = std::ranges::find_if(
       plan.inputs, [](const Input& input) { return !is_float(input.formula.expr().type); });
@@ -75,6 +87,8 @@ Accumulator& Tally::grown(size_t state) {
 void Tally::update(Worksheet& sheet, RowSpan groups, Selection rows) {
   if (groups.empty()) return;
   for (const Others& others : plan_->others) update_others(sheet, others, groups, rows);
+  rows_ += groups.size();
+  if (!blocks_pay()) return update_without_blocks(sheet, groups, rows);
   const auto rows_of = [&](const Worksheet::Measure& measure) {
     return measure.is_whole ? rows : Selection();
   };
@@ -89,6 +103,19 @@ void Tally::update(Worksheet& sheet, RowSpan groups, Selection rows) {
       add_blocks<1>(input, 2, {first.blocks}, groups, rows_of(first));
       add_blocks<1>(input + 1, 2, {second.blocks}, groups, rows_of(second));
     }
+  }
+}
+
+// A block saves a miss of the cache for each state but one, and costs its group the room and a drain.
+bool Tally::blocks_pay() const {
+  return groups_ <= kCachedGroupsMax || (plan_->block_states > 2 && rows_ >= 2 * groups_);
+}
+
+void Tally::update_without_blocks(Worksheet& sheet, RowSpan groups, Selection rows) {
+  for (const auto& [formula, states, row_count] : plan_->inputs) {
+    const Batch values = sheet.evaluate({&formula, 1}, rows);
+    for (const size_t state : states) grown(state).add(values, groups);
+    if (row_count) grown(*row_count).add({.rows = groups.size()}, groups);
   }
 }
 
@@ -122,7 +149,7 @@ void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block
                        RowSpan groups, Selection rows) {
   Bank& bank = banks_[first_input / 2];
   bank.resize(groups_ * stride);
-  const auto add_all = [&](auto row_at) {
+  const auto add_all = [&](auto row_at, auto is_scattered) {
     vectorized([=, this, sums = bank.data() + first_input % 2] {
       const uint32_t* const group = groups.data();
       Block* const to = sums;
@@ -135,7 +162,9 @@ void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block
       };
       const auto prefetch = [&](size_t i) {
         __builtin_prefetch(to + group[i] * step, 1);
-        for (const Block* source : from) __builtin_prefetch(source + row_at(i));
+        if constexpr (decltype(is_scattered)::value) {
+          for (const Block* source : from) __builtin_prefetch(source + row_at(i));
+        }
       };
       const size_t count = groups.size();
       const size_t ahead = lesser(count, kPrefetchDistance);
@@ -147,7 +176,8 @@ void Tally::add_blocks(size_t first_input, size_t stride, std::array<const Block
       for (size_t i = count - ahead; i < count; ++i) add(i);
     });
   };
-  rows ? add_all([at = rows->data()](size_t i) { return at[i]; }) : add_all([](size_t i) { return i; });
+  rows ? add_all([at = rows->data()](size_t i) { return at[i]; }, std::true_type())
+       : add_all([](size_t i) { return i; }, std::false_type());
 }
 
 [[gnu::noinline]] void Tally::carry(size_t first_input, uint32_t group, std::span<Block> blocks) {

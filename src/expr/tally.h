@@ -46,6 +46,7 @@ class Tally {
 
   struct Plan {
     std::vector<Input> inputs;
+    size_t block_states = 0;
     std::vector<Others> others;
   };
 
@@ -56,6 +57,8 @@ class Tally {
   };
 
   static void add_other(Plan& plan, const State& state, size_t index);
+  bool blocks_pay() const;
+  void update_without_blocks(Worksheet& sheet, RowSpan groups, Selection rows);
   void update_others(Worksheet& sheet, const Others& others, RowSpan groups, Selection rows);
   Worksheet::Measure measure(Worksheet& sheet, size_t input, RowSpan groups, Selection rows);
   template <size_t kWidth>
@@ -68,6 +71,7 @@ class Tally {
 
   std::shared_ptr<const Plan> plan_;
   size_t groups_ = 0;
+  uint64_t rows_ = 0;
   std::vector<Accumulator> states_;
   std::vector<Bank> banks_;       // The blocks of two inputs each, by group.
   std::vector<Carries> carries_;  // By input.

@@ -79,6 +79,18 @@ void add_integer_operators(Registry& registry) {
           return from_quotient(a, b, static_cast<Slot>(std::min(quotient, 0x1p52)));
         },
         [](double a, double b) { return (b <= 0) || (__builtin_fabs(a) + b >= 0x1p52); });
+    if constexpr (std::is_same_v<Slot, int32_t>) {
+      // Half a unit keeps the product with a rounded inverse on the right side of every whole number.
+      overload.prepare = [=, prepare_any = overload.prepare](const Expr& call) -> Kernel {
+        if (by_variable(call)) return prepare_any(call);
+        return [from_quotient, type = call.type, inverse = 1.0 / call.args[1].as<Slot>()](Operands operands,
+                                                                                          size_t rows) {
+          return vector_binary<Slot, Slot>(type, operands, rows, [from_quotient, inverse](Slot a, Slot b) {
+            return from_quotient(a, b, static_cast<Slot>((a + (a < 0 ? -0.5 : 0.5)) * inverse));
+          });
+        };
+      };
+    }
   };
   define_division(
       "/",

@@ -87,7 +87,7 @@ void expect_what_accumulators_give(size_t group_count, size_t one_row_in, size_t
 }
 
 TEST(Tally, GivesWhatAccumulatorsDo) {
-  for (const size_t groups : {0, 5, 2000}) {
+  for (const size_t groups : {0, 5, 2000, 20'000}) {
     for (const size_t one_row_in : {1, 3, 20}) {
       for (const size_t choices : {1, 2, 4, 6, 7}) expect_what_accumulators_give(groups, one_row_in, choices);
     }

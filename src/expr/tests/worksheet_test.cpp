@@ -72,6 +72,24 @@ TEST(Worksheet, ThrowsOnlyForRowsThatAreWanted) {
   }
 }
 
+TEST(WholeQuotients, OfIntegersAreExactAtEveryMultiple) {
+  for (const int32_t divisor : {1, 3, 49, 1000, 46'341, INT32_MAX}) {
+    const auto near_multiple = [divisor](size_t row) {
+      const int64_t multiple = static_cast<int32_t>(row / 3 * 2'654'435'761) / divisor * int64_t{divisor};
+      return static_cast<int32_t>(multiple + static_cast<int64_t>(row % 3) - 1);
+    };
+    const Batch batch{{{kInteger, generate<int32_t>(30'000, near_multiple)}}, 30'000};
+    const Column quotients =
+        Evaluator(call("/", {column(0, kInteger), constant(kInteger, divisor)})).evaluate(batch);
+    const Column remainders =
+        Evaluator(call("%", {column(0, kInteger), constant(kInteger, divisor)})).evaluate(batch);
+    for (size_t row = 0; row < batch.rows; ++row) {
+      ASSERT_EQ(quotients.as<int32_t>()[row], near_multiple(row) / divisor);
+      ASSERT_EQ(remainders.as<int32_t>()[row], near_multiple(row) % divisor);
+    }
+  }
+}
+
 TEST(WholeQuotients, AreThoseOfExactDivision) {
   constexpr Type kMoney{TypeId::kNumeric, 18, 3};
   constexpr int64_t kSlots[] = {

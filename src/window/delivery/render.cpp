@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "column/flags.h"
 #include "column/kernels.h"
+#include "expr/columns.h"
 #include "expr/group_table.h"
 #include "format/print.h"
 
@@ -35,6 +37,29 @@ Rows match_rows(const Batch& before, const Batch& now) {
   return matches;
 }
 
+// Keeps those of `rows` whose value in `now` is identical to that of their match in `before`.
+void keep_identical(const Column& now, const Column& before, RowSpan matches, Rows& rows) {
+  size_t kept = 0;
+  const auto keep_if = [&](auto is_identical) {
+    for (const uint32_t row : rows) {
+      rows[kept] = row;
+      kept += is_identical(row, matches[row]) ? 1 : 0;
+    }
+  };
+  with_slot_type(now.type.layout(), [&]<class T>(T) {
+    if (std::is_same_v<T, uint32_t> || std::is_same_v<T, double> || !now.nulls.empty() ||
+        !before.nulls.empty())
+      return keep_if([&](uint32_t row, uint32_t match) { return identical_values(now, row, before, match); });
+    keep_if(
+        [a = now.as<T>(), b = before.as<T>()](uint32_t row, uint32_t match) { return a[row] == b[match]; });
+  });
+  rows.resize(kept);
+}
+
+Rows unflagged(std::span<const uint8_t> flags) {
+  return rows_where(flags.size(), [flags](size_t row) { return flags[row] == 0; });
+}
+
 struct Changes {
   Batch changed;
   Batch removed;
@@ -44,28 +69,19 @@ struct Changes {
 Changes changes_between(const View& view, const WindowResult& before, const WindowResult& now) {
   if (before.rows.rows == 0 || now.rows.rows == 0) return {now.rows, before.rows};
   const Rows matches = match_rows(before.keys, now.keys);
-  const auto is_unchanged = [&](uint32_t row) {
-    // Aggregates tend to come last, and to differ.
-    for (size_t column = now.rows.columns.size(); column-- > 0;) {
-      if (!identical_values(now.rows.columns[column], row, before.rows.columns[column], matches[row]))
-        return false;
-    }
-    return true;
-  };
-  Rows changed;
-  Rows replaced;
-  const bool needs_replaced = !shows_groups(view.plan);
   std::vector<uint8_t> stays(before.rows.rows);
-  for (uint32_t row = 0; row < now.rows.rows; ++row) {
-    if (matches[row] != kNoRow) stays[matches[row]] = 1;
-    if (matches[row] != kNoRow && is_unchanged(row)) continue;
-    changed.push_back(row);
-    if (matches[row] != kNoRow && needs_replaced) replaced.push_back(matches[row]);
-  }
-  Rows removed;
-  for (uint32_t row = 0; row < stays.size(); ++row) {
-    if (stays[row] == 0) removed.push_back(row);
-  }
+  Rows unchanged =
+      rows_where(matches.size(), [matches = matches.data()](size_t row) { return matches[row] != kNoRow; });
+  for (const uint32_t row : unchanged) stays[matches[row]] = 1;
+  // Aggregates tend to come last, and to differ.
+  for (size_t column = now.rows.columns.size(); column-- > 0;)
+    keep_identical(now.rows.columns[column], before.rows.columns[column], matches, unchanged);
+  std::vector<uint8_t> is_unchanged(now.rows.rows);
+  for (const uint32_t row : unchanged) is_unchanged[row] = 1;
+  const Rows changed = unflagged(is_unchanged);
+  const Rows removed = unflagged(stays);
+  Rows replaced = shows_groups(view.plan) ? Rows() : expr::gather(matches, changed);
+  std::erase(replaced, kNoRow);
   return {changed.size() == now.rows.rows ? now.rows : now.rows.take(changed), before.rows.take(removed),
           before.rows.take(replaced)};
 }

@@ -1,5 +1,7 @@
 #include "window/panes/pool.h"
 
+#include <ranges>
+
 #include "column/flags.h"
 
 namespace millrace::window {
@@ -12,6 +14,8 @@ constexpr size_t kFullRowsPerSet = 128;
 constexpr size_t kFullRowsMax = 24576;
 // Of all batches that are not full.
 constexpr size_t kRowsMax = 4 * kFullRowsMax;
+// Steps with fewer go together, so that a set passes over all those that it does not want at once.
+constexpr size_t kFewRows = 128;
 constexpr int64_t kStepsMax = 1024;
 
 }  // namespace
@@ -28,6 +32,8 @@ void Pool::add(Batch batch, TimeRange extent, const Sink& sink) {
   if (is_one_step ? batch.rows >= full_rows_ / 3 : extent.end > first + kStepsMax * step_)
     return sink(std::move(batch), extent);
 
+  if (is_one_step) return append(first, batch, {}, sink);
+
   // Records that are still in the order of their arrival are mostly in one step.
   const int64_t* const times = batch.columns[time_at_].as<int64_t>().data();
   const Timestamp usual = floor_to(timestamp(times[batch.rows / 2]), step_);
@@ -41,10 +47,9 @@ void Pool::add(Batch batch, TimeRange extent, const Sink& sink) {
   for (int64_t step = 0; step < std::ssize(by_step); ++step) {
     if (!by_step[step].empty()) append(first + step * step_, batch, by_step[step], sink);
   }
-  while (rows_ > kRowsMax) drain_one(sink);
 }
 
-void Pool::append(Timestamp start, const Batch& batch, RowSpan rows, const Sink& sink) {
+void Pool::append(Timestamp start, const Batch& batch, std::optional<RowSpan> rows, const Sink& sink) {
   auto builder = builders_.find(start);
   if (builder == builders_.end()) {
     std::vector<Type> types;
@@ -52,18 +57,34 @@ void Pool::append(Timestamp start, const Batch& batch, RowSpan rows, const Sink&
     for (const Column& column : batch.columns) types.push_back(column.type);
     builder = builders_.try_emplace(start, types).first;
   }
+  const size_t count = rows ? rows->size() : batch.rows;
   // Growing step by step would copy each record once more.
-  if (builder->second.size() == 0 && rows.size() >= full_rows_ / 64)
-    builder->second.reserve(full_rows_ + rows.size());
-  builder->second.append(batch, rows);
-  rows_ += rows.size();
+  if (builder->second.size() == 0 && count >= full_rows_ / 64) builder->second.reserve(full_rows_ + count);
+  rows ? builder->second.append(batch, *rows) : builder->second.append(batch);
+  rows_ += count;
   if (builder->second.size() >= full_rows_) release(builder, sink);
+  while (rows_ > kRowsMax) drain_one(sink);
 }
 
 bool Pool::drain_one(const Sink& sink) {
   if (builders_.empty()) return false;
-  release(builders_.begin(), sink);
+  const auto large =
+      std::ranges::find_if(builders_, [](const auto& step) { return step.second.size() >= kFewRows; });
+  if (large == builders_.end()) {
+    release_all_as_one(sink);
+  } else {
+    release(large, sink);
+  }
   return true;
+}
+
+void Pool::release_all_as_one(const Sink& sink) {
+  Builders all = std::exchange(builders_, {});
+  rows_ = 0;
+  const TimeRange extent{all.begin()->first, all.rbegin()->first + step_};
+  BatchBuilder& first = all.begin()->second;
+  for (const auto& [start, builder] : all | std::views::drop(1)) first.append(builder.borrow());
+  sink(first.view(), extent);
 }
 
 void Pool::release(Builders::iterator builder, const Sink& sink) {

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "base/time.h"
 #include "column/builder.h"
@@ -29,7 +30,8 @@ class Pool {
  private:
   using Builders = std::map<Timestamp, BatchBuilder>;  // By the step's start.
 
-  void append(Timestamp start, const Batch& batch, RowSpan rows, const Sink& sink);
+  void append(Timestamp start, const Batch& batch, std::optional<RowSpan> rows, const Sink& sink);
+  void release_all_as_one(const Sink& sink);
   void release(Builders::iterator builder, const Sink& sink);
 
   Duration step_;

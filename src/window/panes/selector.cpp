@@ -28,8 +28,28 @@ Selector::Selector(const Terms& filter, const Classes& classes)
       terms_(screened(filter, classifier_)),
       condition_(terms_),
       evaluator_(expr::conjunction(terms_)) {
-  for (const Terms& terms : classes.filters)
-    choices_.push_back({expr::Condition(terms), accepted_classes(classes, terms).value()});
+  std::vector<ClassMask> accepted;
+  for (const Terms& terms : classes.filters) {
+    choices_.emplace_back(terms);
+    accepted.push_back(accepted_classes(classes, terms).value());
+  }
+  for (uint32_t id = 0; id < classes.count && !choices_.empty(); ++id)
+    signatures_.push_back(signature_of(id, accepted));
+}
+
+// It names only the choices that rule out some other class.
+Selector::Signature Selector::signature_of(uint32_t id, std::span<const ClassMask> accepted) {
+  Signature signature;
+  Rows rivals = expr::all_rows(accepted[0].size());
+  for (const uint8_t passes : {1, 0}) {
+    for (uint32_t choice = 0; choice < accepted.size(); ++choice) {
+      const ClassMask& classes = accepted[choice];
+      if (classes[id] == passes &&
+          std::erase_if(rivals, [&](uint32_t rival) { return classes[rival] != passes; }) > 0)
+        (passes != 0 ? signature.passed : signature.failed).push_back(choice);
+    }
+  }
+  return signature;
 }
 
 Selector::Selected Selector::select(expr::Worksheet& sheet) const {
@@ -43,13 +63,12 @@ Selector::Selected Selector::select(expr::Worksheet& sheet) const {
   return selected;
 }
 
-// A class has the records that pass just those choices that accept it.
 Selector::Selected Selector::select_by_choices(expr::Worksheet& sheet, Bitmap wanted) const {
   const size_t count = sheet.batch().rows;
   std::vector<Bitmap> passing(choices_.size(), wanted);
   wanted.assign_none(count);
   for (size_t i = 0; i < choices_.size(); ++i) {
-    sheet.narrow(choices_[i].condition, passing[i]);
+    sheet.narrow(choices_[i], passing[i]);
     wanted.add(passing[i]);
   }
   Selected selected{listed(wanted, sheet.batch())};
@@ -59,8 +78,8 @@ Selector::Selected Selector::select_by_choices(expr::Worksheet& sheet, Bitmap wa
   Bitmap members;
   for (uint32_t id = 1; id < class_count_; ++id) {
     members = wanted;
-    for (size_t i = 0; i < choices_.size(); ++i)
-      choices_[i].classes[id] != 0 ? members.keep(passing[i]) : members.remove(passing[i]);
+    for (const uint32_t choice : signatures_[id].passed) members.keep(passing[choice]);
+    for (const uint32_t choice : signatures_[id].failed) members.remove(passing[choice]);
     members.paint(id, class_of_row.data());
   }
   const uint8_t* const ids = class_of_row.data();

@@ -24,18 +24,20 @@ class Selector {
   Rows filter(const Batch& batch, RowSpan rows) const { return evaluator_.filter(batch, rows); }
 
  private:
-  // One view's share of the records.
-  struct Choice {
-    expr::Condition condition;
-    ClassMask classes;
+  // How to tell one class from the others: its records pass these choices, and fail those.
+  struct Signature {
+    std::vector<uint32_t> passed;
+    std::vector<uint32_t> failed;
   };
 
+  static Signature signature_of(uint32_t id, std::span<const ClassMask> accepted);
   Selected select_by_choices(expr::Worksheet& sheet, Bitmap wanted) const;
 
   uint32_t class_count_;
   // A set that has classes uses one of these two.
-  std::vector<Choice> choices_;
+  std::vector<expr::Condition> choices_;  // What is left of the views' filters.
   std::optional<Classifier> classifier_;
+  std::vector<Signature> signatures_;  // By class, if there are choices.
   Terms terms_;
   expr::Condition condition_;
   expr::Evaluator evaluator_;
