@@ -111,7 +111,7 @@ void Accumulator::merge(const Accumulator& from, RowSpan groups, Selection from_
 }
 
 void Accumulator::subtract(const Accumulator& from, RowSpan groups, Selection from_groups) {
-  invariant(state().invertible(), "the state is invertible");
+  invariant(state().can_undo_merges(), "the state can undo merges");
   cells_->merge(*from.cells_, mapping_of(groups, from_groups, from.size()), Direction::kSubtract);
 }
 
@@ -123,7 +123,7 @@ void Accumulator::merge(const Accumulator& from) {
 void Accumulator::merge(const Blocks& blocks) { cells_->add_blocks(blocks); }
 
 void Accumulator::subtract(const Accumulator& from) {
-  invariant(state().invertible(), "the state is invertible");
+  invariant(state().can_undo_merges(), "the state can undo merges");
   grow(from.size());
   cells_->merge(*from.cells_, {from.size()}, Direction::kSubtract);
 }

@@ -37,7 +37,7 @@ class Accumulator {
   // Adds the i-th selected group of `from` to groups[i]. `from` is another accumulator of the same kind and
   // input types. `groups` may repeat, as in a roll-up; `from_groups` may not.
   void merge(const Accumulator& from, RowSpan groups, Selection from_groups = {});
-  // Undoes such a merge. Only if the state is invertible.
+  // Undoes such a merge. Only if the state can undo merges.
   void subtract(const Accumulator& from, RowSpan groups, Selection from_groups = {});
   // Adds each group of `from` to the one with the same id, growing if needed. Faster than through ids.
   void merge(const Accumulator& from);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "expr/key_words.h"
 #include "expr/resolve.h"
 #include "expr/rewrite.h"
 #include "expr/states/cells.h"
@@ -259,6 +260,9 @@ bool State::invertible() const {
   if (kind == Kind::kSum) return inputs[0].type != kNumeric;
   return kind == Kind::kCount || kind == Kind::kSquaredDeviations || kind == Kind::kQuantileSketch;
 }
+
+// A spelling that has left could not be replaced by the next greatest.
+bool State::can_undo_merges() const { return distinct ? !is_spelled(inputs[0].type) : invertible(); }
 
 bool is_aggregate(std::string_view name) {
   return std::ranges::find(kAggregates, name, &Definition::name) != std::end(kAggregates);

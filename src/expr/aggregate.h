@@ -30,8 +30,10 @@ struct State {
 
   // Of the column that Accumulator::finish gives.
   Type type() const;
-  // Whether Accumulator::subtract works.
+  // Whether Accumulator::subtract can take out any rows that were added,
   bool invertible() const;
+  // or at least an accumulator that was merged.
+  bool can_undo_merges() const;
 
   auto operator<=>(const State&) const = default;
 };

@@ -18,13 +18,40 @@ class StringNumbers {
  public:
   StringNumbers() : slots_(16) {
     offsets_.put(uint32_t{0});
-    add("");  // A NULL's code, zero, must select some entry.
+    add("", hash(""));  // A NULL's code, zero, must select some entry.
   }
 
-  int32_t find(std::string_view text) const { return slots_[place(text, hash(text))].number; }
+  static uint32_t hash(std::string_view text) {
+    return static_cast<uint32_t>(XXH3_64bits(text.data(), text.size()));
+  }
 
-  int32_t add(std::string_view text) {
-    const uint32_t code = hash(text);
+  // Calls `visit(i, hash)` for each text. A look-up in a large table misses the cache three times, each of
+  // which needs the one before, so they are begun at three distances ahead.
+  template <class Visit>
+  void for_each_hash(std::span<const std::string_view> texts, Visit visit) const {
+    constexpr size_t kAhead = 8;
+    constexpr size_t kCachedSlotsMax = 1 << 12;
+    Rows hashes(texts.size() + 3 * kAhead);
+    std::ranges::transform(texts, hashes.begin(), hash);
+    for (size_t i = 0; i < texts.size(); ++i) {
+      if (slots_.size() > kCachedSlotsMax) {
+        const auto home = [&](size_t ahead) -> const Slot& {
+          return slots_[hashes[i + ahead] & (slots_.size() - 1)];
+        };
+        const auto offset = [&](size_t ahead) {
+          return offsets() + (home(ahead).hash == hashes[i + ahead] ? std::max(home(ahead).number, 0) : 0);
+        };
+        __builtin_prefetch(&home(3 * kAhead));
+        __builtin_prefetch(offset(2 * kAhead));
+        __builtin_prefetch(chars_.data() + *offset(kAhead));
+      }
+      visit(i, hashes[i]);
+    }
+  }
+
+  int32_t find(std::string_view text, uint32_t code) const { return slots_[place(text, code)].number; }
+
+  int32_t add(std::string_view text, uint32_t code) {
     Slot& slot = slots_[place(text, code)];
     if (slot.number != kUnknown) return slot.number;
     if (chars_.size() + text.size() > UINT32_MAX) {
@@ -48,18 +75,15 @@ class StringNumbers {
     int32_t number = kUnknown;
   };
 
-  static uint32_t hash(std::string_view text) {
-    return static_cast<uint32_t>(XXH3_64bits(text.data(), text.size()));
-  }
+  const uint32_t* offsets() const { return reinterpret_cast<const uint32_t*>(offsets_.data()); }
 
   size_t place(std::string_view text, uint32_t code) const {
-    const auto* const offsets = reinterpret_cast<const uint32_t*>(offsets_.data());
     for (size_t at = code;; ++at) {
       at &= slots_.size() - 1;
       const auto [found, number] = slots_[at];
       if (number == kUnknown) return at;
-      if (found == code &&
-          text == std::string_view(chars_.data() + offsets[number], chars_.data() + offsets[number + 1])) {
+      if (found == code && text == std::string_view(chars_.data() + offsets()[number],
+                                                    chars_.data() + offsets()[number + 1])) {
         return at;
       }
     }
@@ -82,41 +106,53 @@ class StringNumbers {
   int32_t size_ = 0;
 };
 
+// What `number_of(text, hash)` gives for the column's entries of these codes.
+template <class NumberOf>
+Rows number_entries(const Column& column, RowSpan codes, const StringNumbers& table, NumberOf number_of) {
+  std::vector<std::string> documents;
+  documents.reserve(column.type == kJsonb ? codes.size() : 0);
+  std::vector<std::string_view> texts(codes.size());
+  std::ranges::transform(codes, texts.begin(), [&](uint32_t code) -> std::string_view {
+    const std::string_view text = column.strings[code];
+    if (column.type == kJsonb) return documents.emplace_back(json::comparable(text));
+    return column.type == kNumeric ? trim_printed(text) : text;
+  });
+  Rows numbers(codes.size());
+  table.for_each_hash(texts, [&](size_t i, uint32_t hash) { numbers[i] = number_of(texts[i], hash); });
+  return numbers;
+}
+
 // The word of each row of a string column. `number_of` is called once for each entry in use, if they repeat.
 template <class NumberOf>
-Word string_word(const Column& column, NumberOf number_of) {
-  const auto number = [&](uint32_t code) {
-    const std::string_view text = column.strings[code];
-    if (column.type == kNumeric) return number_of(trim_printed(text));
-    return column.type == kJsonb ? number_of(json::comparable(text)) : number_of(text);
-  };
-  constexpr int32_t kNotYet = -2;
+Word string_word(const Column& column, const StringNumbers& table, NumberOf number_of) {
   const auto codes = column.as<uint32_t>();
-  std::vector<int32_t> numbers(column.strings.size() <= 4 * codes.size() ? column.strings.size() : 0,
-                               kNotYet);
-  if (column.strings.size() * 16 <= codes.size()) {
-    // With so few entries, numbering the unused ones too is cheaper than a test on each row.
-    for (uint32_t code = 0; code < numbers.size(); ++code) numbers[code] = number(code);
-    const auto number_at = [numbers = numbers.data(), codes](size_t row) { return numbers[codes[row]]; };
+  const size_t entries = column.strings.size();
+  const auto words_from = [&](auto number_at) -> Word {
     return {with_nulls({kInteger, generate<int32_t>(codes.size(), number_at)}, column.nulls).values,
             sizeof(int32_t), column.nulls};
+  };
+  Rows numbers;
+  const auto by_entry = [&] {
+    return words_from([numbers = numbers.data(), codes](size_t row) { return numbers[codes[row]]; });
+  };
+  if (entries * 16 <= codes.size()) {
+    // With so few entries, numbering the unused ones too is cheaper than a test on each row.
+    numbers = number_entries(column, all_rows(entries), table, number_of);
+    return by_entry();
   }
-  Buffer out;
-  int32_t* const words = out.extend<int32_t>(codes.size());
-  const char* const nulls = null_flags(column);
-  for (size_t row = 0; row < codes.size(); ++row) {
-    if (nulls != nullptr && nulls[row] != 0) {
-      words[row] = 0;
-    } else if (numbers.empty()) {
-      words[row] = number(codes[row]);
-    } else {
-      int32_t& known = numbers[codes[row]];
-      if (known == kNotYet) [[unlikely]]
-        known = number(codes[row]);
-      words[row] = known;
-    }
+
+  const bool may_repeat = entries <= 4 * codes.size();
+  numbers.resize(may_repeat ? entries : codes.size());
+  Rows places;  // In `numbers`.
+  places.reserve(numbers.size());
+  for (uint32_t row = 0; row < codes.size(); ++row) {
+    const uint32_t place = may_repeat ? codes[row] : row;
+    if (!column.is_null(row) && std::exchange(numbers[place], 1) == 0) places.push_back(place);
   }
-  return {out.share(), sizeof(int32_t), column.nulls};
+  const Rows found = number_entries(column, may_repeat ? places : gather(codes, places), table, number_of);
+  for (size_t i = 0; i < places.size(); ++i) numbers[places[i]] = found[i];
+  return may_repeat ? by_entry()
+                    : words_from([numbers = numbers.data()](size_t row) { return numbers[row]; });
 }
 
 // Without -0, and with one NaN.
@@ -176,12 +212,14 @@ class KeyStore::Key {
 
   void learn_words(const Column& column, Words& words) {
     if (!is_string()) return add_slot_words(column, words);
-    words.push_back(string_word(column, [&](std::string_view text) { return numbers_->add(text); }));
+    words.push_back(string_word(
+        column, *numbers_, [&](std::string_view text, uint32_t hash) { return numbers_->add(text, hash); }));
   }
 
   void known_words(const Column& column, Words& words) const {
     if (!is_string()) return add_slot_words(column, words);
-    words.push_back(string_word(column, [&](std::string_view text) { return numbers_->find(text); }));
+    words.push_back(string_word(
+        column, *numbers_, [&](std::string_view text, uint32_t hash) { return numbers_->find(text, hash); }));
   }
 
   void stored_words(Words& words) const { add_slot_words(stored_.view(), words); }
@@ -231,7 +269,7 @@ class KeyStore::Key {
   }
 
  private:
-  bool has_spellings() const { return type_ == kNumeric || type_ == kInterval || type_ == kJsonb; }
+  bool has_spellings() const { return is_spelled(type_); }
 
   Type type_;
   ColumnBuilder stored_;

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "column/column.h"
+#include "expr/expr.h"
 
 namespace millrace::expr {
 
@@ -29,6 +29,9 @@ struct Word {
 // One or two words for each key column. Two keys are equal exactly if all their words are.
 using Words = std::vector<Word>;
 
+// Whether equal values may be written differently, as 1.0 and 1.00 are.
+inline bool is_spelled(Type type) { return type == kNumeric || type == kInterval || type == kJsonb; }
+
 class KeyStore {
  public:
   explicit KeyStore(std::span<const Type> types);
@@ -40,8 +43,7 @@ class KeyStore {
 
   // Stores the given rows as the next groups' keys. `words` are those of `keys`.
   void append(const Batch& keys, const Words& words, RowSpan rows);
-  // Equal values may be written differently, as 1.0 and 1.00 are. So that the order of rows does not matter,
-  // each group keeps the greatest spelling that it has been given.
+  // So that the order of rows does not matter, each group keeps the greatest spelling that it has been given.
   void choose_spellings(const Batch& keys, RowSpan groups);
 
   Words stored_words() const;

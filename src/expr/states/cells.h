@@ -46,7 +46,7 @@ class Cells {
   // The same, for groups that come in runs, as they do without GROUP BY and in sorted data. Row by row, each
   // addition to a cell would have to wait for the one before.
   virtual void update_runs(const Batch& inputs, const Runs& groups);
-  // `from` is of the same class. Only invertible states are asked to subtract.
+  // `from` is of the same class. Only states that can undo merges are asked to subtract.
   virtual void merge(const Cells& from, const Mapping& mapping, Direction direction) = 0;
   // Only counts, sums, minima and maxima of values that fit a 64-bit slot.
   virtual void add_blocks(const Blocks& blocks);

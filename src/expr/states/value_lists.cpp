@@ -27,21 +27,6 @@ class ValueLists : public Cells {
         rows_where(all.rows, [nulls = values.nulls.data()](size_t row) { return nulls[row] == 0; })));
   }
 
-  void merge(const Cells& from, const Mapping& mapping, Direction) override {
-    if (mapping.count == 0) return;
-    const auto& other = static_cast<const ValueLists&>(from);
-    Rows targets(other.size_, GroupTable::kNoGroup);
-    mapping.for_each([&](size_t to, size_t source) { targets[source] = static_cast<uint32_t>(to); });
-    Batch moved = other.pairs();
-    const auto target_of = [targets = targets.data(), ids = group_ids(moved)](size_t row) {
-      return targets[ids[row]];
-    };
-    moved.columns[0].values = generate<uint32_t>(moved.rows, target_of);
-    if (mapping.count == other.size_) return add(moved);
-    add(moved.take(rows_where(
-        moved.rows, [ids = group_ids(moved)](size_t row) { return ids[row] != GroupTable::kNoGroup; })));
-  }
-
   void save(Buffer& out) const override {
     encode(out, static_cast<uint32_t>(size_));
     pairs().encode(out);
@@ -52,7 +37,7 @@ class ValueLists : public Cells {
     const Batch saved = Batch::decode(in);
     check_saved(std::ranges::equal(saved.columns, pair_types_, {}, &Column::type));
     check_saved(std::ranges::all_of(group_ids(saved), [&](uint32_t group) { return group < size_; }));
-    add(saved);
+    add_saved(saved);
   }
 
  protected:
@@ -60,7 +45,23 @@ class ValueLists : public Cells {
   const std::vector<Type>& pair_types() const { return pair_types_; }
 
   virtual void add(const Batch& pairs) = 0;
+  virtual void add_saved(const Batch& pairs) { add(pairs); }
   virtual Batch pairs() const = 0;
+
+  // Of all `pairs`, which are this list's, those of the groups that `mapping` takes, with their new ids. If
+  // that leaves some out, it sets `kept`.
+  Batch moved(Batch pairs, const Mapping& mapping, std::optional<Rows>& kept) const {
+    if (mapping.to == nullptr && mapping.from == nullptr) return pairs;
+    Rows targets(size_, GroupTable::kNoGroup);
+    mapping.for_each([&](size_t to, size_t source) { targets[source] = static_cast<uint32_t>(to); });
+    pairs.columns[0].values = generate<uint32_t>(
+        pairs.rows,
+        [targets = targets.data(), ids = group_ids(pairs)](size_t row) { return targets[ids[row]]; });
+    if (mapping.count == size_) return pairs;
+    kept = rows_where(pairs.rows,
+                      [ids = group_ids(pairs)](size_t row) { return ids[row] != GroupTable::kNoGroup; });
+    return pairs.take(*kept);
+  }
 
  private:
   std::vector<Type> pair_types_;
@@ -68,14 +69,42 @@ class ValueLists : public Cells {
 };
 
 // Runs the state itself, when it is read, over each group's distinct values.
+//
+// A pair counts the lists that brought it, so that one can be subtracted again. Pairs are hashed only when
+// others come to join them: most lists are just loaded, taken apart or read.
 class Distinct final : public ValueLists {
  public:
   explicit Distinct(const State& state)
-      : ValueLists(state.inputs[0].type), state_(state), pairs_(pair_types()) {
+      : ValueLists(state.inputs[0].type), state_(state), pairs_(BatchBuilder(pair_types()).view()) {
     state_.distinct = false;
   }
 
-  size_t memory_bytes() const override { return pairs_.memory_bytes(); }
+  size_t memory_bytes() const override {
+    return (table_ ? table_->memory_bytes() : pairs_.memory_bytes()) + weights_.capacity() * sizeof(uint32_t);
+  }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction direction) override {
+    const auto& other = static_cast<const Distinct&>(from);
+    if (mapping.count == 0 || other.weights_.empty()) return;
+    std::optional<Rows> kept;
+    const Batch theirs = other.moved(other.all_pairs(), mapping, kept);
+    may_have_dead_ |= other.may_have_dead_ || direction == Direction::kSubtract;
+    Rows weights = kept ? gather(other.weights_, *kept) : other.weights_;
+    // Without targets, no two groups become one.
+    if (weights_.empty() && mapping.to == nullptr && direction == Direction::kAdd)
+      return keep(theirs, std::move(weights));
+
+    Rows places;
+    table().assign(theirs, places);
+    weights_.resize(table_->size());
+    const auto sign = static_cast<uint32_t>(direction);
+    for (size_t i = 0; i < places.size(); ++i) weights_[places[i]] += sign * weights[i];
+    if (direction == Direction::kAdd ||
+        2 * static_cast<size_t>(std::ranges::count(weights_, 0)) <= weights_.size())
+      return;
+    const Rows live = live_pairs();
+    keep(without_unused(all_pairs().take(live)), gather(weights_, live));
+  }
 
   Column finish() const override {
     const auto cells = make_cells(state_);
@@ -86,14 +115,47 @@ class Distinct final : public ValueLists {
   }
 
  private:
-  void add(const Batch& pairs) override {
-    Rows ignored;
-    pairs_.assign(pairs, ignored);
+  static Batch without_unused(Batch pairs) {
+    if (pairs.columns[1].type.layout() == Layout::kString)
+      pairs.columns[1] = without_unused_strings(pairs.columns[1]);
+    return pairs;
   }
-  Batch pairs() const override { return pairs_.keys(); }
+
+  void add(const Batch& pairs) override {
+    Rows places;
+    table().assign(pairs, places);
+    weights_.resize(table_->size(), 1);
+    for (size_t i = 0; may_have_dead_ && i < places.size(); ++i) ++weights_[places[i]];
+  }
+  void add_saved(const Batch& pairs) override { keep(pairs, Rows(pairs.rows, 1)); }
+
+  Batch pairs() const override { return may_have_dead_ ? all_pairs().take(live_pairs()) : all_pairs(); }
+  Batch all_pairs() const { return table_ ? table_->keys() : pairs_; }
+  Rows live_pairs() const {
+    return rows_where(weights_.size(),
+                      [weights = weights_.data()](size_t pair) { return weights[pair] != 0; });
+  }
+
+  // In place of all others. No two are equal.
+  void keep(Batch pairs, Rows weights) {
+    pairs_ = std::move(pairs);
+    weights_ = std::move(weights);
+    table_.reset();
+  }
+
+  GroupTable& table() {
+    if (table_) return *table_;
+    Rows places;
+    table_.emplace(pair_types()).assign(std::exchange(pairs_, {}), places);
+    check_saved(table_->size() == weights_.size());
+    return *table_;
+  }
 
   State state_;
-  GroupTable pairs_;
+  Batch pairs_;  // Until there is a table, which then has them in the same order.
+  std::optional<GroupTable> table_;
+  Rows weights_;  // By pair. Zero if it has been subtracted, and is dead.
+  bool may_have_dead_ = false;
 };
 
 std::optional<double> fraction_of(const Expr& constant) {
@@ -110,6 +172,12 @@ class Percentiles final : public ValueLists {
         pairs_(pair_types()) {}
 
   size_t memory_bytes() const override { return pairs_.memory_bytes(); }
+
+  void merge(const Cells& from, const Mapping& mapping, Direction) override {
+    const auto& other = static_cast<const Percentiles&>(from);
+    std::optional<Rows> kept;
+    if (mapping.count > 0) add(other.moved(other.pairs(), mapping, kept));
+  }
 
   Column finish() const override {
     const Batch all = pairs();

@@ -206,6 +206,27 @@ TEST_F(EveryState, SubtractsExactlyIfInvertible) {
   }
 }
 
+TEST_F(EveryState, UndoesMergesIfItCan) {
+  const Rows rows = all_rows(kRows);
+  constexpr size_t kPaneRows = 40;
+  const auto panes = [&](const State& state, size_t first, size_t count) {
+    return over(state, RowSpan(rows).subspan(first * kPaneRows, count * kPaneRows));
+  };
+  for (const State& state : states_) {
+    if (!state.can_undo_merges()) continue;
+    Accumulator window = panes(state, 0, 1);
+    window.merge(panes(state, 1, 1));
+    for (size_t last = 2; last < kRows / kPaneRows; ++last) {
+      window.merge(panes(state, last, 1));
+      Accumulator copy = window;
+      for (Accumulator* each : {&window, &copy}) {
+        each->subtract(panes(state, last - 2, 1));
+        expect_same(*each, panes(state, last - 1, 2));
+      }
+    }
+  }
+}
+
 TEST_F(EveryState, RefusesATruncatedEncoding) {
   for (const State& state : states_) {
     Buffer saved;

@@ -16,7 +16,7 @@ Slider::Slider(const PaneSet& set, std::span<const uint32_t> states) : lanes_(se
 template <class Visit>
 void Slider::for_each_lane(Visit visit) {
   for (uint32_t state = 0; state < lanes_.size(); ++state) {
-    if (lanes_[state]) visit(*lanes_[state], state, lanes_[state]->running.state().invertible());
+    if (lanes_[state]) visit(*lanes_[state], state, lanes_[state]->running.state().can_undo_merges());
   }
 }
 
@@ -62,8 +62,8 @@ void Slider::push(const SharedPane& pane) {
 void Slider::pop() {
   const Pane& pane = *panes_.front();
   for (const uint32_t group : pane.groups) --presence_[group];
-  for_each_lane([&](Lane& lane, uint32_t state, bool invertible) {
-    if (invertible) pane.subtract_from(lane.running, state);
+  for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
+    if (subtracts) pane.subtract_from(lane.running, state);
   });
   panes_.pop_front();
 }
@@ -71,8 +71,8 @@ void Slider::pop() {
 void Slider::make_suffixes() {
   older_panes_ = panes_.size();
   stride_ = std::max(kStrideMin, older_panes_ / kSuffixesMax);
-  for_each_lane([&](Lane& lane, uint32_t state, bool invertible) {
-    if (invertible) return;
+  for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
+    if (subtracts) return;
     lane.suffixes.clear();
     lane.running.clear();
     lane.running.grow(presence_.size());
@@ -85,8 +85,8 @@ void Slider::make_suffixes() {
 }
 
 void Slider::sum_stacks() {
-  for_each_lane([&](Lane& lane, uint32_t state, bool invertible) {
-    if (invertible) return;
+  for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
+    if (subtracts) return;
     lane.suffixes.resize(older_panes_ / stride_);
     lane.whole = nullptr;
     if (older_panes_ == 0) return;

@@ -29,7 +29,7 @@ class Slider {
 
  private:
   struct Lane {
-    // Of the whole window if the state is invertible, else of the newer panes.
+    // Of the whole window if the state can undo merges, else of the newer panes.
     expr::Accumulator running;
     // Element i sums the last (i + 1) * stride_ of the older panes.
     std::vector<std::shared_ptr<const expr::Accumulator>> suffixes;
