@@ -12,7 +12,29 @@ namespace millrace {
 // "host:port". A node's advertised address is also its name in the cluster.
 using Address = std::string;
 
-// Messages arrive whole, checked and in order, or the link breaks and some are lost. Links open on demand.
+// An urgent message overtakes the ordinary ones that wait for the same link, even one that is half sent.
+enum class Lane : uint8_t { kUrgent, kOrdinary };
+inline constexpr size_t kLaneCount = 2;
+
+// A message to send, in pieces that need not be copied together first.
+using Pieces = std::span<const Bytes>;
+
+inline size_t size_of(Pieces message) {
+  size_t bytes = 0;
+  for (const Bytes& piece : message) bytes += piece.size();
+  return bytes;
+}
+
+inline Bytes joined(Pieces message) {
+  if (message.size() == 1) return message.front();
+  Buffer whole;
+  whole.reserve(size_of(message));
+  for (const Bytes& piece : message) whole.append(piece.view());
+  return whole.share();
+}
+
+// Messages arrive whole, checked and in their lane's order, or the link breaks and some are lost. Links open
+// on demand.
 class Network {
  public:
   static constexpr size_t kMessageBytesMax = size_t{256} << 20;
@@ -32,16 +54,17 @@ class Network {
   virtual void set_receiver(Receiver receiver) = 0;
   // Never blocks, and never calls the receiver. Messages sent in one turn of the loop leave together. A link
   // whose queue overflows is broken.
-  virtual void send(const Address& to, Bytes message) = 0;
+  virtual void send(const Address& to, Pieces message, Lane lane) = 0;
+  void send(const Address& to, const Bytes& message) { send(to, Pieces(&message, 1), Lane::kOrdinary); }
   virtual size_t queued_bytes(const Address& to) const = 0;
   // What a linked client presented, unchecked. Null if `peer` is a node.
   virtual const Credentials* credentials(const Address& peer) const = 0;
 
-  // Lets a client's small messages wait for collect(), so that they do not each wake the loop. It is only a
+  // Lets a client's messages wait for collect(), so that they do not each wake the loop. It is only a
   // hint, and has no effect on a node.
   virtual void set_quiet(const Address& /*client*/, bool /*quiet*/) {}
-  // Delivers what quiet clients have sent, then calls `done`, perhaps at once.
-  virtual void collect(std::function<void()> done) { done(); }
+  // Delivers what quiet clients have sent. Not from within a call to the receiver.
+  virtual void collect() {}
 };
 
 }  // namespace millrace

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "base/handle.h"
@@ -92,20 +95,26 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const Timer timer = runtime_.after(timeout, [outcome, &to] {
       outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
     });
-    transmit(to, {id, frame.method, kind}, std::move(frame.bytes));
+    transmit(to, Lane::kOrdinary, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
   }
 
-  void transmit(const Address& to, Header header, Buffer bytes = with_header_room(std::monostate{})) {
+  void transmit(const Address& to, Lane lane, Header header,
+                Buffer bytes = with_header_room(std::monostate{}), Pieces tail = {}) {
     static_assert(sizeof header == kHeaderBytes);
     header.cluster = cluster_;
     std::memcpy(bytes.data(), &header, sizeof header);
-    if (to != network_.self()) return network_.send(to, bytes.share());
-    later([message = bytes.share()](Impl& self) { self.receive(self.network_.self(), message); });
+    boost::container::small_vector<Bytes, 16> pieces;
+    pieces.push_back(bytes.share());
+    pieces.insert(pieces.end(), tail.begin(), tail.end());
+    const Pieces message(pieces.data(), pieces.size());
+    if (to != network_.self()) return network_.send(to, message, lane);
+    later([whole = joined(message)](Impl& self) { self.receive(self.network_.self(), whole); });
   }
 
-  std::shared_ptr<void> serve(uint32_t method, Server server) {
-    invariant(servers_.emplace(method, std::move(server)).second, "a request has one handler");
+  std::shared_ptr<void> serve(uint32_t method, Lane lane, Server server) {
+    invariant(services_.emplace(method, std::make_unique<Service>(lane, std::move(server))).second,
+              "a request has one handler");
     return while_alive([method](Impl& self) { self.withdraw(method); });
   }
 
@@ -176,9 +185,18 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     Address via;          // The node that makes its calls, while it is suspected.
   };
 
+  // Its place is fixed, since a running handler refers to its own captures.
+  struct Service {
+    Lane lane;
+    Server server;
+  };
+
   // A call that this process is answering.
   struct Answer {
+    Address caller;
+    uint64_t call = 0;
     uint32_t method = 0;
+    Lane lane = Lane::kOrdinary;
     bool sent = false;
     TaskScope scope;
   };
@@ -223,11 +241,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       peer.suspected_since.reset();
       peer.via.clear();
     } else if (peer.suspected_since && !std::exchange(peer.pinged, true)) {
-      transmit(address, {.kind = Kind::kPing});
+      transmit(address, Lane::kUrgent, {.kind = Kind::kPing});
     }
   }
 
-  // On a slow link, pings wait behind requests. So a steady flow of old answers must still do.
+  // On a slow link, pings wait behind what is on its way already. So a steady flow of old answers must still
+  // do.
   int age_of_answer(const Address& address, const Peer& peer, uint64_t id) const {
     const auto call = peer.calls.find(id);
     if (call == peer.calls.end() || network_.queued_bytes(address) > kBackloggedBytes) return 0;
@@ -249,7 +268,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
         return serve_request(from, header, from, std::move(body));
       case Kind::kForward:
         or_throw(pass_gate(from, std::nullopt));
-        return start_answer(from, header,
+        return start_answer(from, header, Lane::kOrdinary,
                             forward(from, header.method, from_bytes<Forwarding>(std::move(body))));
       case Kind::kForwarded: {
         or_throw(pass_gate(from, std::nullopt));
@@ -261,8 +280,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       case Kind::kFailure:
         return finish_call(from, header.call, std::unexpected(from_bytes<Error>(std::move(body))));
       case Kind::kCancel:
-        answers_.erase({from, header.call});
-        return;
+        return end_answer({from, header.call});
       case Kind::kMessage:
         or_throw(pass_gate(from, std::nullopt));
         if (const auto found = listeners_.find(header.method); found != listeners_.end()) {
@@ -273,7 +291,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
         if (peers_.contains(from)) give_up_on(from);
         [[fallthrough]];
       case Kind::kPing:
-        return transmit(from, {.kind = Kind::kPong});
+        return transmit(from, Lane::kUrgent, {.kind = Kind::kPong});
       case Kind::kPong:
         return;
     }
@@ -289,49 +307,70 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void serve_request(const Address& from, Header header, const Address& caller, Bytes body) {
-    const auto server = servers_.find(header.method);
-    if (server == servers_.end()) return refuse(from, header.call, not_ready());
-    start_answer(from, header, server->second(caller, std::move(body)));
+    const auto found = services_.find(header.method);
+    if (found == services_.end()) return refuse({from, header.call}, not_ready());
+    start_answer(from, header, found->second->lane, found->second->server(caller, std::move(body)));
   }
 
-  void start_answer(const Address& from, Header header, Task<Buffer> handler) {
+  void start_answer(const Address& from, Header header, Lane lane, Task<Buffer> handler) {
     const auto [place, is_new] = answers_.try_emplace({from, header.call});
     if (!is_new) return;
-    Answer& answer = place->second;
-    answer.method = header.method;
-    answer.scope.spawn(run_answer(place->first, answer, std::move(handler)));
+    place->second = std::make_unique<Answer>(from, header.call, header.method, lane);
+    Answer& answer = *place->second;
+    answer.scope.spawn(run_answer(answer, std::move(handler)));
   }
 
-  Task<> run_answer(const AnswerKey& key, Answer& answer, Task<Buffer> handler) {
-    const auto& [caller, call] = key;
+  Task<> run_answer(Answer& answer, Task<Buffer> handler) {
     try {
       Buffer reply = co_await handler;
       if (reply.size() > Network::kMessageBytesMax) {
         throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", reply.size());
       }
-      transmit(caller, {.call = call, .kind = Kind::kReply}, std::move(reply));
+      transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply}, std::move(reply));
     } catch (const Error& error) {
-      refuse(caller, call, error);
+      refuse(answer, error);
     } catch (const std::exception& error) {
-      refuse(caller, call, Error(sqlstate::kInternal, "{}", error.what()));
+      refuse(answer, Error(sqlstate::kInternal, "{}", error.what()));
     }
     answer.sent = true;
-    later([key](Impl& self) { self.answers_.erase(key); });
+    if (sent_.empty()) later([](Impl& self) { self.end_sent_answers(); });
+    sent_.emplace_back(answer.caller, answer.call);
   }
 
-  void refuse(const Address& caller, uint64_t call, const Error& error) {
-    transmit(caller, {.call = call, .kind = Kind::kFailure}, with_header_room(error));
+  void end_sent_answers() {
+    for (const AnswerKey& key : sent_) end_answer(key);
+    sent_.clear();
+  }
+
+  // Cancelling a handler may end other answers, so it is destroyed only once it has left the map.
+  void end_answer(const AnswerKey& key) {
+    const auto found = answers_.find(key);
+    if (found == answers_.end()) return;
+    const std::unique_ptr<Answer> ended = std::move(found->second);
+    answers_.erase(found);
+  }
+
+  template <class Test>
+  std::vector<std::unique_ptr<Answer>> take_answers(Test test) {
+    std::vector<std::unique_ptr<Answer>> taken;
+    boost::unordered::erase_if(answers_, [&](auto& entry) {
+      return test(*entry.second) && (taken.push_back(std::move(entry.second)), true);
+    });
+    return taken;
+  }
+
+  void refuse(const Answer& answer, const Error& error) {
+    transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kFailure},
+             with_header_room(error));
   }
 
   Error not_ready() const { return {sqlstate::kUnavailable, "node {} is not ready", network_.self()}; }
 
   void withdraw(uint32_t method) {
-    std::erase_if(answers_, [&](const auto& entry) {
-      const auto& [key, answer] = entry;
-      if (answer.method == method && !answer.sent) refuse(key.first, key.second, not_ready());
-      return answer.method == method;
-    });
-    servers_.erase(method);
+    for (const auto& answer : take_answers([&](const Answer& held) { return held.method == method; })) {
+      if (!answer->sent) refuse(*answer, not_ready());
+    }
+    services_.erase(method);
   }
 
   void finish_call(const Address& from, uint64_t id, Result<Bytes> outcome) {
@@ -344,7 +383,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   void abandon(const Address& to, uint64_t id) {
     const auto peer = peers_.find(to);
     if (peer == peers_.end() || peer->second.calls.erase(id) == 0) return;
-    transmit(to, {.call = id, .kind = Kind::kCancel});
+    transmit(to, Lane::kOrdinary, {.call = id, .kind = Kind::kCancel});
     // A pong is overdue, and the next call should not have to find that out from the start.
     if (peer->second.unanswered_ticks > 2) suspects(to);
   }
@@ -356,7 +395,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     for (const auto& [id, call] : std::exchange(peer.calls, {})) {
       call.outcome.set(fail(sqlstate::kUnavailable, "no connection to node {}", address));
     }
-    answers_.erase(answers_.lower_bound({address, 0}), answers_.upper_bound({address, UINT64_MAX}));
+    take_answers([&](const Answer& answer) { return answer.caller == address; });
 
     // An observer may withdraw itself or another.
     for (auto next = observers_.begin(); next != observers_.end();) {
@@ -388,7 +427,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     ++peer.unanswered_ticks;
     peer.silent |= ++peer.silent_ticks > kSilentTicksMax;
     if (peer.silent_ticks > 1 || peer.unanswered_ticks > 2)
-      transmit(address, {.kind = peer.silent ? Kind::kUnheard : Kind::kPing});
+      transmit(address, Lane::kUrgent, {.kind = peer.silent ? Kind::kUnheard : Kind::kPing});
     if (peer.silent_ticks > kSilentTicksMax || peer.unanswered_ticks > kUnansweredTicksMax)
       give_up_on(address);
   }
@@ -402,10 +441,11 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Timer ticker_;
   int64_t ticks_ = 0;
   std::map<Address, Peer> peers_;
-  std::map<uint32_t, Server> servers_;
+  boost::container::flat_map<uint32_t, std::unique_ptr<Service>> services_;
   std::map<uint32_t, Listener> listeners_;
   std::map<uint64_t, std::function<void(const Address&)>> observers_;
-  std::map<AnswerKey, Answer> answers_;
+  boost::unordered_flat_map<AnswerKey, std::unique_ptr<Answer>> answers_;
+  std::vector<AnswerKey> sent_;  // A handler cannot destroy itself.
 };
 
 Rpc::Rpc(Runtime& runtime) : runtime_(runtime), impl_(std::make_shared<Impl>(runtime)) {}
@@ -446,12 +486,12 @@ Task<Result<Bytes>> Rpc::call_encoded(Address to, Frame frame, Duration timeout)
   return impl_->call(std::move(to), std::move(frame), timeout);
 }
 
-void Rpc::send_encoded(const Address& to, Frame frame) {
-  impl_->transmit(to, {.method = frame.method, .kind = Kind::kMessage}, std::move(frame.bytes));
+void Rpc::send_encoded(const Address& to, Frame frame, Pieces tail, Lane lane) {
+  impl_->transmit(to, lane, {.method = frame.method, .kind = Kind::kMessage}, std::move(frame.bytes), tail);
 }
 
-std::shared_ptr<void> Rpc::serve_encoded(uint32_t method, Impl::Server handler) {
-  return impl_->serve(method, std::move(handler));
+std::shared_ptr<void> Rpc::serve_encoded(uint32_t method, Lane lane, Impl::Server handler) {
+  return impl_->serve(method, lane, std::move(handler));
 }
 
 std::shared_ptr<void> Rpc::listen_encoded(uint32_t method, Impl::Listener handler) {

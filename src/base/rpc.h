@@ -3,6 +3,9 @@
 // A message is a plain struct (see codec.h) with `static constexpr std::string_view kName`. A request also
 // has `using Reply = ...`. Where users are defined, clients may send only the requests that say what they
 // need, with `Permission permission() const`, and no one-way messages.
+//
+// A message with `static constexpr Lane kLane` goes by that lane. So does the reply to such a request, but
+// not the request itself, which its cancellation must not overtake.
 #pragma once
 
 #include "base/async.h"
@@ -40,7 +43,7 @@ class Rpc {
   // handle withdraws it and cancels its running calls. A request that has no handler fails with kUnavailable.
   template <class Request, class Handler>
   [[nodiscard]] std::shared_ptr<void> serve(Handler handler) {
-    return serve_encoded(method_id(Request::kName),
+    return serve_encoded(method_id(Request::kName), lane_of<Request>(),
                          [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Buffer> {
                            auto [caller, request] = admit<Request>(std::move(from), std::move(body));
                            if (const auto permission = to_confirm(caller, request))
@@ -51,10 +54,10 @@ class Rpc {
                          });
   }
 
-  // May be lost.
+  // May be lost. `tail` follows the message's own bytes without being copied, for its decode() to take.
   template <class Message>
-  void send(const Address& to, const Message& message) {
-    send_encoded(to, frame(message));
+  void send(const Address& to, const Message& message, Pieces tail = {}) {
+    send_encoded(to, frame(message), tail, lane_of<Message>());
   }
 
   // `handler` is void(const Address& from, Message). Destroying the returned handle withdraws it.
@@ -107,6 +110,12 @@ class Rpc {
     return hash;
   }
 
+  template <class Message>
+  static constexpr Lane lane_of() {
+    if constexpr (requires { Message::kLane; }) return Message::kLane;
+    return Lane::kOrdinary;
+  }
+
   template <class T>
   static Buffer with_header_room(const T& body) {
     Buffer bytes;
@@ -150,8 +159,9 @@ class Rpc {
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);
   Task<> confirm(Address from, Permission permission);
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
-  void send_encoded(const Address& to, Frame frame);
-  std::shared_ptr<void> serve_encoded(uint32_t method, std::function<Task<Buffer>(Address, Bytes)> handler);
+  void send_encoded(const Address& to, Frame frame, Pieces tail, Lane lane);
+  std::shared_ptr<void> serve_encoded(uint32_t method, Lane lane,
+                                      std::function<Task<Buffer>(Address, Bytes)> handler);
   std::shared_ptr<void> listen_encoded(uint32_t method, std::function<void(const Address&, Bytes)> handler);
 
   class Impl;

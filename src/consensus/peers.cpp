@@ -7,37 +7,61 @@ constexpr Duration kHeartbeatInterval = 150ms;
 constexpr Duration kSilenceMax = 1s;
 constexpr Duration kSweepInterval = 10s;
 constexpr size_t kEnvelopeBytes = 4 << 20;
-// More than any message or entry takes beyond its data and its addresses.
-constexpr size_t kOverheadBytes = 96;
+// More than any message takes beyond its entries and its addresses.
+constexpr size_t kOverheadBytes = 128;
 
-// Takes no room on the wire. It sizes the buffer, so that entries are copied into it only once.
-struct Reservation {
-  size_t bytes = 0;
-
-  void encode(Buffer& out) const { out.reserve(out.size() + bytes); }
-  static Reservation decode(Reader& /*in*/) { return {}; }
-};
-
-size_t estimated_bytes(const Message& message) {
-  size_t bytes = kOverheadBytes;
-  if (const auto* append = std::get_if<Append>(&message.body)) {
-    for (const Entry& entry : append->entries) bytes += kOverheadBytes + entry.data.size();
-  }
-  return bytes;
+std::span<Entry> entries_of(Message& message) {
+  auto* append = std::get_if<Append>(&message.body);
+  return append != nullptr ? append->entries : std::span<Entry>();
 }
 
 }  // namespace
 
+// The entries' data comes last, so that the link can take it from where it lies.
 struct Peers::Envelope {
   static constexpr std::string_view kName = "consensus.envelope";
+  static constexpr Lane kLane = Lane::kUrgent;
 
-  Reservation reservation;
-  uint64_t from_run = 0;
-  // An answer meant for an earlier process must not reach its successor, which may have a different disk.
-  uint64_t to_run = 0;
-  bool watching = false;  // The sender expects heartbeats.
-  bool unheard = false;   // And has long had none.
+  struct Head {
+    uint64_t from_run = 0;
+    // An answer meant for an earlier process must not reach its successor, which may have a different disk.
+    uint64_t to_run = 0;
+    bool watching = false;  // The sender expects heartbeats.
+    bool unheard = false;   // And has long had none.
+  };
+
+  Head head;
   std::vector<std::pair<GroupId, Message>> messages;
+  std::vector<uint32_t> data_sizes;
+
+  std::vector<Bytes> detach_data() {
+    std::vector<Bytes> data;
+    for (auto& [group, message] : messages) {
+      for (Entry& entry : entries_of(message)) {
+        data_sizes.push_back(static_cast<uint32_t>(entry.data.size()));
+        data.push_back(std::exchange(entry.data, {}));
+      }
+    }
+    return data;
+  }
+
+  void encode(Buffer& out) const {
+    out.reserve(out.size() + (1 + messages.size()) * kOverheadBytes);
+    millrace::encode(out, head);
+    millrace::encode(out, messages);
+    out.append({reinterpret_cast<const char*>(data_sizes.data()), data_sizes.size() * sizeof(uint32_t)});
+  }
+
+  static Envelope decode(Reader& in) {
+    Envelope envelope{millrace::decode<Head>(in), millrace::decode<decltype(messages)>(in)};
+    size_t count = 0;
+    for (auto& [group, message] : envelope.messages) count += entries_of(message).size();
+    Reader sizes(in.bytes(count * sizeof(uint32_t)));
+    for (auto& [group, message] : envelope.messages) {
+      for (Entry& entry : entries_of(message)) entry.data = in.bytes(sizes.get<uint32_t>());
+    }
+    return envelope;
+  }
 };
 
 Peers::Peers(Rpc& rpc, Listener listener)
@@ -60,7 +84,8 @@ Peers::Peer& Peers::watch(const Address& address) {
 
 void Peers::send(const Address& to, GroupId group, Message message) {
   Peer& peer = watch(to);
-  peer.queued_bytes += estimated_bytes(message);
+  peer.queued_bytes += kOverheadBytes;
+  for (const Entry& entry : entries_of(message)) peer.queued_bytes += kOverheadBytes + entry.data.size();
   peer.queue.emplace_back(group, std::move(message));
   if (peer.queued_bytes >= kEnvelopeBytes) send_envelope(to, peer);
 }
@@ -72,13 +97,10 @@ void Peers::flush() {
 }
 
 void Peers::send_envelope(const Address& to, Peer& peer) {
-  Envelope envelope{{std::exchange(peer.queued_bytes, 0) + kOverheadBytes},
-                    run_,
-                    peer.run,
-                    peer.watched,
-                    peer.silent,
-                    std::move(peer.queue)};
-  rpc_.send(to, envelope);
+  Envelope envelope{{run_, peer.run, peer.watched, peer.silent}, std::move(peer.queue)};
+  const std::vector<Bytes> data = envelope.detach_data();
+  rpc_.send(to, envelope, data);
+  peer.queued_bytes = 0;
   peer.queue = std::move(envelope.messages);
   peer.queue.clear();
   peer.sent_at = rpc_.runtime().now();
@@ -86,26 +108,26 @@ void Peers::send_envelope(const Address& to, Peer& peer) {
 }
 
 void Peers::receive(const Address& from, Envelope envelope) {
+  const Envelope::Head& head = envelope.head;
   const auto [found, added] = peers_.try_emplace(from);
   Peer& peer = found->second;
   peer.heard_at = rpc_.runtime().now();
   peer.silent = false;
   // Behind a one-way cut the peer goes on talking, so calls to it would take far longer to fail by
   // themselves.
-  if (envelope.unheard && envelope.to_run == run_) rpc_.give_up_on(from);
+  if (head.unheard && head.to_run == run_) rpc_.give_up_on(from);
   const bool was_heard = std::exchange(peer.heard, true);
-  const bool new_run = std::exchange(peer.run, envelope.from_run) != envelope.from_run;
+  const bool new_run = std::exchange(peer.run, head.from_run) != head.from_run;
   if (new_run) {
     peer.queue.clear();
     listener_.on_event(from, Event::kRestarted);
   }
   // Two nodes may disagree on whether they share a group, and then only one of them sends heartbeats unasked.
-  const bool owes_heartbeat =
-      envelope.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
+  const bool owes_heartbeat = head.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
   // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
-  if (envelope.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
+  if (head.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
   if (new_run || !was_heard) listener_.on_event(from, Event::kFound);
-  if (envelope.to_run != run_ && envelope.to_run != 0) return;
+  if (head.to_run != run_ && head.to_run != 0) return;
   for (auto& [group, message] : envelope.messages) listener_.on_message(from, group, std::move(message));
 }
 

@@ -65,7 +65,8 @@ Duration Pacer::linger() const {
 void Pacer::collect() {
   if (on_collected_) return;
   on_collected_ = std::make_shared<Callback>([this] { on_collected(); });
-  runtime_.network().collect([weak = std::weak_ptr(on_collected_)] {
+  runtime_.network().collect();
+  runtime_.post([weak = std::weak_ptr(on_collected_)] {
     if (const std::shared_ptr<Callback> on_collected = weak.lock()) (*on_collected)();
   });
 }

@@ -16,6 +16,7 @@ struct WriteRows {
   };
 
   static constexpr std::string_view kName = "partition.write";
+  static constexpr Lane kLane = Lane::kUrgent;
   static constexpr size_t kBytesMax = 32 << 20;  // That it may add to log entries, if every row is set aside.
 
   TableId table;

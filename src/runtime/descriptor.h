@@ -20,6 +20,9 @@ class Descriptor {
   Descriptor(const std::string& path, int flags) : number_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
     if (number_ < 0) throw_io_error("open", path);
   }
+  explicit Descriptor(int number) : number_(number) {
+    if (number_ < 0) throw_io_error("open", "a descriptor");
+  }
   Descriptor(const Descriptor&) = delete;
   Descriptor& operator=(const Descriptor&) = delete;
   ~Descriptor() { ::close(number_); }

@@ -2,9 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/container/static_vector.hpp>
-
 #include "runtime/connect.h"
 #include "runtime/endpoint.h"
 #include "runtime/socket_owner.h"
@@ -14,24 +11,24 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+using Watch = LinkPoller::Watch;
 
 constexpr Duration kGreetingTimeout = 10s;
 // A failure to connect is reported this much later, which paces callers that retry at once.
 constexpr Duration kRedialPause = 20ms;
 constexpr size_t kStrangerBytesMax = size_t{16} << 10;
-constexpr size_t kStagingBytes = size_t{32} << 10;
-// Messages up to this size are copied together, which is cheaper than one more piece in a gathered write.
-constexpr size_t kCopiedBytesMax = 2048;
-constexpr int kQuietBytes = 128 << 10;
 constexpr size_t kQueuedBytesMax = size_t{256} << 20;
-constexpr size_t kPiecesMax = 64;  // Asio passes no more to one system call.
-constexpr char kTlsHandshakeByte = 0x16;
+// After reading or writing this much, a link lets the others have their turn.
+constexpr size_t kTurnBytesMax = size_t{1} << 20;
 
 void tune(tcp::socket& socket) {
   const auto set = [&](int level, int name, int value) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // What the kernel has taken, no urgent message can overtake.
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, FrameHeader::kBytesMax);
   // Without this, TCP's backoff would keep a link silent long after a cut has healed.
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -41,262 +38,225 @@ void tune(tcp::socket& socket) {
 
 }  // namespace
 
-Link::Link(Socket socket, const Events& events)
-    : socket_(std::move(socket)), events_(events), deadline_(socket_.get_executor()) {}
-
-template <class Next>
-auto Link::then(Next next) {
-  return [self = shared_from_this(), next = std::move(next)](ErrorCode error, auto... results) {
-    if (self->closed_) return;
-    error ? self->on_error(error) : next(results...);
-  };
-}
-
-template <class Action>
-void Link::with_stream(Action action) {
-  tls_ ? action(*tls_) : action(socket_);
-}
+Link::Link(asio::io_context& io, LinkPoller& poller, const Events& events)
+    : poller_(poller), events_(events), ends_(std::make_unique<Ends>(asio::steady_timer(io))) {}
 
 void Link::dial(Resolver& resolver, const Address& address, TlsContext tls, std::optional<uid_t> account) {
-  dialled_ = true;
-  context_ = std::move(tls);
-  account_ = account;
+  ends_->side = Stream::Side::kDialled;
   const Result<HostPort> target = parse_address(address);
-  if (!target) return fail_after(kRedialPause, target.error().message());
+  if (!target) return give_up(target.error().message());
 
-  resolver.resolve(
-      target->host, [self = shared_from_this(), port = target->port](Result<Resolver::Addresses> found) {
-        if (self->closed_) return;
-        found ? self->connect(*found, port) : self->fail_after(kRedialPause, found.error().message());
-      });
+  resolver.resolve(target->host, [self = shared_from_this(), port = target->port, tls = std::move(tls),
+                                  account](Result<Resolver::Addresses> found) {
+    if (self->phase_ != Phase::kDialling) return;
+    found ? self->connect(*found, port, tls, account) : self->give_up(found.error().message());
+  });
 }
 
-void Link::connect(const Resolver::Addresses& addresses, uint16_t port) {
+void Link::connect(const Resolver::Addresses& addresses, uint16_t port, TlsContext tls,
+                   std::optional<uid_t> account) {
   std::vector<tcp::endpoint> endpoints;
   for (const asio::ip::address& address : addresses) endpoints.emplace_back(address, port);
-  connect_to_any(socket_.get_executor(), std::move(endpoints),
-                 [self = shared_from_this()](Result<Socket> socket) {
-                   if (self->closed_) return;
-                   if (!socket) return self->fail_after(kRedialPause, socket.error().message());
-                   self->socket_ = std::move(*socket);
-                   self->on_connected();
+  connect_to_any(ends_->deadline.get_executor(), std::move(endpoints),
+                 [self = shared_from_this(), tls = std::move(tls), account](Result<Socket> socket) {
+                   if (self->phase_ != Phase::kDialling) return;
+                   socket ? self->on_connected(std::move(*socket), tls, account)
+                          : self->give_up(socket.error().message());
                  });
 }
 
-void Link::on_connected() {
+void Link::on_connected(Socket socket, TlsContext tls, std::optional<uid_t> account) {
+  if (!note_ends(socket)) return;
   // Dialling a free local port can pick that same port, and so keep its owner out.
-  ErrorCode error;
-  const tcp::endpoint remote = socket_.remote_endpoint(error);
-  if (error) return on_error(error);
-  if (socket_.local_endpoint(error) == remote) {
-    std::ignore = socket_.set_option(Socket::linger(true, 0), error);
+  if (ends_->local == ends_->remote) {
+    ErrorCode ignored;
+    std::ignore = socket.set_option(Socket::linger(true, 0), ignored);
     return fail("nothing listens there");
   }
   // The greeting has a password in it.
-  if (!context_ && !peer_is_local()) return fail("another machine needs TLS: pass --ca-file", Blame::kSetup);
-  if (account_ && listener_owner(remote) != account_) {
-    return fail_after(kRedialPause, "nodes of different accounts need a --secret-file",
-                      Blame::kSetupIfRepeated);
-  }
-  tune(socket_);
-  fail_after(kGreetingTimeout, "no greeting");
-  context_ ? secure(asio::ssl::stream_base::client) : start();
+  if (!tls && !peer_is_local()) return fail("another machine needs TLS: pass --ca-file", Blame::kSetup);
+  if (account && listener_owner(ends_->remote) != account)
+    return give_up("nodes of different accounts need a --secret-file", Blame::kSetupIfRepeated);
+  start(std::move(socket), std::move(tls));
 }
 
-void Link::accept(TlsContext tls) {
-  context_ = std::move(tls);
-  tune(socket_);
-  fail_after(kGreetingTimeout, "no greeting");
-  const auto first = std::make_shared<char>();
-  const auto begin = [this, first](size_t) {
-    const bool starts_tls = context_ && *first == kTlsHandshakeByte;
-    starts_tls ? secure(asio::ssl::stream_base::server) : start();
-  };
-  socket_.async_receive(asio::buffer(first.get(), 1), Socket::message_peek, then(begin));
+void Link::accept(Socket socket, TlsContext tls) {
+  if (note_ends(socket)) start(std::move(socket), std::move(tls));
 }
 
-void Link::secure(asio::ssl::stream_base::handshake_type side) {
-  tls_.emplace(socket_, *context_).async_handshake(side, then([this] { start(); }));
-}
-
-void Link::start() {
-  started_ = true;
-  staging_.reserve(kStagingBytes);
-  read();
-  write();
-}
-
-bool Link::peer_has_certificate() {
-  return tls_ && SSL_get0_peer_certificate(tls_->native_handle()) != nullptr;
-}
-
-bool Link::peer_is_local() const {
+bool Link::note_ends(const Socket& socket) {
   ErrorCode error;
-  return socket_.remote_endpoint(error).address().is_loopback() && !error;
+  ends_->remote = socket.remote_endpoint(error);
+  if (!error) ends_->local = socket.local_endpoint(error);
+  if (error) give_up(error.message());
+  return !error;
+}
+
+void Link::start(Socket socket, TlsContext tls) {
+  tune(socket);
+  stream_.emplace(socket.release(), ends_->side, std::move(tls), poller_.scratch);
+  phase_ = Phase::kGreeting;
+  fail_after(kGreetingTimeout, "no greeting");
+  rewatch();
+  write_soon();
 }
 
 bool Link::dialled_by(uid_t account) const {
-  ErrorCode error;
-  return connection_owner(socket_.remote_endpoint(error), socket_.local_endpoint(error)) == account;
+  return connection_owner(ends_->remote, ends_->local) == account;
 }
 
 void Link::close() {
-  closed_ = true;
-  deadline_.cancel();
-  ErrorCode ignored;
-  std::ignore = socket_.close(ignored);
+  phase_ = Phase::kClosed;
+  ends_->deadline.cancel();
+  rewatch();
+  stream_.reset();
 }
 
 void Link::fail_after(Duration delay, std::string why, Blame blame) {
-  deadline_.expires_after(delay);
-  deadline_.async_wait([self = shared_from_this(), why = std::move(why), blame](ErrorCode cancelled) {
+  ends_->deadline.expires_after(delay);
+  ends_->deadline.async_wait([self = shared_from_this(), why = std::move(why), blame](ErrorCode cancelled) {
     if (!cancelled) self->fail(why, blame);
   });
 }
 
-void Link::on_error(ErrorCode error) {
-  if (greeted_) return fail(error.message());
-  if (!dialled_ || (!tls_ && !started_)) return fail_after(kRedialPause, error.message());
-  const bool is_hang_up = error.category() != asio::error::get_ssl_category();
+void Link::give_up(std::string why, Blame blame) {
+  phase_ = Phase::kFailing;
+  rewatch();
+  fail_after(kRedialPause, std::move(why), blame);
+}
+
+void Link::on_error(const Error& error) {
+  if (phase_ == Phase::kOpen) return fail(error.message());
+  if (ends_->side == Stream::Side::kAccepted) return give_up(error.message());
   const std::string_view advice =
-      tls_ ? "check that both ends run one release, and have the same secret or its authority"
-           : "it may run an older release";
-  fail_after(kRedialPause,
-             fmt::format("{} ({}); {}", tls_ ? "TLS failed" : "it hung up", error.message(), advice),
-             is_hang_up ? Blame::kSetupIfRepeated : Blame::kSetup);
+      encrypted() ? "check that both ends run one release, and have the same secret or its authority"
+                  : "it may run an older release";
+  give_up(fmt::format("{} ({}); {}", encrypted() ? "TLS failed" : "it hung up", error.message(), advice),
+          error.is(sqlstate::kProtocolViolation) ? Blame::kSetup : Blame::kSetupIfRepeated);
 }
 
 void Link::fail(std::string_view why, Blame blame) {
-  if (closed_) return;
+  if (phase_ == Phase::kClosed) return;
   close();
   events_.on_failure(*this, why, blame);
 }
 
 void Link::set_quiet(bool quiet) {
   quiet_ = quiet;
-  set_wake_bytes(quiet && !frame_ ? kQuietBytes : 1);
+  rewatch();
 }
 
-bool Link::rouse() {
-  ErrorCode error;
-  if (socket_.available(error) == 0) return false;
-  set_wake_bytes(1);
-  return true;
+void Link::rewatch() {
+  Watch wanted = Watch::kNone;
+  if (is_reading()) {
+    const bool in_message = frame_missing_ > 0 || arriving_[frame_.lane].left > 0;
+    const bool has_output = stream_->blocked() || (stream_->may_write() && !outbox_.empty() && !write_due_);
+    wanted = has_output              ? Watch::kForInputAndRoom
+             : quiet_ && !in_message ? Watch::kQuietly
+                                     : Watch::kForInput;
+  }
+  if (wanted == watch_ || poller_.rewatch(*this, stream_->socket(), std::exchange(watch_, wanted), wanted))
+    return;
+  watch_ = Watch::kNone;
+  phase_ = Phase::kFailing;
+  fail_after(kRedialPause, "the kernel cannot watch more sockets", Blame::kSetup);
 }
 
-// Lowering the mark makes the kernel report bytes that are there already. An error or a close always wakes.
-void Link::set_wake_bytes(int bytes) {
-  if (std::exchange(wake_bytes_, bytes) == bytes) return;
-  ErrorCode ignored;
-  std::ignore = socket_.set_option(Socket::receive_low_watermark(bytes), ignored);
-}
-
-// The rest of a message goes straight to its place, and whatever follows it to the staging buffer.
+// The rest of a frame goes straight to its place, and whatever follows it to the stream's scratch.
 void Link::read() {
-  const size_t missing = frame_ ? frame_->size - message_.size() : 0;
-  const std::array places = {
-      asio::buffer(message_.data() + message_.size(), missing),
-      asio::buffer(staging_.data() + staging_.size(), kStagingBytes - staging_.size())};
-  with_stream(
-      [&](auto& stream) { stream.async_read_some(places, then([this](size_t count) { on_read(count); })); });
-}
-
-void Link::on_read(size_t count) {
-  const size_t placed = frame_ ? std::min(count, frame_->size - message_.size()) : 0;
-  read_bytes_ += count;
   heard_at_ = std::chrono::steady_clock::now();
-  message_.extend(placed);
-  staging_.extend(count - placed);
-
-  std::string_view rest = staging_.view();
-  while (!closed_) {
-    if (!frame_) {
-      if (rest.size() < sizeof(FrameHeader)) break;
-      if (!begin_frame(rest)) return;
-      rest.remove_prefix(sizeof(FrameHeader));
+  for (size_t total = 0; is_reading();) {
+    Buffer& message = arriving_[frame_.lane].bytes;
+    const Result<Stream::Arrival> arrival = stream_->read({message.data() + message.size(), frame_missing_});
+    if (!arrival) return on_error(arrival.error());
+    if (arrival->placed > 0) {
+      message.extend(arrival->placed);
+      frame_missing_ -= arrival->placed;
+      if (frame_missing_ == 0) end_frame();
     }
-    const std::string_view part = rest.substr(0, frame_->size - message_.size());
-    message_.append(part);
-    rest.remove_prefix(part.size());
-    if (message_.size() < frame_->size) break;
-    deliver();
+    take(arrival->rest);
+    total += arrival->placed + arrival->rest.size();
+    if (is_reading() && !stream_->holds_input() && (!arrival->maybe_more || total >= kTurnBytesMax)) break;
   }
-  std::memmove(staging_.data(), rest.data(), rest.size());
-  staging_.truncate(rest.size());
-  if (closed_) return;
-  set_quiet(quiet_);
-  read();
+  if (phase_ == Phase::kGreeting) write_soon();  // The handshake may have ended.
+  rewatch();
 }
 
-bool Link::begin_frame(std::string_view header) {
-  frame_ = FrameHeader();
-  std::memcpy(&*frame_, header.data(), sizeof(FrameHeader));
-  if (frame_->protocol != FrameHeader().protocol || frame_->size > Network::kMessageBytesMax) {
-    fail("it is not the --listen port of a node", dialled_ ? Blame::kSetup : Blame::kOutage);
-  } else if (frame_->version != FrameHeader().version) {
-    send({});  // Its header tells the peer as much.
-    fail_after(kRedialPause, "it runs another release; upgrade all nodes and clients together",
-               Blame::kSetup);
-  } else if (frame_->size > kStrangerBytesMax && !events_.may_be_large(*this)) {
-    fail("it has not logged in");
-  } else {
-    message_.reserve(frame_->size);
-    return true;
+void Link::take(std::string_view input) {
+  while (!input.empty() && is_reading()) {
+    const std::string_view part = input.substr(0, header_missing_ > 0 ? header_missing_ : frame_missing_);
+    input.remove_prefix(part.size());
+    if (header_missing_ > 0) {
+      part.copy(reinterpret_cast<char*>(&frame_ + 1) - header_missing_, part.size());
+      header_missing_ -= part.size();
+      if (header_missing_ > 0) return;
+      begin_frame();
+    } else {
+      arriving_[frame_.lane].bytes.append(part);
+      frame_missing_ -= part.size();
+    }
+    if (frame_missing_ == 0 && is_reading()) end_frame();
   }
-  return false;
 }
 
-void Link::deliver() {
-  const FrameHeader frame = *std::exchange(frame_, std::nullopt);
-  Bytes message = std::exchange(message_, {}).share();
-  if (checksum(message.view(), frame.size) != frame.checksum)
+void Link::begin_frame() {
+  Arriving& message = arriving_[frame_.lane];
+  if (frame_.protocol != FrameHeader().protocol || frame_.left > Network::kMessageBytesMax) {
+    return fail("it is not the --listen port of a node",
+                ends_->side == Stream::Side::kDialled ? Blame::kSetup : Blame::kOutage);
+  }
+  if (frame_.version != FrameHeader().version) {
+    greet({});  // Its header tells the peer as much.
+    write();
+    return give_up("it runs another release; upgrade all nodes and clients together", Blame::kSetup);
+  }
+  if (message.left == 0) {
+    if (frame_.left > kStrangerBytesMax && !events_.may_be_large(*this)) return fail("it has not logged in");
+    message.bytes.reserve(frame_.left);
+  } else if (message.left != frame_.left) {
+    return fail("a frame does not continue its message", Blame::kSetup);
+  }
+  frame_missing_ = frame_.bytes();
+}
+
+void Link::end_frame() {
+  Arriving& arriving = arriving_[frame_.lane];
+  const std::string_view bytes = arriving.bytes.view().substr(arriving.bytes.size() - frame_.bytes());
+  if (!encrypted() && checksum(bytes, frame_.seed()) != frame_.checksum)
     return fail("a message failed its checksum", Blame::kSetup);
-  if (std::exchange(greeted_, true)) return events_.on_message(*this, std::move(message));
-  deadline_.cancel();
+  header_missing_ = sizeof(FrameHeader);
+  arriving.left = frame_.left - frame_.bytes();
+  if (arriving.left > 0) return;
+
+  Bytes message = std::exchange(arriving.bytes, {}).share();
+  if (std::exchange(phase_, Phase::kOpen) == Phase::kOpen)
+    return events_.on_message(*this, std::move(message));
+  ends_->deadline.cancel();
   events_.on_greeting(*this, std::move(message));
 }
 
-void Link::send(Bytes message) {
-  if (queued_bytes_ > kQueuedBytesMax) {
-    // From here on the link has a gap, so it must send nothing more.
-    queued_bytes_ = SIZE_MAX / 2;
-    return asio::post(socket_.get_executor(),
-                      [self = shared_from_this()] { self->fail("its queue is full"); });
-  }
-  const auto size = static_cast<uint32_t>(message.size());
-  queued_bytes_ += sizeof(FrameHeader) + size;
-  tail_.put(FrameHeader{.size = size, .checksum = checksum(message.view(), size)});
-  if (size <= kCopiedBytesMax) {
-    tail_.append(message.view());
-  } else {
-    outgoing_.push_back(std::exchange(tail_, {}).share());
-    outgoing_.push_back(std::move(message));
-  }
-  if (!started_ || std::exchange(writing_, true)) return;
-  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+void Link::send(Pieces message, Lane lane) {
+  if (phase_ >= Phase::kFailing) return;
+  if (outbox_.bytes() > kQueuedBytesMax) return give_up("its queue is full");
+  outbox_.add(message, lane);
+  write_soon();
+}
+
+void Link::write_soon() {
+  if (is_reading() && !std::exchange(write_due_, true)) poller_.write_soon(shared_from_this());
 }
 
 void Link::write() {
-  if (!tail_.empty()) outgoing_.push_back(std::exchange(tail_, {}).share());
-  writing_ = !outgoing_.empty();
-  if (!writing_ || closed_) return;
-  boost::container::static_vector<asio::const_buffer, kPiecesMax> pieces;
-  for (size_t next = 0; next < std::min(outgoing_.size(), kPiecesMax); ++next) {
-    pieces.emplace_back(outgoing_[next].data(), outgoing_[next].size());
+  write_due_ = false;
+  if (!is_reading()) return;
+  stream_->flush();
+  Parcel& parcel = poller_.parcel;
+  for (size_t total = 0; total < kTurnBytesMax && !outbox_.empty() && stream_->may_write(); parcel.clear()) {
+    outbox_.take(parcel, !encrypted());
+    stream_->write(parcel.pieces());
+    total += parcel.bytes();
   }
-  with_stream([&](auto& stream) {
-    stream.async_write_some(pieces, then([this](size_t count) { on_written(count); }));
-  });
-}
-
-void Link::on_written(size_t count) {
-  queued_bytes_ -= count;
-  while (count > 0 && count >= outgoing_.front().size()) {
-    count -= outgoing_.front().size();
-    outgoing_.pop_front();
-  }
-  if (count > 0) outgoing_.front() = outgoing_.front().slice(count);
-  write();
+  rewatch();
 }
 
 }  // namespace millrace

@@ -2,20 +2,16 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <deque>
 #include <optional>
 
-#include "base/network.h"
 #include "base/time.h"
+#include "runtime/link_poller.h"
 #include "runtime/resolver.h"
-#include "runtime/tls.h"
 
 namespace millrace {
 
-// A frame is a mark, a 32-bit size, a CRC-32C of the message seeded with that size, and the message. The
-// first message each way is a small greeting, which must come within a few seconds.
+// The first message each way is a small greeting, which must come within a few seconds.
 class Link : public std::enable_shared_from_this<Link> {
  public:
   using Socket = boost::asio::ip::tcp::socket;
@@ -27,7 +23,7 @@ class Link : public std::enable_shared_from_this<Link> {
     kSetupIfRepeated,  // A peer that is killed at the wrong moment does the same, but only once.
   };
 
-  // None is called from within a call to the link, nor after close().
+  // None is called from within a call by the link's owner, nor after close().
   struct Events {
     std::function<void(Link&, Bytes)> on_greeting;
     std::function<void(Link&, Bytes)> on_message;
@@ -35,87 +31,90 @@ class Link : public std::enable_shared_from_this<Link> {
     std::function<void(Link&, std::string_view why, Blame)> on_failure;
   };
 
-  Link(Socket socket, const Events& events);
+  Link(boost::asio::io_context& io, LinkPoller& poller, const Events& events);
 
   // `tls` may be null. An accepted link uses it only if the peer starts TLS. With `account`, nothing is
   // sent to a port that another account listens on.
   void dial(Resolver& resolver, const Address& address, TlsContext tls, std::optional<uid_t> account);
-  void accept(TlsContext tls);
-  void send(Bytes message);
+  void accept(Socket socket, TlsContext tls);
+  void greet(const Bytes& greeting) { send({&greeting, 1}, Lane::kUrgent); }
+  void send(Pieces message, Lane lane);
   void close();
   // Fails the link once the peer has had time to read what was sent.
   void close_soon() { fail_after(1s, "refused"); }
 
-  // While quiet, a few arriving bytes do not wake the loop. They are read after the next rouse(), which says
-  // whether there are any.
+  // A quiet link is read only by LinkPoller::collect(), or to finish a message that it has begun.
   void set_quiet(bool quiet);
-  bool rouse();
 
-  uint64_t read_bytes() const { return read_bytes_; }
+  // For the poller.
+  void read();
+  void write();
+
   // When it was made, or last read anything.
   std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
-  size_t queued_bytes() const { return queued_bytes_; }
-  bool encrypted() const { return tls_.has_value(); }
-  bool peer_has_certificate();
-  bool peer_is_local() const;
+  size_t queued_bytes() const { return outbox_.bytes(); }
+  bool encrypted() const { return stream_ && stream_->encrypted(); }
+  bool peer_has_certificate() const { return stream_ && stream_->peer_has_certificate(); }
+  bool peer_is_local() const { return ends_->remote.address().is_loopback(); }
   bool dialled_by(uid_t account) const;
 
- private:
-  using ErrorCode = boost::system::error_code;
+  Address peer;  // Empty until an accepted link has been admitted.
 
-  struct FrameHeader {
-    std::array<char, 3> protocol = {'M', 'R', 'C'};
-    char version = '3';
-    uint32_t size = 0;
-    uint32_t checksum = 0;
+ private:
+  enum class Phase : uint8_t {
+    kDialling,
+    kGreeting,
+    kOpen,
+    kFailing,  // It reads no more, and its failure is about to be reported.
+    kClosed
   };
 
-  // Makes a completion handler that fails the link on an error, and otherwise calls `next`.
-  template <class Next>
-  auto then(Next next);
-  template <class Action>
-  void with_stream(Action action);
+  // What only the start and the end of a link need.
+  struct Ends {
+    boost::asio::steady_timer deadline;
+    Stream::Side side = Stream::Side::kAccepted;
+    boost::asio::ip::tcp::endpoint local;
+    boost::asio::ip::tcp::endpoint remote;
+  };
 
-  void connect(const Resolver::Addresses& addresses, uint16_t port);
-  void on_connected();
-  void secure(boost::asio::ssl::stream_base::handshake_type side);
-  void start();
+  // A message that is arriving.
+  struct Arriving {
+    Buffer bytes;
+    uint32_t left = 0;  // After its whole frames.
+  };
+
+  void connect(const Resolver::Addresses& addresses, uint16_t port, TlsContext tls,
+               std::optional<uid_t> account);
+  void on_connected(Socket socket, TlsContext tls, std::optional<uid_t> account);
+  bool note_ends(const Socket& socket);
+  void start(Socket socket, TlsContext tls);
   void fail_after(Duration delay, std::string why, Blame blame = Blame::kOutage);
-  void on_error(ErrorCode error);
+  void give_up(std::string why, Blame blame = Blame::kOutage);
+  void on_error(const Error& error);
   void fail(std::string_view why, Blame blame = Blame::kOutage);
 
-  void set_wake_bytes(int bytes);
-  void read();
-  void on_read(size_t count);
-  // False if nothing more is to be read.
-  bool begin_frame(std::string_view header);
-  void deliver();
-  void write();
-  void on_written(size_t count);
+  bool is_reading() const { return phase_ == Phase::kGreeting || phase_ == Phase::kOpen; }
+  void rewatch();
+  void write_soon();
+  void take(std::string_view input);
+  void begin_frame();
+  void end_frame();
 
-  Socket socket_;
+  LinkPoller& poller_;
   const Events& events_;
-  boost::asio::steady_timer deadline_;
-  TlsContext context_;
-  std::optional<uid_t> account_;
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
-  bool dialled_ = false;
-  bool started_ = false;
-  bool greeted_ = false;
-  bool closed_ = false;
-
+  Phase phase_ = Phase::kDialling;
+  LinkPoller::Watch watch_ = LinkPoller::Watch::kNone;
   bool quiet_ = false;
-  int wake_bytes_ = 1;
-  uint64_t read_bytes_ = 0;
+  bool write_due_ = false;
   std::chrono::steady_clock::time_point heard_at_ = std::chrono::steady_clock::now();
-  Buffer staging_;                    // Bytes read, but not yet placed in a message.
-  std::optional<FrameHeader> frame_;  // Of the message that is arriving.
-  Buffer message_;
+  std::optional<Stream> stream_;
 
-  std::deque<Bytes> outgoing_;
-  Buffer tail_;  // Headers and small messages that follow `outgoing_`.
-  size_t queued_bytes_ = 0;
-  bool writing_ = false;
+  FrameHeader frame_;
+  uint32_t header_missing_ = sizeof(FrameHeader);  // Bytes of `frame_`,
+  uint32_t frame_missing_ = 0;                     // and then of what follows it.
+  std::array<Arriving, kLaneCount> arriving_;
+  Outbox outbox_;
+  std::unique_ptr<Ends> ends_;
 };
 
 }  // namespace millrace

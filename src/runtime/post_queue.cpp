@@ -18,22 +18,47 @@ void PostQueue::add(Callback callback) {
   schedule();
 }
 
+void PostQueue::add_last(Callback callback) {
+  last_.push_back(std::move(callback));
+  if (!note_scheduled()) schedule();
+}
+
+// Returns whether a drain was under way or to come already.
+bool PostQueue::note_scheduled() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(scheduled_, true);
+}
+
 void PostQueue::schedule() {
-  boost::asio::post(io_, [this] { drain(); });
+  boost::asio::post(io_, [this] { take_turn([] {}); });
 }
 
 void PostQueue::drain() {
   const auto deadline = std::chrono::steady_clock::now() + kDrainTimeMax;
   while (take_waiting()) {
-    for (Callback& callback : running_) std::exchange(callback, {})();
-    running_.clear();
-    if (std::chrono::steady_clock::now() >= deadline) return schedule();
+    run_taken();
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    running_.swap(last_);
+    run_taken();
+    if (!rest_if_idle()) schedule();
+    return;
   }
+}
+
+void PostQueue::run_taken() {
+  for (Callback& callback : running_) std::exchange(callback, {})();
+  running_.clear();
+}
+
+bool PostQueue::rest_if_idle() {
+  const std::scoped_lock lock(mutex_);
+  scheduled_ = !waiting_.empty() || !last_.empty();
+  return !scheduled_;
 }
 
 bool PostQueue::take_waiting() {
   const std::scoped_lock lock(mutex_);
-  running_.swap(waiting_);
+  running_.swap(waiting_.empty() ? last_ : waiting_);
   scheduled_ = !running_.empty();
   return scheduled_;
 }

@@ -17,14 +17,28 @@ class PostQueue {
   explicit PostQueue(boost::asio::io_context& io) : io_(io) {}
 
   void add(Callback callback);
+  // Runs `callback` when the others of this turn have run. Only on the loop.
+  void add_last(Callback callback);
+
+  // For a handler of Asio's: runs `action`, and then all that it has posted, without a trip through Asio.
+  template <class Action>
+  void take_turn(Action action) {
+    note_scheduled();
+    action();
+    drain();
+  }
 
  private:
+  bool note_scheduled();
   void schedule();
   void drain();
   bool take_waiting();
+  void run_taken();
+  bool rest_if_idle();
 
   boost::asio::io_context& io_;
   std::vector<Callback> running_;
+  std::vector<Callback> last_;
   std::mutex mutex_;
   std::vector<Callback> waiting_;
   bool scheduled_ = false;

@@ -45,7 +45,7 @@ struct SystemRuntime::Parts {
       : threads(options.threads > 0 ? options.threads : usable_cores()),
         after_work(options.after_work),
         memory(options.memory_bytes > 0 ? options.memory_bytes : usable_memory_bytes() / 2),
-        network(make_tcp_network(io, metrics, options.network)) {
+        network(make_tcp_network(io, posts, metrics, options.network)) {
     if (!options.data_directory.empty())
       disk = open_posix_disk(options.data_directory, network->self(), options.witness_directory);
   }
@@ -59,8 +59,8 @@ struct SystemRuntime::Parts {
   std::unique_ptr<Disk> disk;
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
-  TimerQueue timers{io};
   PostQueue posts{io};
+  TimerQueue timers{io, posts};
   std::optional<asio::signal_set> signals;
   std::unique_ptr<Network> network;
   WorkerPool log{"log", 1};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -18,7 +19,6 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::string_view kVisitorPrefix = "visitor#";
-constexpr int kCollectTurnsMax = 32;
 // A link that has been silent this long can be closed to make room. A client that waits for an answer pings
 // more often, and one that does not dials again when it needs to.
 constexpr Duration kStrangerSilence = 250ms;
@@ -35,10 +35,11 @@ using Refusal = std::optional<std::string>;
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(asio::io_context& io, Metrics& metrics, NetworkOptions options)
+  TcpNetwork(asio::io_context& io, PostQueue& posts, Metrics& metrics, NetworkOptions options)
       : io_(io),
         options_(std::move(options)),
         resolver_(io),
+        poller_(io, posts),
         accept_pause_(io),
         links_open_(metrics["network_links"]),
         links_broken_(metrics["network_links_broken_total"]),
@@ -60,19 +61,20 @@ class TcpNetwork final : public Network {
   }
 
   ~TcpNetwork() override {
-    for (const auto& [link, known] : links_) link->close();
+    for (const auto& [address, link] : links_) link->close();
   }
 
   const Address& self() const override { return options_.advertise; }
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
 
-  void send(const Address& to, Bytes message) override {
-    invariant(message.size() <= kMessageBytesMax, "a message fits the network's limit");
+  void send(const Address& to, Pieces message, Lane lane) override {
+    const size_t bytes = size_of(message);
+    invariant(bytes <= kMessageBytesMax, "a message fits the network's limit");
     ++messages_sent_;
-    bytes_sent_ += static_cast<int64_t>(message.size());
+    bytes_sent_ += static_cast<int64_t>(bytes);
     Peer& peer = peers_[to];
     if (!peer.sending) peer.sending = peer.dialled = dial(to);
-    peer.sending->send(std::move(message));
+    peer.sending->send(message, lane);
   }
 
   size_t queued_bytes(const Address& to) const override {
@@ -82,52 +84,29 @@ class TcpNetwork final : public Network {
 
   const Credentials* credentials(const Address& address) const override {
     const auto peer = peers_.find(address);
-    return peer != peers_.end() && peer->second.credentials ? &*peer->second.credentials : nullptr;
+    return peer == peers_.end() ? nullptr : peer->second.credentials.get();
   }
 
   void set_quiet(const Address& client, bool quiet) override {
     const auto peer = peers_.find(client);
-    if (peer == peers_.end() || !client.starts_with(kVisitorPrefix)) return;
-    Link* link = peer->second.accepted;
-    link->set_quiet(quiet);
-    quiet_.erase(link);
-    if (quiet) quiet_.insert(link);
+    if (peer != peers_.end() && client.starts_with(kVisitorPrefix)) peer->second.accepted->set_quiet(quiet);
   }
 
-  void collect(std::function<void()> done) override {
-    std::vector<std::shared_ptr<Link>> roused;
-    for (Link* link : quiet_) {
-      if (link->rouse()) roused.push_back(link->shared_from_this());
-    }
-    roused.empty() ? done() : await_lull({std::move(roused), std::move(done)});
-  }
+  void collect() override { poller_.collect(); }
 
  private:
-  // A call of collect() that is under way.
-  struct Collection {
-    std::vector<std::shared_ptr<Link>> links;
-    std::function<void()> done;
-    uint64_t read_bytes = 0;
-    int turns = 0;
-    int idle_turns = 0;
-  };
-
   // Two nodes that dial at once have two links. Each keeps sending on its first, and they break together.
   struct Peer {
     Link* sending = nullptr;
     Link* dialled = nullptr;
     Link* accepted = nullptr;
-    std::optional<Credentials> credentials;
+    std::unique_ptr<Credentials> credentials;
   };
 
-  struct KnownLink {
-    std::shared_ptr<Link> link;
-    Address peer;  // Empty until an accepted link has been admitted.
-  };
-
-  Link* add_link(tcp::socket socket, Address peer) {
-    const auto link = std::make_shared<Link>(std::move(socket), events_);
-    links_[link.get()] = {link, std::move(peer)};
+  Link* add_link(Address peer) {
+    const auto link = std::make_shared<Link>(io_, poller_, events_);
+    link->peer = std::move(peer);
+    links_[link.get()] = link;
     ++links_open_;
     return link.get();
   }
@@ -135,25 +114,14 @@ class TcpNetwork final : public Network {
   void remove_link(Link* link) {
     if (!link) return;
     link->close();
-    for (auto* links : {&quiet_, &strangers_, &visiting_}) links->erase(link);
+    for (auto* links : {&strangers_, &visiting_}) links->erase(link);
     links_.erase(link);
     --links_open_;
   }
 
-  // A posted handler runs once a turn, and a socket that is ready may take two turns to be read.
-  void await_lull(Collection collection) {
-    uint64_t read_bytes = 0;
-    for (const auto& link : collection.links) read_bytes += link->read_bytes();
-    const bool idle = std::exchange(collection.read_bytes, read_bytes) == read_bytes;
-    collection.idle_turns = idle ? collection.idle_turns + 1 : 0;
-    if (collection.idle_turns == 2 || ++collection.turns == kCollectTurnsMax) return collection.done();
-    asio::post(io_,
-               [this, collection = std::move(collection)]() mutable { await_lull(std::move(collection)); });
-  }
-
   Link* dial(const Address& to) {
-    Link* link = add_link(tcp::socket(io_), to);
-    link->send(to_bytes(Hello{self(), to, options_.credentials}));
+    Link* link = add_link(to);
+    link->greet(to_bytes(Hello{self(), to, options_.credentials}));
     link->dial(resolver_, to, options_.tls, account_);
     return link;
   }
@@ -182,9 +150,9 @@ class TcpNetwork final : public Network {
     acceptor_->async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (error == asio::error::operation_aborted) return;
       if (!error) {
-        Link* const link = add_link(std::move(socket), "");
+        Link* const link = add_link("");
         strangers_.insert(link);
-        link->accept(options_.tls);
+        link->accept(std::move(socket), options_.tls);
         return accept();
       }
       warn(fmt::format("cannot accept a connection: {}", error.message()));
@@ -194,8 +162,8 @@ class TcpNetwork final : public Network {
 
   void on_greeting(Link& link, Bytes greeting) {
     try {
-      if (links_.at(&link).peer.empty()) return admit(link, from_bytes<Hello>(std::move(greeting)));
-      suspected_.erase(links_.at(&link).peer);
+      if (link.peer.empty()) return admit(link, from_bytes<Hello>(std::move(greeting)));
+      suspected_.erase(link.peer);
       if (const auto refusal = from_bytes<Refusal>(std::move(greeting)))
         on_failure(link, *refusal, Link::Blame::kSetup);
     } catch (const Error& error) {
@@ -221,7 +189,7 @@ class TcpNetwork final : public Network {
     Refusal refusal = refusal_for(link, hello);
     if (!refusal && is_visitor && !make_room(visiting_, visitors_max(), kVisitorSilence))
       refusal = fmt::format("it has {} clients already", visiting_.size());
-    link.send(to_bytes(refusal));
+    link.greet(to_bytes(refusal));
     if (refusal) return link.close_soon();
 
     strangers_.erase(&link);
@@ -229,25 +197,21 @@ class TcpNetwork final : public Network {
     const Address name = is_visitor ? fmt::format("{}{}", kVisitorPrefix, ++visitors_) : hello.from;
     if (const auto old = peers_.find(name); old != peers_.end() && old->second.accepted) drop_peer(name);
 
-    links_.at(&link).peer = name;
+    link.peer = name;
     Peer& peer = peers_[name];
     peer.accepted = &link;
     if (!peer.sending) peer.sending = &link;
-    if (!is_node) peer.credentials = std::move(hello.credentials);
+    if (!is_node) peer.credentials = std::make_unique<Credentials>(std::move(hello.credentials));
   }
 
   void on_message(Link& link, Bytes message) {
-    const Address& peer = links_.at(&link).peer;
-    if (!peer.empty()) receiver_.on_message(peer, std::move(message));
+    if (!link.peer.empty()) receiver_.on_message(link.peer, std::move(message));
   }
 
-  bool may_be_large(Link& link) {
-    const Address& peer = links_.at(&link).peer;
-    return !peer.empty() && receiver_.is_trusted(peer);
-  }
+  bool may_be_large(Link& link) { return !link.peer.empty() && receiver_.is_trusted(link.peer); }
 
   void on_failure(Link& link, std::string_view why, Link::Blame blame) {
-    const Address peer = links_.at(&link).peer;
+    const Address peer = link.peer;
     bool notable = blame == Link::Blame::kSetup;
     if (peer.empty()) {
       if (notable) warn(fmt::format("refused a connection: {}", why));
@@ -267,7 +231,8 @@ class TcpNetwork final : public Network {
   }
 
   void drop_peer(const Address& address) {
-    const Peer peer = std::move(peers_.extract(address).mapped());
+    const Peer peer = std::move(peers_.at(address));
+    peers_.erase(address);
     remove_link(peer.dialled);
     remove_link(peer.accepted);
     ++links_broken_;
@@ -287,14 +252,14 @@ class TcpNetwork final : public Network {
   // Without TLS, only this account's programs are taken for nodes. They could read the data directory anyway.
   std::optional<uid_t> account_;
   Resolver resolver_;
+  LinkPoller poller_;
   asio::steady_timer accept_pause_;
   Receiver receiver_{[](const Address&, Bytes) {}, [](const Address&) {}};
   const Link::Events events_{
       std::bind_front(&TcpNetwork::on_greeting, this), std::bind_front(&TcpNetwork::on_message, this),
       std::bind_front(&TcpNetwork::may_be_large, this), std::bind_front(&TcpNetwork::on_failure, this)};
-  std::unordered_map<Link*, KnownLink> links_;
-  std::unordered_map<Address, Peer> peers_;
-  std::unordered_set<Link*> quiet_;
+  std::unordered_map<Link*, std::shared_ptr<Link>> links_;
+  boost::unordered_flat_map<Address, Peer> peers_;
   std::unordered_set<Link*> strangers_;  // Accepted, and not yet admitted.
   std::unordered_set<Link*> visiting_;
   std::unordered_set<Address> suspected_;  // Their last dial failed with Blame::kSetupIfRepeated.
@@ -308,8 +273,9 @@ class TcpNetwork final : public Network {
 
 }  // namespace
 
-std::unique_ptr<Network> make_tcp_network(asio::io_context& io, Metrics& metrics, NetworkOptions options) {
-  return std::make_unique<TcpNetwork>(io, metrics, std::move(options));
+std::unique_ptr<Network> make_tcp_network(asio::io_context& io, PostQueue& posts, Metrics& metrics,
+                                          NetworkOptions options) {
+  return std::make_unique<TcpNetwork>(io, posts, metrics, std::move(options));
 }
 
 }  // namespace millrace

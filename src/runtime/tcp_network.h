@@ -12,6 +12,8 @@ class io_context;
 
 namespace millrace {
 
+class PostQueue;
+
 struct NetworkOptions {
   Address listen;     // Empty in a client.
   Address advertise;  // The node's name. Defaults to `listen`, with the port chosen if that was 0.
@@ -26,7 +28,7 @@ struct NetworkOptions {
 };
 
 // Throws Error if it cannot listen.
-std::unique_ptr<Network> make_tcp_network(boost::asio::io_context& io, Metrics& metrics,
+std::unique_ptr<Network> make_tcp_network(boost::asio::io_context& io, PostQueue& posts, Metrics& metrics,
                                           NetworkOptions options);
 
 }  // namespace millrace

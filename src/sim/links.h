@@ -1,6 +1,7 @@
-// The simulated network. Like TCP, a link delivers in order or breaks.
+// The simulated network. A link delivers each lane in order, or breaks.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <set>
@@ -19,7 +20,7 @@ class Links {
 
   explicit Links(World& world) : world_(world) {}
 
-  void send(const Address& from, const Address& to, Bytes message);
+  void send(const Address& from, const Address& to, Bytes message, Lane lane);
   size_t queued_bytes(const Address& from, const Address& to) const;
   uint64_t messages_sent() const { return messages_sent_; }
 
@@ -38,24 +39,30 @@ class Links {
     Bytes bytes;
   };
 
-  // One direction of a link. It exists while its sender believes in the link.
-  struct Lane {
-    Ends ends;
+  struct Queue {
     std::deque<Message> messages;
-    size_t queued_bytes = 0;
-    Duration free_at{};  // When it will be open, and have taken all that was sent.
-    bool stale = false;  // The other end has forgotten the link.
+    Duration free_at{};  // When the link will be open, and have taken all of them.
   };
 
-  std::shared_ptr<Lane>& open_lane(const Address& from, const Address& to);
+  // One direction of a link. It exists while its sender believes in the link.
+  struct Direction {
+    Ends ends;
+    std::array<Queue, kLaneCount> lanes;
+    size_t queued_bytes = 0;
+    bool stale = false;  // The other end has forgotten the link.
+
+    Queue& operator[](Lane lane) { return lanes[std::to_underlying(lane)]; }
+  };
+
+  std::shared_ptr<Direction>& open_direction(const Address& from, const Address& to);
   Duration shake_hands(const Address& from, const Address& to);
-  void deliver_after(const std::shared_ptr<Lane>& lane, Duration delay);
-  void deliver(const std::shared_ptr<Lane>& lane);
+  void deliver_after(const std::shared_ptr<Direction>& direction, Lane lane, Duration delay);
+  void deliver(const std::shared_ptr<Direction>& direction, Lane lane);
   void report_break(const Address& to, const Address& peer);
   Duration latency();
 
   World& world_;
-  std::map<Ends, std::shared_ptr<Lane>> lanes_;
+  std::map<Ends, std::shared_ptr<Direction>> directions_;
   std::set<Ends> cuts_;
   uint64_t messages_sent_ = 0;
 };

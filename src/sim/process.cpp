@@ -160,13 +160,14 @@ void Process::halt(std::string_view why) {
   machine_.end_process(false);
 }
 
-void Process::send(const Address& to, Bytes message) {
+void Process::send(const Address& to, Pieces pieces, Lane lane) {
+  Bytes message = joined(pieces);
   invariant(message.size() <= kMessageBytesMax, "a message fits the network's limit");
   if (ended_) return;
   ++messages_sent_;
   bytes_sent_ += std::ssize(message);
   charge_message(message.size());
-  world_.links_.send(name(), to, std::move(message));
+  world_.links_.send(name(), to, std::move(message), lane);
 }
 
 size_t Process::queued_bytes(const Address& to) const { return world_.links_.queued_bytes(name(), to); }

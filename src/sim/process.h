@@ -47,7 +47,7 @@ class Process final : public Runtime, private Network {
 
   const Address& self() const override { return self_; }
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
-  void send(const Address& to, Bytes message) override;
+  void send(const Address& to, Pieces pieces, Lane lane) override;
   size_t queued_bytes(const Address& to) const override;
   const Credentials* credentials(const Address& peer) const override;
 

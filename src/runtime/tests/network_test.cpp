@@ -77,7 +77,7 @@ TEST(NetworkTest, CarriesMessagesOfEverySizeWithAndWithoutTls) {
   }
 }
 
-TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItSendsMuch) {
+TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItIsInTheMiddleOfAMessage) {
   for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
     SystemRuntime server({.network = {.listen = "127.0.0.1:0", .tls = tls}});
     SystemRuntime client({.network = {.tls = tls}});
@@ -105,17 +105,45 @@ TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItSendsMuch) {
     send(40'000);
     settle(0);
     EXPECT_EQ(sizes.size(), 1);
-    server.network().collect([&] { EXPECT_EQ(sizes, (std::vector<size_t>{1, 2, 40'000})); });
-    settle(3);
+    server.network().collect();
+    EXPECT_EQ(sizes, (std::vector<size_t>{1, 2, 40'000}));
 
-    send(1 << 20);
+    send(8 << 20);
+    settle(0);
+    server.network().collect();
     settle(4);
     send(3);
     settle(0);
     EXPECT_EQ(sizes.size(), 4);
     server.network().set_quiet(sender, false);
     settle(5);
-    EXPECT_EQ(sizes, (std::vector<size_t>{1, 2, 40'000, 1 << 20, 3}));
+    EXPECT_EQ(sizes, (std::vector<size_t>{1, 2, 40'000, 8 << 20, 3}));
+  }
+}
+
+TEST(NetworkTest, AnUrgentMessageOvertakesOneThatIsHalfSent) {
+  for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
+    SystemRuntime server({.network = {.listen = "127.0.0.1:0", .tls = tls}});
+    SystemRuntime client({.network = {.tls = tls}});
+    std::vector<Bytes> received;
+    server.network().set_receiver(
+        {[&](const Address&, Bytes message) { received.push_back(std::move(message)); },
+         [](const Address&) {}});
+    const auto run_until = [&](auto done) {
+      for (int turns = 0; !done() && turns < 10'000; ++turns) {
+        client.run(sleep(client, 100us));
+        server.run(sleep(server, 100us));
+      }
+    };
+    const Address address = server.network().self();
+    const std::array bulk = {Bytes::copy_of("head"), Bytes(), Bytes::copy_of(std::string(32 << 20, 'x'))};
+    const std::array urgent = {Bytes::copy_of(std::string(300'000, 'u')), Bytes::copy_of("tail")};
+    client.network().send(address, bulk, Lane::kOrdinary);
+    client.network().send(address, Bytes());
+    run_until([&] { return client.network().queued_bytes(address) < 31 << 20; });
+    client.network().send(address, urgent, Lane::kUrgent);
+    run_until([&] { return received.size() == 3; });
+    EXPECT_TRUE(received == (std::vector{joined(urgent), joined(bulk), Bytes()}));
   }
 }
 
