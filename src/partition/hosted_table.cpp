@@ -57,7 +57,7 @@ void HostedTable::update(TablePtr table) {
     clock_replica_->follow_table(table);
   } else {
     clock();
-    clock_replica_ = std::make_shared<ClockReplica>(groups_, table);
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, context_.pacer, table);
   }
 }
 

@@ -1,39 +1,34 @@
 #include "partition/pacer.h"
 
-#include <algorithm>
-
 #include "base/handle.h"
 
 namespace millrace::partition {
 namespace {
 
-constexpr Duration kLingerMax = 25ms;
-// The rate at which the linger reaches its maximum.
-constexpr double kBusyRowsPerSecond = 150'000;
 // With this many rows waiting, the fixed costs no longer matter.
 constexpr size_t kRowsPerBeat = 16'384;
 constexpr Duration kDelayMax = 3ms;  // Of a beat, by delay_beat().
-constexpr Duration kMemory = 200ms;
 // A larger request is worth waking for.
-constexpr size_t kQuietRowsMax = kRowsPerBeat / 4;
-// Each beat looks at each quiet sender's socket, which stops paying if the sender is this slow.
-constexpr Duration kQuietIdleMax = 12 * kLingerMax;
+constexpr size_t kQuietRowsMax = 4096;
+// A client that has stopped writing may have queries, which should not wait for beats.
+constexpr Duration kQuietIdleMax = 300ms;
 
 }  // namespace
 
 std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows, size_t bytes) {
   std::shared_ptr<void> admitted = requests_.admit(bytes);
   if (!admitted) return nullptr;
-  const bool was_short = rows_since_beat_ < kRowsPerBeat;
+  tempo_.note_request(batch_rows);
   rows_since_beat_ += rows;
-  batch_rows_since_beat_ += batch_rows;
-  if (was_short && rows_since_beat_ >= kRowsPerBeat && !on_collected_)
+  if (rows_since_beat_ >= kRowsPerBeat && phase_ < Phase::kDue) {
+    phase_ = Phase::kDue;
     timer_ = runtime_.after(0ms, [this] { collect(); });
+  }
   return admitted;
 }
 
 void Pacer::hear(const Address& sender, size_t rows) {
-  if (linger() == kLingerMax && rows <= kQuietRowsMax) {
+  if (is_flooded() && rows <= kQuietRowsMax) {
     if (quiet_senders_.insert_or_assign(sender, runtime_.now()).second)
       runtime_.network().set_quiet(sender, true);
     await_beat();
@@ -47,54 +42,58 @@ void Pacer::at_next_beat(std::weak_ptr<Callback> propose) {
   await_beat();
 }
 
+Task<> Pacer::next_beat() {
+  const Future<> beaten(runtime_);
+  const auto on_beat = std::make_shared<Callback>([beaten] { beaten.set(); });
+  at_next_beat(on_beat);
+  co_await beaten;
+}
+
 void Pacer::await_beat() {
-  if (timer_) return;
-  // Busy nodes beat in step, by their wall clocks, so that one sync takes a node's entries and its peers'.
+  if (phase_ != Phase::kResting) return;
+  phase_ = Phase::kWaiting;
+  const Duration period = this->period();
   const Timestamp wall_time = runtime_.wall_time();
-  const Duration delay = linger() == kLingerMax ? floor_to(wall_time, kLingerMax) + kLingerMax - wall_time
-                                                : last_beat_ + linger() - runtime_.now();
+  const Duration delay = period > 0ms ? floor_to(wall_time, period) + period - wall_time : 0ms;
+  if (period > 0ms && tempo_.is_watching()) {
+    if (delay > period / 2) {
+      timer_ = runtime_.after(delay - period / 2,
+                              [this, due = runtime_.now() + delay, period] { look_halfway(due, period); });
+      return;
+    }
+    tempo_.note_empty_half();
+  }
   timer_ = runtime_.after(delay, [this] { collect(); });
 }
 
-Duration Pacer::linger() const {
-  if (!requests_.overlapped_within(kMemory)) return 0ms;
-  return std::chrono::duration_cast<Duration>(kLingerMax *
-                                              std::min(1.0, rows_per_second_ / kBusyRowsPerSecond));
+void Pacer::look_halfway(Instant due, Duration period) {
+  runtime_.network().collect();
+  if (phase_ != Phase::kWaiting) return;
+  const Duration delay = due - runtime_.now();
+  if (delay > period / 4) tempo_.note_halfway();  // Or the loop is late, and has seen more than a half.
+  timer_ = runtime_.after(delay, [this] { collect(); });
 }
 
 void Pacer::collect() {
-  if (on_collected_) return;
-  on_collected_ = std::make_shared<Callback>([this] { on_collected(); });
+  phase_ = Phase::kDue;
   runtime_.network().collect();
-  runtime_.post([weak = std::weak_ptr(on_collected_)] {
-    if (const std::shared_ptr<Callback> on_collected = weak.lock()) (*on_collected)();
-  });
-}
-
-void Pacer::on_collected() {
-  if (delays_ == 0 || linger() < kLingerMax) return beat();
-  delayed_ = true;
+  if (delays_ == 0 || !is_flooded()) return beat();
+  phase_ = Phase::kDelayed;
   timer_ = runtime_.after(kDelayMax, [this] { beat(); });
 }
 
 std::shared_ptr<void> Pacer::delay_beat() {
   ++delays_;
   return on_release([this] {
-    if (--delays_ == 0 && delayed_) timer_ = runtime_.after(0ms, [this] { beat(); });
+    if (--delays_ == 0 && phase_ == Phase::kDelayed) timer_ = runtime_.after(0ms, [this] { beat(); });
   });
 }
 
 void Pacer::beat() {
-  using Seconds = std::chrono::duration<double>;
-  const Duration elapsed = runtime_.now() - std::exchange(last_beat_, runtime_.now());
+  tempo_.note_beat(runtime_.now());
   rows_since_beat_ = 0;
-  const auto rows = static_cast<double>(std::exchange(batch_rows_since_beat_, 0));
-  rows_per_second_ =
-      (rows_per_second_ * Seconds(kMemory).count() + rows) / Seconds(kMemory + elapsed).count();
-
   timer_.reset();
-  on_collected_.reset();
-  delayed_ = false;
+  phase_ = Phase::kResting;
   for (const std::weak_ptr<Callback>& waiting : std::exchange(waiting_, {})) {
     if (const std::shared_ptr<Callback> propose = waiting.lock()) (*propose)();
   }
@@ -103,9 +102,12 @@ void Pacer::beat() {
 }
 
 void Pacer::release_idle_senders() {
-  const Instant heard_since = linger() == kLingerMax ? last_beat_ - kQuietIdleMax : Instant::max();
-  std::erase_if(quiet_senders_, [&](const auto& sender) {
-    if (sender.second >= heard_since) return false;
+  const Instant now = runtime_.now();
+  const bool flooded = is_flooded();
+  if (quiet_senders_.empty() || (flooded && now - swept_at_ < kQuietIdleMax)) return;
+  swept_at_ = now;
+  boost::unordered::erase_if(quiet_senders_, [&](const auto& sender) {
+    if (flooded && now - sender.second < kQuietIdleMax) return false;
     runtime_.network().set_quiet(sender.first, false);
     return true;
   });

@@ -1,15 +1,17 @@
 // Decides when a node's leaders turn waiting writes into log entries.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "partition/requests_in_flight.h"
+#include "partition/tempo.h"
 
 namespace millrace::partition {
 
 // An entry, a sync and a message each cost as much as hundreds of records. So when many requests bring many
-// rows, all of a node's leaders wait a few milliseconds and then propose in the same turn. A lone sender, or
-// a trickle of rows, does not wait.
+// rows, all of a node's leaders wait a few milliseconds and then propose in the same turn. Nodes beat in
+// step, by their wall clocks, so that one sync takes a node's entries and its peers'. A lone sender, or a
+// trickle of rows, does not wait.
 //
 // Waking up costs as much again, since the processor's caches are cold by then. So under a flood, small
 // requests are left in their sockets until the beat, and are read, checked and logged in one go.
@@ -31,28 +33,35 @@ class Pacer {
 
   // Calls `propose` at the next beat, unless it has been destroyed by then.
   void at_next_beat(std::weak_ptr<Callback> propose);
+  // Returns then, so that another group's entry may share the beat's messages and sync.
+  Task<> next_beat();
 
  private:
-  Duration linger() const;
+  enum class Phase : uint8_t {
+    kResting,
+    kWaiting,
+    kDue,
+    kDelayed,  // It waits for the results of delay_beat().
+  };
+
+  Duration period() const { return requests_.overlapped_within(Tempo::kMemory) ? tempo_.period() : 0ms; }
+  bool is_flooded() const { return period() >= Tempo::kPeriodMax / 2; }
   void await_beat();
+  void look_halfway(Instant due, Duration period);
   void collect();
-  void on_collected();
   void beat();
   void release_idle_senders();
 
   Runtime& runtime_;
   RequestsInFlight requests_;
-  std::vector<std::weak_ptr<Callback>> waiting_;
+  Tempo tempo_;
+  Phase phase_ = Phase::kResting;
   Timer timer_;
-  std::shared_ptr<Callback> on_collected_;  // Set from when a beat is due until it comes.
-  size_t delays_ = 0;                       // Results of delay_beat() that live.
-  bool delayed_ = false;                    // A beat is due, and waits for those.
-  Instant last_beat_;
+  std::vector<std::weak_ptr<Callback>> waiting_;
+  size_t delays_ = 0;  // Results of delay_beat() that live.
   size_t rows_since_beat_ = 0;
-  // Counted by whole batches, since in a large cluster a flood brings each node few rows but many requests.
-  size_t batch_rows_since_beat_ = 0;
-  double rows_per_second_ = 0;
-  std::map<Address, Instant> quiet_senders_;  // With when each was last heard.
+  boost::unordered_flat_map<Address, Instant> quiet_senders_;  // With when each was last heard.
+  Instant swept_at_;
 };
 
 }  // namespace millrace::partition

@@ -50,11 +50,11 @@ class SyncPacer {
 
  private:
   // Writes are sustained once kBurst more have come than one every kSustainedInterval.
-  static constexpr Duration kSustainedInterval = 30ms;
+  static constexpr Duration kSustainedInterval = 40ms;
   static constexpr int kBurst = 8;
   static constexpr Duration kGatherTime = 4ms;
   static constexpr Duration kCrowdGatherTime = 7ms;
-  static constexpr Duration kBusyTime = 60ms;
+  static constexpr Duration kBusyTime = 80ms;
   // This many groups at once look like a beat. One busy group in this many is not waited for.
   static constexpr size_t kCrowdMin = 8;
   static constexpr Duration kIntervalMin = 10ms;

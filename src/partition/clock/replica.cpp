@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "partition/pacer.h"
 #include "partition/placement.h"
 
 namespace millrace::partition {
@@ -22,8 +23,9 @@ Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of
 
 }  // namespace
 
-ClockReplica::ClockReplica(consensus::Host& groups, TablePtr table)
+ClockReplica::ClockReplica(consensus::Host& groups, Pacer& pacer, TablePtr table)
     : groups_(groups),
+      pacer_(pacer),
       runtime_(groups.runtime()),
       table_(table),
       news_(runtime_),
@@ -72,11 +74,13 @@ void ClockReplica::on_leading(bool leading) {
 Task<> ClockReplica::keep_time() {
   Term& term = *term_;
   for (Instant began_at = runtime_.now();;) {
-    // Callers that wait get a round at once. Mere news waits its period, and time alone for longer.
+    // Callers that wait get a round at once. Mere news waits its period, and time alone for longer, and then
+    // they share a beat's sync.
     while (term.rounds_wanted <= term.rounds_begun) {
       const Instant due = began_at + (term.has_news ? round_period(*table_) : kFollowPeriod);
       if (runtime_.now() >= due || !co_await news_.wait_until(due)) break;
     }
+    if (term.rounds_wanted <= term.rounds_begun) co_await pacer_.next_beat();
     began_at = runtime_.now();
     term.has_news = false;
     const uint64_t round = ++term.rounds_begun;

@@ -6,10 +6,12 @@
 
 namespace millrace::partition {
 
+class Pacer;
+
 // Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
 class ClockReplica : private consensus::SmallMachine {
  public:
-  ClockReplica(consensus::Host& groups, TablePtr table);
+  ClockReplica(consensus::Host& groups, Pacer& pacer, TablePtr table);
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
@@ -50,6 +52,7 @@ class ClockReplica : private consensus::SmallMachine {
   }
 
   consensus::Host& groups_;
+  Pacer& pacer_;
   Runtime& runtime_;
   TablePtr table_;
   ViewDemands views_;

@@ -23,9 +23,16 @@ class PacerTest : public testing::Test {
     return world.elapsed() - began;
   }
 
+  // Senders that come at their own times.
   void flood() {
     overlapping = true;
-    for (int i = 0; i < 50; ++i) request(4000);
+    for (int i = 0; i < 1000; ++i) {
+      std::ignore = std::pair(pacer.admit(600, 600, 0), pacer.admit(600, 600, 0));
+      pacer.hear("sender", 600);
+      pacer.at_next_beat({});
+      world.run_for(1730us);
+    }
+    request(600);
   }
 
   sim::World world;
@@ -39,8 +46,8 @@ TEST_F(PacerTest, ALoneSenderNeverWaits) {
 
 TEST_F(PacerTest, AFloodBeatsByTheWallClockUntilItEnds) {
   flood();
-  EXPECT_GT(request(4000), 20ms);
-  EXPECT_LT(world.wall_time() - floor_to(world.wall_time(), 25ms), 1ms);
+  EXPECT_GT(request(4000), 30ms);
+  EXPECT_LT(world.wall_time() - floor_to(world.wall_time(), 32ms), 1ms);
   EXPECT_LT(request(20'000), 1ms);
 
   world.run_for(1s);
@@ -48,12 +55,20 @@ TEST_F(PacerTest, AFloodBeatsByTheWallClockUntilItEnds) {
   EXPECT_LT(request(4000), 1ms);
 }
 
+TEST_F(PacerTest, TheBeatQuickensForSendersThatWaitForEachAnswerAndSlowsAgainForOthers) {
+  flood();
+  for (const Duration end = world.elapsed() + 3s; world.elapsed() < end; world.run_for(500us)) request(4000);
+  for (int i = 0; i < 10; ++i) EXPECT_LE(request(4000), 2ms);
+  flood();
+  EXPECT_GT(request(4000), 30ms);
+}
+
 TEST_F(PacerTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   flood();
   std::shared_ptr<void> delay = pacer.delay_beat();
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 28ms);
-  const auto end_delay = [&] { world.schedule(23ms, [&] { delay.reset(); }); };
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 23ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 35ms);
+  const auto end_delay = [&] { world.schedule(30ms, [&] { delay.reset(); }); };
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 30ms);
 }
 
 TEST_F(PacerTest, RefusedRequestsAreInvitedBackInTurn) {
