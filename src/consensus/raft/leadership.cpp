@@ -108,8 +108,18 @@ void Leadership::tick() {
   }
 }
 
+// Most turns bring no acknowledgement, and this is far cheaper than a quorum.
+bool Leadership::may_commit_more() const {
+  bool votes_alone = true;
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes && follower.synced > log_.commit()) return true;
+    votes_alone &= !follower.votes;
+  }
+  return votes_alone;
+}
+
 void Leadership::flush(bool prompt_commits) {
-  if (log_.commit() < log_.last_index()) {
+  if (may_commit_more()) {
     // Entries of earlier terms are committed only through one of this term (Raft, section 5.4.2).
     const LogIndex agreed = quorum_value(log_.synced(), &Follower::synced);
     if (agreed >= first_index_) log_.commit_through(agreed);

@@ -80,6 +80,7 @@ class Leadership {
   };
 
   void note_recognition();
+  bool may_commit_more() const;
   void probe(Follower& follower, LogIndex next);
   void feed(const Address& address, Follower& follower);
   void send_append(const Address& address, Follower& follower, std::vector<Entry> entries);
