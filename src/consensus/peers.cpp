@@ -114,9 +114,13 @@ void Peers::receive(const Address& from, Envelope envelope) {
   peer.heard_at = rpc_.runtime().now();
   peer.silent = false;
   // Behind a one-way cut the peer goes on talking, so calls to it would take far longer to fail by
-  // themselves.
-  if (head.unheard && head.to_run == run_) rpc_.give_up_on(from);
-  const bool was_heard = std::exchange(peer.heard, true);
+  // themselves, and a leader to step down.
+  const bool is_mutual = !head.unheard || head.to_run != run_;
+  if (!is_mutual) {
+    rpc_.give_up_on(from);
+    lose(from);
+  }
+  const bool was_heard = std::exchange(peer.heard, is_mutual);
   const bool new_run = std::exchange(peer.run, head.from_run) != head.from_run;
   if (new_run) {
     peer.queue.clear();
@@ -126,7 +130,7 @@ void Peers::receive(const Address& from, Envelope envelope) {
   const bool owes_heartbeat = head.watching && !peer.watched && peer.heard_at - peer.sent_at >= kTickInterval;
   // Answer at once, so that the peer need not wait for a heartbeat to learn of this process.
   if (head.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
-  if (new_run || !was_heard) listener_.on_event(from, Event::kFound);
+  if (is_mutual && (new_run || !was_heard)) listener_.on_event(from, Event::kFound);
   if (head.to_run != run_ && head.to_run != 0) return;
   for (auto& [group, message] : envelope.messages) listener_.on_message(from, group, std::move(message));
 }

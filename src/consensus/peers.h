@@ -22,6 +22,7 @@ class Peers {
 
   Peers(Rpc& rpc, Listener listener);
 
+  // False too if the peer says that it does not hear this node.
   // Asking keeps the peer watched for a while. One that is new gets the benefit of the doubt.
   bool hears(const Address& peer) { return watch(peer).heard; }
   void send(const Address& to, GroupId group, Message message);

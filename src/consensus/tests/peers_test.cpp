@@ -58,6 +58,17 @@ TEST_F(PeersTest, ANodeThatSharesNoGroupWithItsWatcherIsHeardAndItsCallsSucceed)
   EXPECT_TRUE(a.hears_other());
 }
 
+TEST_F(PeersTest, ANodeThatIsNotHeardLosesItsPeerThoughThatGoesOnTalking) {
+  a.watches = b.watches = true;
+  world.run_for(1s);
+  world.cut("a:1", "b:1");
+  world.run_for(1400ms);
+  EXPECT_FALSE(a.hears_other());
+  world.heal();
+  world.run_for(500ms);
+  EXPECT_TRUE(a.hears_other() && b.hears_other());
+}
+
 TEST_F(PeersTest, ANodeThatStopsWatchingIsNotToldThatItIsUnheard) {
   a.watches = true;
   world.run_for(2s);

@@ -92,7 +92,9 @@ class Trial {
           if (may_harm_disk(node)) machine.restore_disk(copies_[node]);
         },
         [&] {
-          if (may_harm_disk(node)) machine.flip_bit("log/");
+          // Most of a segment is padding, so only many bits hit an entry that a follower has yet to get.
+          for (int flips = random_.chance(0.5) ? 1 : 200; flips > 0 && may_harm_disk(node); --flips)
+            machine.flip_bit("log/");
         },
         [&] {
           if (may_harm_disk(node)) machine.disk_faults.read_failure_chance = 0.2;
