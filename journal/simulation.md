@@ -44,7 +44,6 @@ counting from 0, on commit a20c9ba.
 | Commit on one replica | 0 | The same |
 | Trust an old disk | 76 | The same |
 | Trust an empty disk | 74 | The same |
-| Recover from one peer's report | 8 | The same |
 | Vote for a shorter log | 29 | The same |
 | Read without confirming leadership | 25 | The same |
 | Release the log before the state is stored | 0 | A write took over 2 s |
@@ -60,6 +59,24 @@ counting from 0, on commit a20c9ba.
 | Skip the search of flushed components | 0 | A saved record came back `late` |
 | Keep uncommitted rows after losing leadership | 3 | A query returned a record twice |
 | Skip the finals between a cursor and the newest | 0 | A missing final |
+
+The clauses of the rule that names voters by lineage came later. Each was given 300 to 600 seeds, and then the tests of its layer:
+
+| bug | caught by |
+|---|---|
+| Recognise any lineage in an election | Seed 5 |
+| Count a follower that may have forgotten | Seed 8, once there was a plot for it; none of 600 before |
+| Never count all voters as a quorum | Seed 5 |
+| Vote below the floor | Seed 3 |
+| Drop a log past the floor | `floors_test.cpp` |
+| Drop a replica's term and vote | The replication simulation |
+| Name a new lineage in one step; vote twice for one node; let no learner stand; ignore the floor's term | `clauses_test.cpp` |
+| Count answers of any age | `Expiry` in the replication tests |
+| Call an unrecognised replica healthy | `health_test.cpp` |
+| Write by an old catalog | Seed 0 |
+
+Seeds reach a clause whose story is a few faults long. The others need up to a dozen, in windows of milliseconds, so the model shows that each is needed, and a
+scripted replica that the code has it. Two of them first seemed caught, by a seed that failed without them too: a catch means little until the same seeds pass unpatched.
 
 At first, 1,000 seeds did not catch the unconfirmed read. A cut-off leader steps down about 200 ms after its successor
 is elected, and a query on a node that is cut off altogether first waits for the catalog. The fault that was added for it
@@ -126,6 +143,13 @@ The new rule then passed 9,000 seeds without a loss or a wrong answer. What fail
 | 1 in 3,000 | A replica that had just been removed named the deposed leader. That one knew of none, so the router took the next replica after it, which was the first again | Replicas take turns whatever the hints say. `router_test.cpp` |
 | 1 in 6,000 | A leader went mute just as it removed a voter, which then won the election. It took that one's requests for a stranger's, still heard everybody, and held a write until its sender gave up | A peer that says that it hears nothing counts as lost. `peers_test.cpp` |
 
-**A check that was replaced.** A full log was allowed 256 KiB for the catalog, votes and writes under way. With drains and added columns, 25 s of
-jammed tables saw more than that in entries which a full log must take. Beyond 32 changes of the catalog, a leader or the members, it is now allowed a
-page more for each.
+Seeds 40,000,000 to 40,100,199 on commit 36f65e9, which had neither fix, lost nothing and gave no wrong answer. Ten writes were slow, five for each of
+those two causes, and in 16 a full log outgrew its allowance.
+
+**A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
+of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
+take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. The planted
+`never-fill-the-log` is still caught, by seed 4.
+
+The restarts are waste: a full follower is sent a new base whenever its leader gives up a segment. With the simulation's tiny segments that is ten pages
+a second, and with real ones a page for 32 MiB of the leader's log. Declining them would have the leader probe at the speed of the link, so they stay.

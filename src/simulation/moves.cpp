@@ -124,6 +124,7 @@ Task<> Faults::plot_move_there_and_back() {
   co_await stage_.operators.wait(random.between(100ms, 1s));
 
   std::vector<std::shared_ptr<void>> gone;
+  gone.reserve(later.size());
   for (const size_t node : later) gone.push_back(keep_away(node));
   if (random.chance(0.7)) forget(bad_disk_);
   asleep.reset();
