@@ -151,5 +151,5 @@ of those 16 showed entries of the catalog, memberships, votes and restarts of a 
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. The planted
 `never-fill-the-log` is still caught, by seed 4.
 
-The restarts are waste: a full follower is sent a new base whenever its leader gives up a segment. With the simulation's tiny segments that is ten pages
-a second, and with real ones a page for 32 MiB of the leader's log. Declining them would have the leader probe at the speed of the link, so they stay.
+The restarts were a real bug: a full follower wrote a page whenever its leader gave up a segment, for as long as it stayed full. It now declines all but
+the first in a term, and the check allows nothing for them.

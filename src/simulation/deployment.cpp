@@ -134,10 +134,8 @@ std::string Deployment::damage() const {
 
 uint64_t Deployment::count_essential_changes() {
   uint64_t count = newest_catalog()->version;
-  for (Metrics* metrics : metrics_) {
-    for (const char* name : {"raft_elections_total", "raft_membership_changes_total", "raft_rebases_total"})
-      count += (*metrics)[name];
-  }
+  for (Metrics* metrics : metrics_)
+    count += (*metrics)["raft_elections_total"] + (*metrics)["raft_membership_changes_total"];
   return count;
 }
 

@@ -58,7 +58,7 @@ class Deployment {
     std::optional<Duration> down_since;
   };
 
-  // The changes that even a full log takes: of the catalog, a leader, the members or where a log starts.
+  // The changes that even a full log takes: those of the catalog, of leaders and of members.
   uint64_t count_essential_changes();
 
   sim::World& world_;
