@@ -17,8 +17,14 @@ int64_t restored_bits(int64_t digits, double power, bool single) {
   return std::bit_cast<int64_t>(single ? static_cast<float>(value) : value);
 }
 
-bool convert_exactly(std::span<const double> values, Decimals decimals, int64_t* integers) {
-  return vectorized([=, power = kPowersOfTen[decimals.places], single = decimals.single] {
+}  // namespace
+
+bool Decimals::convert_exactly(std::span<const double> values, int64_t* integers) const {
+  if (places == kNone) {
+    std::memcpy(integers, values.data(), values.size_bytes());
+    return true;
+  }
+  return vectorized([values, integers, power = kPowersOfTen[places], single = single] {
     int64_t differences = 0;
     for (size_t i = 0; i < values.size(); ++i) {
       const double value = values[i];
@@ -31,16 +37,12 @@ bool convert_exactly(std::span<const double> values, Decimals decimals, int64_t*
   });
 }
 
-}  // namespace
-
 Decimals Decimals::convert(std::span<const double> values, bool single, int64_t* integers) {
   const auto sample = values.first(std::min<size_t>(values.size(), 8));
-  for (Decimals decimals{0, single}; decimals.places < kNone; ++decimals.places) {
-    if (convert_exactly(sample, decimals, integers) && convert_exactly(values, decimals, integers))
-      return decimals;
-  }
-  std::memcpy(integers, values.data(), values.size_bytes());
-  return {kNone, single};
+  Decimals decimals{0, single};
+  while (!decimals.convert_exactly(sample, integers) || !decimals.convert_exactly(values, integers))
+    ++decimals.places;
+  return decimals;
 }
 
 void Decimals::restore(std::span<int64_t> slots) const {

@@ -16,6 +16,8 @@ struct Decimals {
 
   // Chooses the fewest places that will do, and writes the integers.
   static Decimals convert(std::span<const double> values, bool single, int64_t* integers);
+  // False if these places will not do.
+  bool convert_exactly(std::span<const double> values, int64_t* integers) const;
   // Turns integers back into doubles, in place.
   void restore(std::span<int64_t> slots) const;
 };

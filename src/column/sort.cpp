@@ -10,6 +10,7 @@
 
 #include "column/bit_pack.h"
 #include "column/flags.h"
+#include "column/integers.h"
 #include "column/kernels.h"
 
 namespace millrace {
@@ -41,6 +42,45 @@ uint64_t ordered_word(std::string_view text, size_t index) {
   }
   for (size_t i = 0; i < text.size(); ++i) word |= uint64_t{static_cast<uint8_t>(text[i])} << (56 - 8 * i);
   return word | text.size();
+}
+
+void sort_integers(std::span<uint64_t> items) {
+  thread_local const hwy::Sorter sorter;
+  sorter(items.data(), items.size(), hwy::SortAscending());
+}
+
+// Whether they are a few long ascending runs, as those of a merge are.
+bool comes_in_runs(std::span<const uint64_t> items) {
+  if (items.size() < kDealtRowsMin || items.size() > kDealtRowsMax) return false;
+  const size_t descents = vectorized([sample = items.first(kDealtRowsMin)] {
+    size_t found = 0;
+    for (size_t i = 1; i < sample.size(); ++i) found += sample[i] < sample[i - 1] ? 1 : 0;
+    return found;
+  });
+  return descents * kDealtRunRowsMin <= kDealtRowsMin;
+}
+
+// Returns the items in order. Dealing them into buckets by their leading bits keeps the order of those with
+// one word, so only a bucket that gets several words is left to sort.
+Buffer deal(std::span<const uint64_t> items, int item_bits, int row_bits) {
+  const int shift =
+      std::max(row_bits, item_bits - std::min<int>(kBucketBitsMax, std::bit_width(items.size())));
+  Rows edges((size_t{1} << (item_bits - shift)) + 1);
+  uint32_t* const ends = edges.data() + 1;
+  for (const uint64_t item : items) ++ends[item >> shift];
+  std::exclusive_scan(edges.begin(), edges.end(), edges.begin(), 0U);
+  Buffer buffer;
+  uint64_t* const dealt = buffer.extend<uint64_t>(items.size());
+  for (const uint64_t item : items) dealt[ends[item >> shift]++] = item;
+
+  const Rows descents = rows_where(items.size() - 1, [dealt](size_t i) { return dealt[i] > dealt[i + 1]; });
+  for (size_t sorted = 0; const uint32_t i : descents) {
+    if (i < sorted) continue;
+    const size_t bucket = dealt[i] >> shift;
+    sorted = ends[bucket];
+    sort_integers({dealt + edges[bucket], dealt + sorted});
+  }
+  return buffer;
 }
 
 class Sorter {
@@ -101,6 +141,12 @@ class Sorter {
     return more ? Level{level.key, level.word + 1} : start_of(level.key + 1);
   }
 
+  bool is_last(Level level) const {
+    const Layout layout = column_of(level.key).type.layout();
+    return level.key + 1 == keys_.size() && level.word == 0 && layout != Layout::kString &&
+           layout != Layout::kInt128;
+  }
+
   bool has_words(Level level) const {
     const Type type = column_of(level.key).type;
     const bool by_value =
@@ -133,7 +179,7 @@ class Sorter {
           return static_cast<uint64_t>(int64_t{slot}) ^ kSignBit;
         }
       };
-      if (rows.size() < rows_.size() || dealt_) {
+      if (rows.size() < rows_.size()) {
         for (size_t i = 0; i < rows.size(); ++i) words[i] = word_of(slots[rows[i]]) ^ flip;
         return;
       }
@@ -151,7 +197,6 @@ class Sorter {
     uint64_t* words = scratch_.get() + begin;
     load_words(rows, level, words);
     if (std::adjacent_find(words, words + count, std::greater_equal()) == words + count) return;
-    if (count >= kDealtRowsMin && suits_dealing({words, count}, level)) return deal(begin, count, level);
     if (count > kInsertionRowsMax && !std::is_sorted(words, words + count))
       return sort_packed(begin, count, level);
 
@@ -167,56 +212,6 @@ class Sorter {
     }
   }
 
-  // Whether the rows come in long ascending runs, as those of a merge do, and a word is the whole of their
-  // key.
-  bool suits_dealing(std::span<const uint64_t> words, Level level) const {
-    const Type type = column_of(level.key).type;
-    if (words.size() > kDealtRowsMax || level.word != 0 || type.layout() == Layout::kString ||
-        type.layout() == Layout::kInt128)
-      return false;
-    if (level.key + 1 < keys_.size() && !has_words(start_of(level.key + 1))) return false;
-    const size_t descents = vectorized([words] {
-      size_t found = 0;
-      for (size_t i = 1; i < words.size(); ++i) found += words[i] < words[i - 1] ? 1 : 0;
-      return found;
-    });
-    return descents > 0 && descents * kDealtRunRowsMin <= words.size();
-  }
-
-  // Deals the rows into buckets by their leading bits. That keeps their order, so it leaves few buckets to
-  // sort.
-  void deal(size_t begin, size_t count, Level level) {
-    const std::span<uint32_t> rows(rows_.data() + begin, count);
-    uint64_t* const words = scratch_.get() + begin;
-    const Frame<uint64_t> frame = frame_of<uint64_t>({words, count});
-    const int shift = std::max<int>(0, frame.width() - std::min<int>(kBucketBitsMax, std::bit_width(count)));
-    const auto bucket_of = [low = frame.low, shift](uint64_t word) { return (word - low) >> shift; };
-    Rows edges(bucket_of(frame.high) + 2);
-    for (size_t i = 0; i < count; ++i) ++edges[bucket_of(words[i])];
-    std::inclusive_scan(edges.begin(), edges.end(), edges.begin());
-    const Rows before(rows.begin(), rows.end());
-    for (size_t i = count; i-- > 0;) rows[--edges[bucket_of(words[i])]] = before[i];
-    dealt_ = true;
-
-    load_words(rows, level, words);
-    const bool is_last_key = level.key + 1 == keys_.size();
-    const auto next_words = std::make_unique_for_overwrite<uint64_t[]>(count);
-    if (is_last_key) {
-      std::iota(next_words.get(), next_words.get() + count, 0);
-    } else {
-      load_words(rows, start_of(level.key + 1), next_words.get());
-    }
-    const Rows doubtful = rows_where(count - 1, [words, next = next_words.get()](size_t i) {
-      return (words[i] > words[i + 1]) | ((words[i] == words[i + 1]) & (next[i] >= next[i + 1]));
-    });
-    for (size_t sorted = 0; const uint32_t i : doubtful) {
-      if (i < sorted) continue;
-      const size_t bucket = bucket_of(words[i]);
-      sorted = edges[bucket + 1];
-      sort(begin + edges[bucket], sorted - edges[bucket], level);
-    }
-  }
-
   // If the words vary in more bits than fit beside a row number, ties in the leading ones are taken up again.
   void sort_packed(size_t begin, size_t count, Level level) {
     uint32_t* rows = rows_.data() + begin;
@@ -227,11 +222,13 @@ class Sorter {
     vectorized([=, low = low] {
       for (size_t i = 0; i < count; ++i) items[i] = (items[i] - low) >> dropped_bits << row_bits | rows[i];
     });
-    thread_local const hwy::Sorter sort_integers;
-    sort_integers(items, count, hwy::SortAscending());
+    const int item_bits = std::bit_width(high - low) - dropped_bits + row_bits;
+    const Buffer dealt = comes_in_runs({items, count}) ? deal({items, count}, item_bits, row_bits) : Buffer();
+    dealt.empty() ? sort_integers({items, count}) : void(items = elements<uint64_t>(dealt).data());
     vectorized([=] {
       for (size_t i = 0; i < count; ++i) rows[i] = items[i] & ((uint64_t{1} << row_bits) - 1);
     });
+    if (dropped_bits == 0 && is_last(level)) return;
 
     // Even entries are the first row of a tie, and odd ones its last.
     const auto ties_next = [=](size_t i) { return (items[i] ^ items[i + 1]) >> row_bits == 0; };
@@ -262,7 +259,6 @@ class Sorter {
   Rows rows_;
   std::unique_ptr<uint64_t[]> scratch_;
   int row_bits_;
-  bool dealt_ = false;
   std::vector<std::array<uint64_t, kCachedWords>> leading_words_;  // Of the first key, if it is a string.
 };
 

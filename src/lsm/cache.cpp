@@ -17,19 +17,29 @@ void Cache::insert(Entry entry) {
   charge_.set(charge_.bytes() + entry.bytes);
   entries_.push_front(std::move(entry));
   places_.emplace(entries_.front().key, entries_.begin());
-  while (charge_.bytes() > bytes_max_) forget_last();
+  while (charge_.bytes() > bytes_max_) erase(std::prev(entries_.end()));
 }
 
 void Cache::forget_idle() {
   const std::scoped_lock lock(mutex_);
-  while (!entries_.empty() && !entries_.back().used) forget_last();
+  while (!entries_.empty() && !entries_.back().used) erase(std::prev(entries_.end()));
   for (Entry& entry : entries_) entry.used = false;
 }
 
-void Cache::forget_last() {
-  charge_.set(charge_.bytes() - entries_.back().bytes);
-  places_.erase(entries_.back().key);
-  entries_.pop_back();
+size_t Cache::size() {
+  const std::scoped_lock lock(mutex_);
+  return entries_.size();
+}
+
+void Cache::forget(Key key) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = places_.find(key); found != places_.end()) erase(found->second);
+}
+
+void Cache::erase(std::list<Entry>::iterator entry) {
+  charge_.set(charge_.bytes() - entry->bytes);
+  places_.erase(entry->key);
+  entries_.erase(entry);
 }
 
 }  // namespace millrace::lsm

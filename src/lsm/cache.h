@@ -19,6 +19,8 @@ class Cache {
   Cache(MemoryBudget& budget, size_t bytes_max) : bytes_max_(bytes_max), charge_(budget) {}
 
   size_t bytes_max() const { return bytes_max_; }
+  size_t size();
+  void forget(Key key);
   // Forgets what has not been used since the last call.
   void forget_idle();
 
@@ -56,7 +58,7 @@ class Cache {
 
   std::shared_ptr<const void> touch(Key key);
   void insert(Entry entry);
-  void forget_last();
+  void erase(std::list<Entry>::iterator entry);
 
   const size_t bytes_max_;
   std::mutex mutex_;

@@ -140,6 +140,15 @@ std::shared_ptr<const Index> ComponentReader::page(const Index& root, size_t ent
   return index_at(root.locations[entry]);
 }
 
+void ComponentReader::for_each_block(const std::function<void(const Index&, size_t)>& visit) {
+  const std::shared_ptr<const Index> pages = root();
+  for (size_t entry = 0; entry < pages->size(); ++entry) {
+    const std::shared_ptr<const Index> blocks = page(*pages, entry);
+    read_ahead_to(blocks->size());
+    for (size_t block = 0; block < blocks->size(); ++block) visit(*blocks, block);
+  }
+}
+
 EncodedColumn ComponentReader::open(const Index& page, size_t block, uint32_t column, Type type) {
   if (column >= page.zones.columns.size()) return EncodedColumn(Column::all_null(type, page.rows[block]));
   return checked(column_bytes(page, block, column), location_of(page, block, column),
@@ -164,11 +173,13 @@ Column ComponentReader::read_field(const Index& page, size_t block, uint32_t col
                  });
 }
 
+Column ComponentReader::read(const Index& page, size_t block, uint32_t column) {
+  return open(page, block, column, page.zones.columns[column].type).slice(0, page.rows[block]);
+}
+
 std::shared_ptr<const Column> ComponentReader::read_cached(const Index& page, size_t block, uint32_t column) {
-  const Location location = location_of(page, block, column);
-  return component_->folder->storage().cache.get<Column>({info().file, location.offset}, [&] {
-    return open(page, block, column, page.zones.columns[column].type).slice(0, page.rows[block]);
-  });
+  return component_->folder->storage().cache.get<Column>(
+      {info().file, location_of(page, block, column).offset}, [&] { return read(page, block, column); });
 }
 
 std::shared_ptr<File> export_file(ComponentPtr component) {

@@ -28,6 +28,8 @@ struct Component {
   // Whether the manifest on disk may name it. If so, the file outlasts this object.
   mutable std::atomic<bool> in_manifest = false;
   mutable std::atomic<bool> failed_check = false;
+  // Those that were looked for in its blocks, since it was last weighed whether it needs a search aid.
+  mutable std::atomic<uint64_t> keys_sought = 0;
 };
 
 using ComponentPtr = std::shared_ptr<const Component>;
@@ -48,13 +50,16 @@ class ComponentReader {
 
   std::shared_ptr<const Index> root();
   std::shared_ptr<const Index> page(const Index& root, size_t entry);
+  // Calls `visit(page, block)` in order, and reads ahead.
+  void for_each_block(const std::function<void(const Index&, size_t)>& visit);
 
   // One column of a block. If it was added to the tree later, it is all NULL.
   EncodedColumn open(const Index& page, size_t block, uint32_t column, Type type);
   Column read_field(const Index& page, size_t block, uint32_t column, const FieldPick& pick);
   // Says that a column which is read from now on will be wanted of the page's blocks before `end` too.
   void read_ahead_to(size_t end) { ahead_end_ = end; }
-  // One stored column of a block, through the cache.
+  // One stored column of a block, decoded. The second goes through the cache.
+  Column read(const Index& page, size_t block, uint32_t column);
   std::shared_ptr<const Column> read_cached(const Index& page, size_t block, uint32_t column);
 
  private:

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "column/encoding.h"
-#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -27,16 +26,10 @@ struct EncodedBlocks {
   }
 };
 
-// Reading in order first lets the processor stream what a gather would miss on line by line.
-void warm(const Column& column) {
-  const volatile char* data = column.values.data();
-  for (size_t at = 0; at < column.values.size(); at += kCacheLineBytes) std::ignore = char{data[at]};
-}
-
-EncodedBlocks encode_blocks(const Column& column, std::span<const RowSpan> blocks, bool sorted) {
-  warm(column);
+EncodedBlocks encode_blocks(const NarrowColumn& column, Type type, std::span<const RowSpan> blocks,
+                            bool sorted) {
   EncodedBlocks encoded;
-  ColumnBuilder zones(column.type);
+  ColumnBuilder zones(type);
   for (const RowSpan rows : blocks) {
     const Column values = column.take(rows);
     encode_values(values, Effort::kThorough, encoded.bytes);
@@ -72,13 +65,13 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
   file_.append(to_bytes(kFormatVersion).view());
 }
 
-std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<Column>> columns,
+std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<NarrowColumn>> columns,
                                                  RowSpan rows) const {
   size_t fixed_bytes = 0;
-  std::vector<const Column*> long_texts;
+  std::vector<const NarrowColumn*> long_texts;
   for (size_t i = 0; i < columns.size(); ++i) {
     fixed_bytes += shape_.types[i].width();
-    if (columns[i] && columns[i]->strings.chars.size() > kBlockBytesMax / 4)
+    if (columns[i] && columns[i]->strings().chars.size() > kBlockBytesMax / 4)
       long_texts.push_back(&*columns[i]);
   }
   const size_t rows_max = std::min(block_rows(), kBlockBytesMax / fixed_bytes + 1);
@@ -88,7 +81,7 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<C
     // A short last block joins the one before it.
     size_t count = rows.size() < rows_max + rows_max / 2 ? rows.size() : rows_max;
     for (size_t i = 0, chars = 0; i < count && !long_texts.empty(); ++i) {
-      for (const Column* column : long_texts) chars += column->string(rows[i]).size();
+      for (const NarrowColumn* column : long_texts) chars += column->string(rows[i]).size();
       if (chars > kBlockBytesMax) count = i + 1;
     }
     blocks.push_back(rows.first(count));
@@ -98,23 +91,36 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<C
 }
 
 void ComponentWriter::add(const RowSource& source) {
-  if (source.rows == 0) return;
+  if (source.pieces.empty()) return;
   file_.write_some();
-  // Sorting needs the keys, and cutting blocks needs the lengths of strings.
-  std::vector<std::optional<Column>> made(shape_.types.size());
+  const auto pieces_of = [&](uint32_t i) { return source.column(i, shape_.types[i]); };
+  std::vector<std::optional<NarrowColumn>> made(shape_.types.size());
+  const Rows rows = [&] {
+    Batch keys{.rows = pieces_of(0).rows()};
+    for (const uint32_t i : std::span(order_).first(order_.size() - (source.in_time_order ? 1 : 0))) {
+      keys.columns.push_back(pieces_of(i).join());
+      if (shape_.types[i].layout() == Layout::kString) made[i].emplace(keys.columns.back());
+    }
+    return sorted_by(keys, consecutive(keys.columns.size()));
+  }();
+  // Cutting blocks needs the lengths of strings.
   for (uint32_t i = 0; i < made.size(); ++i) {
-    if (shape_.types[i].layout() == Layout::kString) made[i] = source.column(i);
+    if (shape_.types[i].layout() == Layout::kString && !made[i]) made[i].emplace(pieces_of(i));
   }
-  Batch keys{.rows = source.rows};
-  for (const uint32_t i : order_)
-    keys.columns.push_back(made[i] ? *made[i] : made[i].emplace(source.column(i)));
-  const Rows rows = sorted_by(keys, consecutive(order_.size()));
   const std::vector<RowSpan> blocks = cut_blocks(made, rows);
 
+  Rows edge_rows;  // The first of each block, and the last of all.
+  for (const RowSpan block : blocks) edge_rows.push_back(block.front());
+  edge_rows.push_back(rows.back());
+  Batch edges{.rows = edge_rows.size()};
   std::vector<EncodedBlocks> columns;
   columns.reserve(made.size());
-  for (uint32_t i = 0; i < made.size(); ++i)
-    columns.push_back(encode_blocks(made[i] ? *made[i] : source.column(i), blocks, i == order_[0]));
+  for (uint32_t i = 0; i < made.size(); ++i) {
+    const NarrowColumn column = made[i] ? *std::exchange(made[i], {}) : NarrowColumn(pieces_of(i));
+    columns.push_back(encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
+    edges.columns.push_back(column.take(edge_rows));
+  }
+  edges = project(edges, order_);
 
   size_t bytes = stripe_bytes_;
   for (const EncodedBlocks& column : columns)
@@ -122,7 +128,7 @@ void ComponentWriter::add(const RowSource& source) {
   file_.reserve(bytes);
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
-    page_.first_keys.append(keys, blocks[block].first(1));
+    page_.first_keys.append(edges, block, block + 1);
     for (size_t i = 0; i < columns.size(); ++i) {
       stripe_bytes_ += stripe_.emplace_back(columns[i].block(block)).size();
       page_.zones[i].append(columns[i].zones, 2 * block, 2 * block + 2);
@@ -130,15 +136,15 @@ void ComponentWriter::add(const RowSource& source) {
     if (stripe_bytes_ >= kStripeBytes) end_stripe();
     if (page_.rows.size() == component_->folder->storage().tuning.page_blocks) end_page();
   }
-  last_key_ = keys.take(Rows{rows.back()});
+  last_key_ = edges.slice(blocks.size(), edges.rows);
   component_->info.rows += rows.size();
   component_->info.extent = hull(component_->info.extent, extent_of(columns[shape_.time].zones));
 }
 
 Location ComponentWriter::put(std::string_view bytes) {
-  const Location location{file_.size(), static_cast<uint32_t>(bytes.size()), checksum(bytes)};
+  const uint64_t offset = file_.size();
   file_.append(bytes);
-  return location;
+  return {offset, static_cast<uint32_t>(bytes.size()), checksum(bytes)};
 }
 
 void ComponentWriter::end_stripe() {

@@ -3,18 +3,9 @@
 
 #include "lsm/component.h"
 #include "lsm/file_writer.h"
+#include "lsm/row_source.h"
 
 namespace millrace::lsm {
-
-// Rows whose columns are made only when they are needed, so that each is still in cache when it is gathered.
-struct RowSource {
-  size_t rows;
-  std::function<Column(uint32_t column)> column;
-
-  static RowSource of(Batch batch) {
-    return {batch.rows, [batch](uint32_t column) { return batch.columns[column]; }};
-  }
-};
 
 // The file is deleted unless the component that finish() returns gets into the manifest. Throws kIo.
 class ComponentWriter {
@@ -45,7 +36,7 @@ class ComponentWriter {
     std::vector<FieldLocation> fields;
   };
 
-  std::vector<RowSpan> cut_blocks(std::span<const std::optional<Column>> columns, RowSpan rows) const;
+  std::vector<RowSpan> cut_blocks(std::span<const std::optional<NarrowColumn>> columns, RowSpan rows) const;
   Location put(std::string_view bytes);
   void end_stripe();
   void locate_fields(uint32_t block, uint32_t column, const Bytes& encoded);

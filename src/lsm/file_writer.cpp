@@ -20,6 +20,7 @@ void FileWriter::reserve(size_t more_bytes) {
 void FileWriter::append(std::string_view bytes) {
   reserve(bytes.size());
   buffer_.append(bytes);
+  checksum_ = millrace::checksum(bytes, checksum_);
 }
 
 std::string_view FileWriter::write_whole_pages() {
@@ -27,7 +28,6 @@ std::string_view FileWriter::write_whole_pages() {
   if (!pages.empty()) {
     if (!file_) file_ = folder_->create(number_, OpenMode::kDirect);
     file_->write(written_, pages);
-    checksum_ = millrace::checksum(pages, checksum_);
     written_ += pages.size();
   }
   return pending().substr(pages.size());
@@ -46,7 +46,6 @@ std::optional<Bytes> FileWriter::finish() {
   file_ = folder_->create(number_, OpenMode::kWrite);
   if (!rest.empty()) file_->write(written_, rest);
   file_->sync();
-  checksum_ = millrace::checksum(rest, checksum_);
   written_ += rest.size();
   const Bytes bytes = std::exchange(buffer_, {}).share().slice(std::exchange(start_, 0));
   return all_buffered ? std::optional(bytes) : std::nullopt;

@@ -13,7 +13,6 @@ class FileWriter {
   FileWriter(std::shared_ptr<Folder> folder, uint64_t file) : folder_(std::move(folder)), number_(file) {}
 
   uint64_t size() const { return written_ + pending().size(); }
-  // Of the whole file, after finish().
   uint32_t checksum() const { return checksum_; }
 
   // These two only buffer.

@@ -11,7 +11,7 @@ RowSource source_of(const SliceView& slice, size_t begin, size_t end);
 
 // What a flush does with the strays. Those in neither set have expired.
 struct StraySplit {
-  Batch written;
+  std::vector<Batch> written;  // Each is to be a component.
   Position last_written = 0;
   Rows carried;
   Bytes carried_bytes;
@@ -25,6 +25,7 @@ struct StrayRules {
 
 // Carries all the strays if they are few. Otherwise it carries the latest, and several times as many if they
 // are not settled: a component that overlaps live traffic sends every fresh row to the disk to be checked.
+// Unsettled ones that must be written are cut by time, so that such a row meets few of them.
 StraySplit split_strays(const SliceView& strays, const Shape& shape, StrayRules rules);
 
 }  // namespace millrace::lsm

@@ -21,6 +21,7 @@ class Storage {
       : runtime(runtime),
         tuning(tuning),
         cache(runtime.memory(), runtime.memory().limit_bytes() / 32),
+        search_aids(runtime.memory(), runtime.memory().limit_bytes() / 16),
         fresh_files(runtime.memory(), runtime.memory().limit_bytes() / 32) {}
 
   // Deleting can block, so it is left to the scheduler.
@@ -30,6 +31,7 @@ class Storage {
   Runtime& runtime;
   const Tuning tuning;
   Cache cache;        // Indexes, and the columns that searches for keys have decoded.
+  Cache search_aids;  // Filters and excerpts of the components that are being searched a lot.
   Cache fresh_files;  // The latest flushes, whole: followers and queries are about to ask for them.
 
  private:

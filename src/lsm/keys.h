@@ -27,10 +27,16 @@ inline Batch project(const Batch& batch, std::span<const uint32_t> columns) {
   return projected;
 }
 
-// Both batches hold just the sort columns.
+// Both batches hold just the sort columns, which are never NULL.
 inline int compare_keys(const Batch& a, size_t a_row, const Batch& b, size_t b_row) {
   for (size_t i = 0; i < a.columns.size(); ++i) {
-    if (const int order = compare_values(a.columns[i], a_row, b.columns[i], b_row); order != 0) return order;
+    if (a.columns[i].type.layout() == Layout::kInt64) {
+      const int64_t left = a.columns[i].as<int64_t>()[a_row];
+      const int64_t right = b.columns[i].as<int64_t>()[b_row];
+      if (left != right) return left < right ? -1 : 1;
+    } else if (const int order = compare_values(a.columns[i], a_row, b.columns[i], b_row); order != 0) {
+      return order;
+    }
   }
   return 0;
 }
@@ -70,10 +76,12 @@ inline Verdict compare_records(const Shape& shape, const Batch& a, size_t a_row,
   return same ? Verdict::kSame : Verdict::kDifferent;
 }
 
+inline Rows rows_within(std::span<const int64_t> times, TimeRange range) {
+  return rows_where(times.size(), [at = times.data(), begin = micros(range.begin), end = micros(range.end)](
+                                      size_t row) { return (at[row] >= begin) & (at[row] < end); });
+}
 inline Rows rows_within(const Column& times, TimeRange range) {
-  return rows_where(times.size(),
-                    [at = times.as<int64_t>().data(), begin = micros(range.begin),
-                     end = micros(range.end)](size_t row) { return (at[row] >= begin) & (at[row] < end); });
+  return rows_within(times.as<int64_t>(), range);
 }
 
 inline bool covers(TimeRange outer, TimeRange inner) {

@@ -1,21 +1,17 @@
 #include "lsm/merge.h"
 
-#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
 namespace {
 
 constexpr size_t kStepBlocks = 8;
-constexpr size_t kPrefetchedPieces = 3;
 
 }  // namespace
 
-bool Merge::Input::refill(Merge& merge) {
-  if (block_ && done_ < block_->keys.rows) return true;
+void Merge::Input::read_block(Merge& merge) {
+  if (!root_) root_ = reader_.root();
   if (!page_ || blocks_read_ == page_->size()) {
-    if (!root_) root_ = reader_.root();
-    if (pages_read_ == root_->size()) return false;
     page_ = reader_.page(*root_, pages_read_++);
     blocks_read_ = 0;
   }
@@ -27,23 +23,27 @@ bool Merge::Input::refill(Merge& merge) {
     block.keys.columns.push_back(block.columns[column].slice(0, block.keys.rows));
     block.columns[column] = EncodedColumn(block.keys.columns.back());
   }
-  block_ = std::make_shared<Block>(std::move(block));
-  ++blocks_read_;
+  held_.push_back({std::make_shared<Block>(std::move(block)), 0, page_->rows[blocks_read_]});
   ++merge.blocks_read_;
-  done_ = 0;
-  return true;
+  at_end_ = ++blocks_read_ == page_->size() && pages_read_ == root_->size();
 }
 
-Merge::Piece Merge::Input::take_through(const Piece& limit) {
-  const auto is_taken = [&](size_t row) {
-    return compare_keys(block_->keys, row, limit.block->keys, limit.end - 1) <= 0;
-  };
-  const size_t begin = done_;
-  if (is_taken(begin)) {
-    const auto rest = std::views::iota(begin, block_->keys.rows);
-    done_ += std::ranges::partition_point(rest, is_taken) - rest.begin();
+std::optional<Merge::Key> Merge::Input::look_ahead(size_t rows, Merge& merge) {
+  for (size_t i = 0;; rows -= held_[i++].size()) {
+    if (i == held_.size() && at_end_) return std::nullopt;
+    if (i == held_.size()) read_block(merge);
+    const Piece& piece = held_[i];
+    if (rows <= piece.size() || i + 1 == merge.blocks_ahead_max())
+      return Key{&piece.block->keys, piece.begin + std::min(rows, piece.size()) - 1};
   }
-  return {block_, begin, done_};
+}
+
+void Merge::Input::take_through(std::optional<Key> limit, std::vector<Piece>& pieces) {
+  for (Piece& piece : held_) {
+    const size_t end = limit ? count_through(piece.block->keys, *limit->keys, limit->row) : piece.end;
+    if (end > piece.begin) pieces.push_back({piece.block, std::exchange(piece.begin, end), end});
+  }
+  std::erase_if(held_, [](const Piece& piece) { return piece.size() == 0; });
 }
 
 Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff)
@@ -52,59 +52,53 @@ Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape 
       kept_{cutoff},
       inputs_(inputs.begin(), inputs.end()),
       writer_(std::move(output), shape_) {
-  for (const ComponentPtr& input : inputs) trims_ |= input->info.extent.begin < cutoff;
+  for (Timestamp end = kBeginningOfTime; const ComponentPtr& input : inputs) {
+    trims_ |= input->info.extent.begin < cutoff;
+    in_time_order_ &= std::exchange(end, input->info.extent.end) <= input->info.extent.begin;
+  }
 }
 
-bool Merge::take_pieces(std::vector<Piece>& pieces) {
-  std::erase_if(inputs_, [this](Input& input) { return !input.refill(*this); });
-  if (inputs_.empty()) return false;
+// Long rows make short blocks, so the number of blocks that a step holds is bounded too.
+size_t Merge::blocks_ahead_max() const { return kStepBlocks / inputs_.size() + 2; }
+
+// No input has more than its share of rows up to the limit, and none has any before it that is yet to be
+// read.
+std::vector<Merge::Piece> Merge::take_pieces() {
   const size_t share = kStepBlocks * writer_.block_rows() / inputs_.size() + 1;
-  // No input has more than its share of rows up to the limit, and none has any in a block that is yet to be
-  // read.
-  Piece limit = inputs_.front().peek(share);
-  for (const Input& input : inputs_) {
-    Piece next = input.peek(share);
-    if (compare_keys(next.block->keys, next.end - 1, limit.block->keys, limit.end - 1) < 0)
-      limit = std::move(next);
-  }
+  std::optional<Key> limit;
   for (Input& input : inputs_) {
-    if (Piece piece = input.take_through(limit); piece.begin < piece.end) pieces.push_back(std::move(piece));
+    const std::optional<Key> next = input.look_ahead(share, *this);
+    if (next && (!limit || compare_keys(*next->keys, next->row, *limit->keys, limit->row) < 0)) limit = next;
   }
-  return true;
+  std::vector<Piece> pieces;
+  for (Input& input : inputs_) input.take_through(limit, pieces);
+  std::erase_if(inputs_, [](const Input& input) { return input.is_used_up(); });
+  return pieces;
 }
 
 bool Merge::step() {
+  // Inputs whose keys do not interleave take turns, each with no more than its share.
   std::vector<Piece> pieces;
-  size_t rows = 0;
-  bool more = true;
-  // Long rows make short blocks, so the number of blocks that a step uses up is bounded too.
-  for (const size_t until = blocks_read_ + inputs_.size() + kStepBlocks;
-       more && rows < kStepBlocks / 2 * writer_.block_rows() && blocks_read_ < until;) {
-    const size_t counted = pieces.size();
-    more = take_pieces(pieces);
-    for (const Piece& piece : std::span(pieces).subspan(counted)) rows += piece.end - piece.begin;
+  for (size_t rows = 0, until = blocks_read_ + inputs_.size() + kStepBlocks;
+       !inputs_.empty() && rows < kStepBlocks / 2 * writer_.block_rows() && blocks_read_ < until;) {
+    for (Piece& piece : take_pieces()) rows += pieces.emplace_back(std::move(piece)).size();
   }
-  const auto joined = [&](uint32_t column) {
-    ColumnBuilder all(shape_.types[column]);
-    all.reserve(rows);
-    for (const Piece& piece : pieces) prefetch(&piece.block->columns[column], sizeof(EncodedColumn));
-    for (size_t i = 0, prefetched = 0; i < pieces.size(); ++i) {
-      for (; prefetched < std::min(pieces.size(), i + kPrefetchedPieces); ++prefetched) {
-        const auto& [block, begin, end] = pieces[prefetched];
-        block->columns[column].prefetch(begin, end);
-      }
-      const auto& [block, begin, end] = pieces[i];
-      all.append(block->columns[column].slice(begin, end), 0, end - begin);
-    }
-    return all.view();
-  };
+  RowSource source{.in_time_order = in_time_order_};
+  std::vector<Rows> kept;  // Of each piece, if some rows have expired.
   if (trims_) {
-    const Rows kept = rows_within(joined(shape_.time), kept_);
-    writer_.add({kept.size(), [&](uint32_t column) { return joined(column).take(kept); }});
-  } else {
-    writer_.add({rows, joined});
+    std::erase_if(pieces, [&](const Piece& piece) {
+      Rows rows = rows_within(piece.read(shape_.time), kept_);
+      return rows.empty() || (kept.push_back(std::move(rows)), false);
+    });
   }
-  return more;
+  for (size_t i = 0; i < pieces.size(); ++i)
+    source.pieces.push_back(trims_ ? kept[i].size() : pieces[i].size());
+  source.read = [&](size_t i, uint32_t column) {
+    if (i + 1 < pieces.size()) pieces[i + 1].prefetch(column);
+    return trims_ ? pieces[i].read(column).take(kept[i]) : pieces[i].read(column);
+  };
+  writer_.add(source);
+  return !inputs_.empty();
 }
 
 }  // namespace millrace::lsm

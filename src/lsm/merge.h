@@ -23,40 +23,54 @@ class Merge {
     Batch keys;
   };
 
+  // A row of a block.
+  struct Key {
+    const Batch* keys;
+    size_t row;
+  };
+
   struct Piece {
     std::shared_ptr<const Block> block;
     size_t begin;
     size_t end;
+
+    size_t size() const { return end - begin; }
+    Column read(uint32_t column) const { return block->columns[column].slice(begin, end); }
+    void prefetch(uint32_t column) const { block->columns[column].prefetch(begin, end); }
   };
 
   class Input {
    public:
     explicit Input(ComponentPtr component) : reader_(std::move(component), ComponentReader::Access::kOnce) {}
 
-    // Reads the next block if the last is used up. False at the end.
-    bool refill(Merge& merge);
-    // Up to `rows` of the block's next rows.
-    Piece peek(size_t rows) const { return {block_, done_, std::min(done_ + rows, block_->keys.rows)}; }
-    // Hands over those of the block's rows that are not after the last of `limit`.
-    Piece take_through(const Piece& limit);
+    bool is_used_up() const { return at_end_ && held_.empty(); }
+    // The key of the last of its next `rows` rows, or of an earlier one if they are long. Nothing if they are
+    // all that it has left.
+    std::optional<Key> look_ahead(size_t rows, Merge& merge);
+    // Hands over the rows that are not after `limit`, which is not after what look_ahead() returned.
+    void take_through(std::optional<Key> limit, std::vector<Piece>& pieces);
 
    private:
+    void read_block(Merge& merge);
+
     ComponentReader reader_;
     std::shared_ptr<const Index> root_;
     std::shared_ptr<const Index> page_;
     size_t pages_read_ = 0;
-    size_t blocks_read_ = 0;
-    std::shared_ptr<const Block> block_;
-    size_t done_ = 0;
+    size_t blocks_read_ = 0;  // Of the page.
+    bool at_end_ = false;
+    std::vector<Piece> held_;  // What is left of the blocks that have been read.
   };
 
-  // Adds some of the rows that come next. False if there are none.
-  bool take_pieces(std::vector<Piece>& pieces);
+  size_t blocks_ahead_max() const;
+  // Some of the rows that come next.
+  std::vector<Piece> take_pieces();
 
   Shape shape_;
   std::vector<uint32_t> order_;
   TimeRange kept_;
   bool trims_ = false;
+  bool in_time_order_ = true;  // Each input ends before the next begins.
   std::vector<Input> inputs_;
   size_t blocks_read_ = 0;
   ComponentWriter writer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace millrace::lsm {
 namespace {
@@ -23,11 +24,13 @@ Components pick(Components candidates, size_t count_min, size_t count_max) {
 
 }  // namespace
 
-std::vector<Components> plan_merges(const Components& components, Timestamp closed_through,
-                                    const Tuning& tuning) {
+std::vector<Components> plan_merges(const Components& components, MergeMarks marks, const Tuning& tuning) {
   Components left = components;
   std::erase_if(
       left, [&](const ComponentPtr& c) { return c->info.merged && c->info.rows >= tuning.settled_rows_min; });
+  const auto is_owed_rows = [&](const ComponentPtr& c) { return c->info.extent.begin >= marks.owed_from; };
+  if (std::cmp_less_equal(std::ranges::count_if(left, is_owed_rows), 4 * tuning.merge_inputs_max))
+    std::erase_if(left, is_owed_rows);
 
   std::vector<Components> merges;
   const auto plan = [&](Components candidates, size_t count_min) {
@@ -54,7 +57,7 @@ std::vector<Components> plan_merges(const Components& components, Timestamp clos
     for (auto& [end, members] : buckets) {
       // A wide bucket may hold a narrow one's worth that is about to be merged anyway.
       const size_t crowd = width == kBucketWidths[0] ? tuning.merge_inputs_max : 2 * tuning.merge_inputs_max;
-      if (end <= closed_through) {
+      if (end <= marks.closed_through) {
         plan(std::move(members), 2);
       } else if (members.size() >= crowd) {
         plan(std::move(members), tuning.merge_inputs_max);

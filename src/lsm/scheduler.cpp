@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTick = 500ms;
 // Reusing memory is cheaper than touching more, so flushes are kept only while someone reads them.
 constexpr uint64_t kFreshTicks = 15s / kTick;
+constexpr uint64_t kSearchAidTicks = 3s / kTick;
 constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one more column.
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
@@ -78,6 +79,7 @@ void Scheduler::tick() {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
+  if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
   start_flushes();

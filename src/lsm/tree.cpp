@@ -4,6 +4,7 @@
 
 #include "base/handle.h"
 #include "column/prefetch.h"
+#include "lsm/key_filter.h"
 #include "lsm/keys.h"
 #include "lsm/merge_policy.h"
 #include "lsm/mirror.h"
@@ -15,13 +16,12 @@ namespace {
 
 constexpr size_t kEncodedBytesMax = 64 << 10;
 
-// The event times that have rows on disk from flushes after some generation.
+// The event times that have rows on disk.
 class FlushedTimes {
  public:
   FlushedTimes() = default;
-  FlushedTimes(const Components& components, uint64_t generation) {
+  explicit FlushedTimes(const Components& components) {
     for (const ComponentPtr& component : components) {
-      if (component->generation <= generation) continue;
       const TimeRange range = component->info.extent;
       if (ranges_.empty() || range.begin > end_) ranges_.push_back(range);
       ranges_.back().end = end_ = std::max(end_, range.end);
@@ -91,20 +91,16 @@ class Tree::Impl {
 
   const FlushedTimes& flushed_times() {
     if (std::exchange(flushed_times_version_, store.version()) != store.version())
-      flushed_times_ = {*store.components(), 0};
+      flushed_times_ = FlushedTimes(*store.components());
     return flushed_times_;
   }
 
   // Gives each row the verdict that it is to have unless its key is in memory.
-  void presume(const Offer& offer, std::span<const int64_t> times, Verdict* verdicts) {
-    const std::optional<uint64_t> searched = offer.rules.searched;
-    const FlushedTimes since = searched && *searched < store.generation()
-                                   ? FlushedTimes(*store.components(), *searched)
-                                   : FlushedTimes();
-    const FlushedTimes& unsearched = searched ? since : flushed_times();
+  void presume(const Offer& offer, std::span<const int64_t> times, std::span<const uint32_t> hashes,
+               Verdict* verdicts) {
     const TimeRange insertable = offer.rules.insertable;
     const bool any_flushed = vectorized([=, begin = micros(insertable.begin), end = micros(insertable.end),
-                                         flushed_end = micros(unsearched.end())] {
+                                         flushed_end = micros(flushed_times().end())] {
       Verdict* __restrict const to = verdicts;
       bool early = false;
       for (size_t i = 0; i < times.size(); ++i) {
@@ -114,9 +110,10 @@ class Tree::Impl {
       }
       return early;
     });
-    for (size_t i = 0; any_flushed && i < times.size(); ++i) {
-      if (unsearched.contains(timestamp(times[i]))) verdicts[i] = Verdict::kUnknown;
-    }
+    const uint64_t searched = offer.rules.searched.value_or(0);
+    if (!any_flushed || searched == store.generation()) return;
+    for (const uint32_t row : rows_maybe_stored(*store.components(), searched, times, hashes))
+      verdicts[row] = Verdict::kUnknown;
   }
 
   Task<> install(Bytes meta, std::vector<std::string> paths) {
@@ -197,6 +194,7 @@ Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   for (size_t i = 0; i < offers.size(); ++i) {
     const size_t start = offered.starts[i];
     impl_->presume(offers[i], std::span(offered.times).subspan(start, offers[i].rows.size()),
+                   std::span(offered.hashes).subspan(start, offers[i].rows.size()),
                    offered.verdicts.data() + start);
   }
   Bytes staged = contents.memory().admit(position, offered, impl_->runtime.now());

@@ -5,7 +5,6 @@
 #include "base/handle.h"
 #include "lsm/flush.h"
 #include "lsm/merge.h"
-#include "lsm/merge_policy.h"
 
 namespace millrace::lsm {
 namespace {
@@ -165,10 +164,10 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  if (strays.written.rows > 0) {
+  for (Batch& rows : strays.written) {
     // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
     const Position last = strays.last_written > 0 ? strays.last_written : plan.at.position;
-    edit.added.push_back(co_await write(RowSource::of(std::move(strays.written)), plan.shape, last));
+    edit.added.push_back(co_await write(RowSource::of(std::move(rows)), plan.shape, last));
   }
   const size_t rows_max = scheduler_.flush_rows_max();
   for (const SliceView& slice : plan.slices) {
@@ -209,12 +208,17 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
 
 const std::vector<Components>& Upkeep::due_merges() {
   const Timestamp closed_through = runtime_.now() - last_flush_ >= kIdleMin ? kEndOfTime : closed_through_;
+  const bool may_wait =
+      closed_through != kEndOfTime && has_watermark() && !contents_.memory().slices().empty();
+  const MergeMarks marks{closed_through, may_wait && flush_before_ != kEndOfTime
+                                             ? floor_to(flush_before_, kBucketWidths[0])
+                                             : kEndOfTime};
   const auto& components = contents_.store().components();
-  if (planned_components_.lock() != components || planned_closed_through_ != closed_through) {
-    due_merges_ = plan_merges(*components, closed_through, tuning_);
+  if (planned_components_.lock() != components || planned_marks_ != marks) {
+    due_merges_ = plan_merges(*components, marks, tuning_);
     std::ranges::sort(due_merges_, {}, bytes_of);
     planned_components_ = components;
-    planned_closed_through_ = closed_through;
+    planned_marks_ = marks;
   }
   return due_merges_;
 }

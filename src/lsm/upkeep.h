@@ -3,6 +3,7 @@
 
 #include "lsm/component_writer.h"
 #include "lsm/contents.h"
+#include "lsm/merge_policy.h"
 
 namespace millrace::lsm {
 
@@ -36,6 +37,7 @@ class Upkeep final : public Scheduler::Member {
  private:
   struct FlushPlan;
 
+  bool has_watermark() const { return flush_before_ != kBeginningOfTime; }
   bool can_flush() const;
   bool must_persist() const;
   bool is_due(const Slice& slice) const;
@@ -71,7 +73,7 @@ class Upkeep final : public Scheduler::Member {
   // The last plan, and what it was made from.
   std::vector<Components> due_merges_;
   std::weak_ptr<const Components> planned_components_;
-  Timestamp planned_closed_through_ = kBeginningOfTime;
+  MergeMarks planned_marks_;
 
   std::shared_ptr<void> enrolment_;
   std::shared_ptr<void> scrubbing_;

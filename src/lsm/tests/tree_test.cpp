@@ -131,6 +131,69 @@ TEST_F(TreeTest, AFastClockDoesNotSendFreshRowsToTheDisk) {
   EXPECT_EQ(verdicts, (std::vector{Verdict::kSame, Verdict::kInserted, Verdict::kInserted}));
 }
 
+TEST_F(TreeTest, ABacklogOfNewRowsIsNotSearchedFor) {
+  Replica replica(world, "c:1", {});
+  const Records live = readings(0, 20'000);
+  replica.write(live);
+  replica.persist();
+  Records backlog = readings(0, 5000);
+  for (Record& record : backlog) record.sensor += "'";
+  const Batch first = batch_of({backlog.begin(), backlog.begin() + 50});
+  EXPECT_THAT(replica.tree->disk_snapshot().find(first), testing::Each(Verdict::kAbsent));
+
+  backlog.push_back(live[77]);
+  std::vector<Verdict> verdicts(backlog.size());
+  const Arrival arrival = arrival_of(batch_of(backlog));
+  replica.tree->admit(2, std::array{Offer{&arrival, 0, all_rows(backlog.size()), {}, verdicts}});
+  EXPECT_EQ(verdicts.back(), Verdict::kUnknown);
+  EXPECT_LT(std::ranges::count(verdicts, Verdict::kUnknown), 10);
+}
+
+TEST_F(TreeTest, AResendInOrderOfTimeReadsAComponentFewTimes) {
+  Replica replica(world, "c:1", {}, {.memory_bytes = 64 << 20});
+  for (int64_t second = 0; second < 100; second += 10) replica.write(readings(second, 10'000));
+  replica.persist();
+  world.run_for(5min);
+  ASSERT_EQ(replica.tree->stats().components, 1);
+
+  for (int64_t second = 0; second < 100; second += 10) {
+    const Records all = readings(second, 10'000);
+    for (auto next = all.begin(); next != all.end(); next += 500) {
+      Records resent(next, next + 500);
+      std::vector<Verdict> expected(resent.size(), Verdict::kSame);
+      resent[7].value.reset();
+      expected[7] = Verdict::kDifferent;
+      ++resent[9].time;
+      expected[9] = Verdict::kAbsent;
+      ASSERT_EQ(replica.tree->disk_snapshot().find(batch_of(resent)), expected);
+    }
+  }
+  EXPECT_THAT(replica.metric("lsm_excerpts_total"), testing::AllOf(testing::Ge(2), testing::Le(5)));
+  EXPECT_LT(replica.metric("lsm_keys_read_total"), 1000);
+}
+
+TEST_F(TreeTest, ABucketIsNotMergedWhileRowsAreOwedToIt) {
+  leader.tree->flush_before(timestamp(0));
+  for (int64_t second = 0; second < 1500; second += 10) {
+    leader.write(readings(second, 50));
+    world.run_for(10s);
+  }
+  EXPECT_EQ(leader.metric("lsm_merges_total"), 0);
+  leader.tree->flush_before(timestamp(1300 * kSecond));
+  world.run_for(5s);
+  EXPECT_EQ(leader.metric("lsm_merges_total"), 2);
+}
+
+TEST_F(TreeTest, UnsettledStraysAreFlushedInNarrowComponents) {
+  Replica replica(world, "c:1", {});
+  replica.tree->flush_before(timestamp(0));
+  for (int64_t second = 0; second < 600; second += 10) replica.write(readings(second, 5000));
+  world.run_for(5s);
+  const auto cursors = replica.tree->disk_snapshot().scan({});
+  EXPECT_GE(cursors.size(), 3);
+  for (const auto& cursor : cursors) EXPECT_LT(cursor->extent().end - cursor->extent().begin, 4min);
+}
+
 TEST_F(TreeTest, ALookupReadsFewBlocks) {
   stream(720);
   const Column sensor = batch_of({{"s00021", 0}}).columns[1];
