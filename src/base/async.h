@@ -53,6 +53,11 @@ inline Task<> sleep(Runtime& runtime, Duration delay) {
   co_await woken;
 }
 
+// From half of `delay` to one and a half, so that those who failed together do not try again together.
+inline Duration jittered(Runtime& runtime, Duration delay) {
+  return delay / 2 + Duration(runtime.random() % (delay.count() + 1));
+}
+
 // A condition variable: wakes all who wait at the time of notify().
 class Signal {
  public:

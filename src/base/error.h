@@ -22,6 +22,7 @@ inline constexpr std::string_view kNotAllowed = "42501";
 inline constexpr std::string_view kUndefinedTable = "42P01";
 inline constexpr std::string_view kOutOfMemory = "53200";
 inline constexpr std::string_view kLimitExceeded = "54000";
+inline constexpr std::string_view kBusy = "55006";  // Between nodes: ask the same one again, a little later.
 inline constexpr std::string_view kCancelled = "57014";
 inline constexpr std::string_view kUnavailable = "57P03";  // A retry can help.
 inline constexpr std::string_view kIo = "58030";

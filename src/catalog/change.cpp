@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/placement.h"
+#include "catalog/shards.h"
 
 namespace millrace::catalog {
 namespace {
@@ -217,14 +218,26 @@ void edit_groups(State& state, partition::TableId id, const Placements& placemen
   if (id == kKeepers) return edit(0, state.keepers, state.keeper_history, placements.at(0));
   TableDef table = existing_table(state.tables, id);
   for (const auto& [partition, placement] : placements) {
-    Replicas& replicas = partition == partition::kClock ? table.clock : table.partitions.at(partition);
+    Replicas& replicas = partition::is_shard_group(partition)
+                             ? table.shards.at(partition::shard_index(partition)).replicas
+                         : partition == partition::kClock ? table.clock
+                                                          : table.partitions.at(partition);
     edit(partition, replicas, table.relocations.try_emplace(partition, replicas).first->second, placement);
   }
   ++table.version;
   put(state.tables, std::move(table));
 }
 
-void apply_change(State& state, const Relocate& relocate) {
+void apply_change(State& state, const AddShards& add) {
+  TableDef table = existing_table(state.tables, add.table);
+  add_shards(state, table, add.count);
+  put(state.tables, std::move(table));
+}
+
+void apply_change(State& state, Relocate relocate) {
+  if (relocate.table != kKeepers)
+    relocate.placements.merge(
+        shards_moving_with(existing_table(state.tables, relocate.table), relocate.placements));
   edit_groups(
       state, relocate.table, relocate.placements,
       [&](partition::PartitionId, Replicas& replicas, Relocation& history, const Replicas& placement) {

@@ -123,6 +123,12 @@ struct Release {
   std::map<partition::PartitionId, consensus::EntryId> floors;
 };
 
+// Raises the number of shards of a table's views to `count`, a power of two, unless it is that high already.
+struct AddShards {
+  partition::TableId table;
+  uint32_t count;
+};
+
 // Users that exist already stay as they are.
 struct AddUsers {
   std::vector<User> users;
@@ -150,9 +156,10 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
-                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together>;
+using Change =
+    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
+                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards>;
 
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);

@@ -1,5 +1,7 @@
 #include "catalog/fence.h"
 
+#include "catalog/shards.h"
+
 #include <algorithm>
 #include <set>
 
@@ -108,8 +110,11 @@ Result<State> replayed(const State& before, Bytes logged_change) {
   Reader in = stored_reader(std::move(logged_change));
   const auto change = decode<Change>(in);
   Result<State> after = changed(before, change);
-  // Some nodes applied a change of layout 1 when there were no epochs, and all must come to the same state.
-  if (after && in.layout() > 1) raise_epochs(before, change, *after);
+  // Some nodes applied a change of layout 1 when there were no epochs or shards, and all must come to the
+  // same state.
+  if (!after || in.layout() == 1) return after;
+  raise_epochs(before, change, *after);
+  if (after->views != before.views) add_first_shards(*after);
   return after;
 }
 

@@ -1,4 +1,5 @@
 #include "catalog/service.h"
+#include "catalog/shards.h"
 
 namespace millrace::catalog {
 namespace {
@@ -16,6 +17,7 @@ class LocalService final : public Service {
     if (Result<> placed = place_new_tables(state_->nodes, 0, change); !placed) co_return placed;
     Result<State> next = changed(*state_, change);
     if (!next) co_return std::unexpected(next.error());
+    add_first_shards(*next);
     state_ = std::make_shared<State>(std::move(*next));
     changes_.notify();
     co_return {};

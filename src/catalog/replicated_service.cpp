@@ -282,6 +282,8 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
   if (auto* create = std::get_if<CreateTable>(&request.change)) {
     create->table.partitions.clear();
     create->table.relocations.clear();
+    create->table.shards.clear();
+    create->table.former_shard_count = 0;
   }
   or_throw(co_await change(std::visit([](auto held) { return Change(std::move(held)); }, request.change)));
   co_return {};

@@ -50,9 +50,8 @@ bool State::is_keeper(const Address& address) const {
 size_t State::replicas_on(const Address& address) const {
   size_t count = is_keeper(address) ? 1 : 0;
   for (const auto& [name, table] : tables) {
-    for (const partition::PartitionId id : table->partition_ids())
+    for (const partition::PartitionId id : table->group_ids())
       count += table->is_held_by(address, id) ? 1 : 0;
-    count += table->is_held_by(address, partition::kClock) ? 1 : 0;
   }
   return count;
 }

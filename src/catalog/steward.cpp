@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/protocol.h"
+#include "catalog/shards.h"
 
 namespace millrace::catalog {
 namespace {
@@ -36,7 +37,7 @@ Transfers running_transfers(const State& state) {
   Transfers transfers;
   for (const auto& [name, table] : state.tables) {
     for (const auto& [partition, history] : table->relocations) {
-      if (history.leaving.empty() || partition == partition::kClock) continue;
+      if (history.leaving.empty() || partition >= table->partitions.size()) continue;
       const Replicas& replicas = table->replicas(partition);
       const Address& newcomer = history.newcomer;
       if (is_stalled(state, replicas, history.leaving)) continue;
@@ -116,8 +117,28 @@ Task<> Steward::run() {
     }
     for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
     busy = co_await start_moves() || !moving.empty();
+    busy = busy || co_await add_shards();
     settled_at_ = busy ? 0 : state->version;
   }
+}
+
+// For tables that have gained nodes, or whose views are older than shards. Returns whether any lacked some.
+Task<bool> Steward::add_shards() {
+  const auto state = catalog_.state();
+  std::set<partition::TableId> with_views;
+  for (const auto& [name, view] : state->views) with_views.insert(view->table);
+  // A group that was founded without its nodes' lineages would need them all for its first election.
+  const bool knows_nodes = std::ranges::none_of(nodes_in_touch(), [](const NodeDef& node) {
+    return node.state == NodeState::kActive && node.lineage == consensus::kNoLineage;
+  });
+  bool any_lacked = false;
+  for (const auto& [name, table] : state->tables) {
+    const auto count = static_cast<uint32_t>(with_views.contains(table->id) ? usual_shard_count(*table) : 0);
+    if (count <= table->shards.size()) continue;
+    any_lacked = true;
+    if (knows_nodes) std::ignore = co_await catalog_.change(AddShards{table->id, count});
+  }
+  co_return any_lacked;
 }
 
 Task<> Steward::judge_nodes() {
@@ -170,8 +191,10 @@ std::vector<Relocate> Steward::next_moves(const State& state) const {
   Transfers none;
   Transfers transfers = running_transfers(state);
   std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
-  for (const auto& [name, table] : state.tables)
+  for (const auto& [name, table] : state.tables) {
     plans.push_back(plan(table->id, table->partitions, transfers));
+    plans.back().placements.merge(plan_shard_moves(state.nodes, *table, moving[table->id]));
+  }
   std::erase_if(plans, [](const Relocate& relocate) { return relocate.placements.empty(); });
   if (plans.empty() && is_still && knows_all_sizes(state))
     plans = even_out_bytes(state, bytes_, slack_bytes_);

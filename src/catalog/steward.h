@@ -27,6 +27,7 @@ class Steward {
  private:
   Task<> run();
   Task<> judge_nodes();
+  Task<bool> add_shards();
   Task<> finish_moves(partition::TableId table, uint64_t version, Placements moving);
   Task<std::optional<consensus::EntryId>> floor_after_move(consensus::GroupId group, uint64_t version,
                                                            partition::Replicas replicas);

@@ -53,11 +53,9 @@ GroupHealth examine(const Survey& survey, consensus::GroupId id, std::string nam
 }
 
 void examine_table(Survey& survey, const partition::TableDef& table) {
-  std::vector<partition::PartitionId> ids = table.partition_ids();
-  ids.push_back(partition::kClock);
-  for (const partition::PartitionId id : ids) {
+  for (const partition::PartitionId id : table.group_ids()) {
     const auto history = table.relocations.find(id);
-    const std::string name = id == partition::kClock ? "the clock" : fmt::format("partition {}", id);
+    const std::string name = partition::name_of_group(id);
     survey.groups.push_back(
         examine(survey, {table.id, id}, name + " of " + table.name, table.replicas(id),
                 history == table.relocations.end() ? partition::Replicas() : history->second.leaving));

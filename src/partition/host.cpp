@@ -97,6 +97,12 @@ ReadHeaders::Reply Host::headers(const ReadHeaders& request) const {
 
 std::shared_ptr<ClockFollower> Host::clock(TableId table) { return find(table)->clock(); }
 
+std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) const {
+  const auto found = tables_.find(table);
+  if (found == tables_.end() || index >= found->second->shard_groups().size()) return nullptr;
+  return found->second->shard_groups()[index];
+}
+
 std::vector<ReplicaStatus> Host::status() const {
   constexpr std::string_view kRoles[] = {"leader", "follower", "recovering"};
   std::vector<ReplicaStatus> status;

@@ -26,6 +26,7 @@ struct ReplicaStatus {
 };
 
 class HostedTable;
+class ShardGroup;
 
 class Host {
  public:
@@ -51,6 +52,9 @@ class Host {
   // Works for any table that update() has named, whether or not it has replicas here; else throws
   // kUnavailable.
   std::shared_ptr<ClockFollower> clock(TableId table);
+
+  // This node's replica of the group of one of the table's shards, or null.
+  std::shared_ptr<ShardGroup> shard_group(TableId table, uint32_t index) const;
 
   // The partitions' replicas on this node, without the clocks'.
   std::vector<ReplicaStatus> status() const;

@@ -59,6 +59,18 @@ void HostedTable::update(TablePtr table) {
     clock();
     clock_replica_ = std::make_shared<ClockReplica>(groups_, context_.pacer, table);
   }
+
+  shard_groups_.resize(table->shards.size());
+  for (uint32_t index = 0; std::shared_ptr<ShardGroup>& group : shard_groups_) {
+    const PartitionId id = shard_group(index++);
+    if (!must_hold(groups_, *table, id, self)) {
+      if (group) std::exchange(group, nullptr)->destroy();
+    } else if (group) {
+      group->follow_table(*table);
+    } else {
+      group = std::make_shared<ShardGroup>(groups_, *table, id);
+    }
+  }
 }
 
 void HostedTable::follow_views(ViewDemands views) {
@@ -70,6 +82,9 @@ void HostedTable::destroy() {
   tasks_.cancel();
   for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy();
   if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
+  for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
+    if (group) group->destroy();
+  }
   if (context_.clock) context_.clock->stop();
 }
 

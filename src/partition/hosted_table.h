@@ -7,6 +7,7 @@
 #include "partition/outcome_totals.h"
 #include "partition/protocol.h"
 #include "partition/replica.h"
+#include "partition/shard_group.h"
 
 namespace millrace::partition {
 
@@ -23,6 +24,8 @@ class HostedTable {
   const Replicas& replicas() const { return replicas_; }
   // Null unless this node has a replica of the clock.
   const std::shared_ptr<ClockReplica>& clock_replica() const { return clock_replica_; }
+  // By shard. Null where this node has no replica.
+  const std::vector<std::shared_ptr<ShardGroup>>& shard_groups() const { return shard_groups_; }
   // Starts following the clock if nothing has needed it so far.
   const std::shared_ptr<ClockFollower>& clock();
 
@@ -48,6 +51,7 @@ class HostedTable {
   OutcomeTotals& totals_;
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;
+  std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
   TaskScope tasks_;
 };
 

@@ -5,8 +5,9 @@ namespace millrace::partition {
 consensus::GroupOptions group_options(const TableDef& table, PartitionId partition) {
   const Replicas& replicas = table.replicas(partition);
   const auto moved = table.relocations.find(partition);
-  return group_options(replicas, moved == table.relocations.end() ? Relocation{replicas} : moved->second,
-                       table.first_lineages);
+  return group_options(
+      replicas, moved == table.relocations.end() ? Relocation{replicas} : moved->second,
+      is_shard_group(partition) ? table.shards[shard_index(partition)].first_lineages : table.first_lineages);
 }
 
 consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
@@ -38,6 +39,8 @@ std::string directory_of(TableId table) { return fmt::format("{}/{}", kTablesDir
 
 std::vector<std::string> paths_of(TableId table, PartitionId partition) {
   if (partition == kClock) return {directory_of(table) + "/clock"};
+  if (is_shard_group(partition))
+    return {fmt::format("{}/shard-{}", directory_of(table), shard_index(partition))};
   const std::string records = fmt::format("{}/{}", directory_of(table), partition);
   return {records, records + "-aside"};
 }

@@ -19,7 +19,8 @@ bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId parti
 inline constexpr const char* kTablesDirectory = "tables";
 
 std::string directory_of(TableId table);
-// For a partition, the directories of its records and of those set aside. For the clock, its one file.
+// For a partition, the directories of its records and of those set aside. For the clock or a shard, its one
+// file.
 std::vector<std::string> paths_of(TableId table, PartitionId partition);
 
 }  // namespace millrace::partition

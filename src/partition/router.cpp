@@ -20,8 +20,10 @@ const Branches& Router::branches(const TableDef& table) {
 
 Router::Guess& Router::guess(const TableDef& table, PartitionId partition) {
   std::vector<Guess>& guesses = guesses_[table.id];
-  guesses.resize(table.partitions.size() + 1);
-  Guess& guess = partition == kClock ? guesses.back() : guesses[partition];
+  guesses.resize(std::max(guesses.size(), table.partitions.size() + 1 + table.shards.size()));
+  const size_t after_partitions = partition == kClock ? 0 : 1 + shard_index(partition);
+  Guess& guess =
+      guesses[partition < kFirstShardGroup ? partition : table.partitions.size() + after_partitions];
   if (guess.leader.empty()) guess.leader = table.replicas(partition).front();
   return guess;
 }
@@ -114,7 +116,7 @@ class Scatter {
       settle(partitions.size());
       co_return;
     }
-    co_await sleep(router_.runtime(), pause);
+    co_await sleep(router_.runtime(), jittered(router_.runtime(), pause));
     start(partitions, failures + 1);
   }
 
@@ -148,7 +150,7 @@ Error unreachable(const TableDef& table, std::span<const PartitionId> partitions
   constexpr size_t kNamedMax = 16;
   std::vector<std::string> names;
   for (const PartitionId partition : partitions.first(std::min(partitions.size(), kNamedMax))) {
-    names.push_back(fmt::format("partition {}", partition));
+    names.push_back(name_of_group(partition));
   }
   if (partitions.size() > kNamedMax) names.push_back(fmt::format("{} more", partitions.size() - kNamedMax));
   return {sqlstate::kUnavailable, "table \"{}\" has no majority for {}", table.name, fmt::join(names, ", ")};

@@ -57,7 +57,7 @@ class Router {
   Rpc& rpc_;
   Lookup lookup_;
   Refresh refresh_;
-  std::map<TableId, std::vector<Guess>> guesses_;  // By partition, with the clock last.
+  std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
 };
 

@@ -25,6 +25,18 @@ std::vector<PartitionId> TableDef::partition_ids() const {
   return ids;
 }
 
+std::vector<PartitionId> TableDef::group_ids() const {
+  std::vector<PartitionId> ids = partition_ids();
+  ids.push_back(kClock);
+  for (uint32_t index = 0; index < shards.size(); ++index) ids.push_back(shard_group(index));
+  return ids;
+}
+
+std::string name_of_group(PartitionId id) {
+  if (id == kClock) return "the clock";
+  return is_shard_group(id) ? fmt::format("shard {}", shard_index(id)) : fmt::format("partition {}", id);
+}
+
 Replicas TableDef::holders(PartitionId partition) const {
   Replicas nodes = replicas(partition);
   if (const auto relocation = relocations.find(partition); relocation != relocations.end())

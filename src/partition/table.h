@@ -23,6 +23,14 @@ using Replicas = std::vector<Address>;
 // Stands for the table clock where a PartitionId is expected, since it is placed and reached like one.
 inline constexpr PartitionId kClock = UINT32_MAX;
 
+// So do the groups of the shards into which the table's views are divided.
+inline constexpr PartitionId kFirstShardGroup = PartitionId{1} << 31;
+constexpr PartitionId shard_group(uint32_t index) { return kFirstShardGroup + index; }
+constexpr bool is_shard_group(PartitionId id) { return id >= kFirstShardGroup && id != kClock; }
+constexpr uint32_t shard_index(PartitionId id) { return id - kFirstShardGroup; }
+// "partition 3", "shard 1" or "the clock".
+std::string name_of_group(PartitionId id);
+
 constexpr PartitionId partition_of(uint64_t hash, size_t partitions) {
   return static_cast<PartitionId>(((hash >> 32) * partitions) >> 32);
 }
@@ -52,6 +60,12 @@ struct Relocation {
   bool operator==(const Relocation&) const = default;
 };
 
+struct ShardDef {
+  Replicas replicas;
+  std::optional<PartitionId> home;  // The partition that it lives and moves with, if any.
+  consensus::Lineages first_lineages;
+};
+
 struct TableDef {
   TableId id = 0;
   std::string name;
@@ -71,11 +85,16 @@ struct TableDef {
   Since<2> since_2;
   Epoch epoch = 0;
   consensus::Lineages first_lineages;  // Of the nodes, when the table was made. Empty before 0.3.0.
+  std::vector<ShardDef> shards;        // None until its first view. Adding some leaves `version` alone.
+  uint32_t former_shard_count = 0;     // Before it last gained any.
 
   const Replicas& replicas(PartitionId partition) const {
+    if (is_shard_group(partition)) return shards.at(shard_index(partition)).replicas;
     return partition == kClock ? clock : partitions[partition];
   }
   std::vector<PartitionId> partition_ids() const;
+  // Those, and the clock's and the shards'.
+  std::vector<PartitionId> group_ids() const;
   // The nodes that are, or are still, replicas of a partition.
   Replicas holders(PartitionId partition) const;
   // Whether `node` is, or is still, a replica of a partition.

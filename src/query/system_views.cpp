@@ -1,5 +1,7 @@
 #include "query/system_views.h"
 
+#include <fmt/ranges.h>
+
 #include "column/builder.h"
 #include "partition/clock/client.h"
 #include "query/deadline.h"
@@ -207,6 +209,23 @@ Task<Table> views(Engine& engine, std::string user) {
   co_return rows;
 }
 
+Task<Table> shards(Engine& engine, std::string user) {
+  const std::vector<window::ShardStatus> all = co_await engine.windows.shards();
+  const std::shared_ptr<const catalog::State> state = engine.catalog.state();
+  const auto listed = [](const std::vector<Address>& nodes) {
+    return expr::text(fmt::format("{}", fmt::join(nodes, ",")));
+  };
+  Table rows;
+  for (const window::ShardStatus& status : all) {
+    const partition::TablePtr table = catalog::find(state->tables, status.table);
+    if (!table || !state->allows(user, Right::kRead, table->id)) continue;
+    rows.push_back({expr::text(table->name), number(status.shard), expr::text(status.merger),
+                    listed(status.followers), listed(status.gatherers), listed(status.joiners),
+                    number(status.memory_bytes)});
+  }
+  co_return rows;
+}
+
 Task<Batch> as_batch(Task<Table> table, std::vector<Type> types) {
   const Table rows = co_await table;
   BatchBuilder batch(types);
@@ -266,6 +285,14 @@ void add_system_views(Engine& engine) {
        {"table_name", kText},
        {"merger", kText},
        {"definition", kText}});
+  add(engine, "shards", shards,
+      {{"table_name", kText},
+       {"shard", kBigint},
+       {"merger", kText},
+       {"followers", kText},
+       {"gatherers", kText},
+       {"joiners", kText},
+       {"memory_bytes", kBigint}});
 }
 
 }  // namespace millrace::query

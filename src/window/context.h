@@ -3,30 +3,46 @@
 
 #include <set>
 
+#include "partition/clock/client.h"
 #include "partition/host.h"
+#include "window/compiled_views.h"
+#include "window/shared_calls.h"
 
 namespace millrace::window {
 
 // This layer's part of the node's memory budget.
 struct Ledger {
+  // Whether what is kept only in case it is wanted should go.
+  bool is_short() const { return used_bytes > limit_bytes / 4 * 3; }
+
   size_t limit_bytes = 0;
   size_t used_bytes = 0;
   std::multiset<size_t> charges;
 };
 
 struct Context {
-  Context(partition::Host& partitions, partition::Router& router)
+  using ClockReads = SharedCalls<partition::TableId, partition::ClockReading>;
+
+  Context(catalog::Service& catalog, CompiledViews& views, partition::Host& partitions,
+          partition::Router& router)
       : rpc(router.rpc()),
         runtime(router.runtime()),
+        catalog(catalog),
+        views(views),
         partitions(partitions),
         router(router),
-        memory(std::make_shared<Ledger>(runtime.memory().windows_bytes_max())) {}
+        memory(std::make_shared<Ledger>(runtime.memory().windows_bytes_max())),
+        clock_reads(std::make_unique<ClockReads>(
+            runtime, [&router](partition::TableId table) { return partition::read_clock(router, table); })) {}
 
   Rpc& rpc;
   Runtime& runtime;
+  catalog::Service& catalog;
+  CompiledViews& views;
   partition::Host& partitions;
   partition::Router& router;
   std::shared_ptr<Ledger> memory;
+  std::unique_ptr<ClockReads> clock_reads;
 };
 
 // Bytes counted against both the layer's budget and the node's. Use it only on the event loop.

@@ -22,6 +22,9 @@ struct WindowResult {
   std::vector<std::string> missing_feeds;
 };
 
+// The order of a closed window's rows.
+Rows order_of(const Batch& keys);
+
 // One message of a subscription. Subscribers on one node share it.
 struct Event {
   enum class Type : uint8_t { kWindow, kProgress };

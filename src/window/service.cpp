@@ -2,71 +2,108 @@
 
 #include "window/delivery/subscriber.h"
 #include "window/delivery/verify.h"
-#include "window/merging/merger.h"
+#include "window/merging/shard_host.h"
 #include "window/panes/explain.h"
 #include "window/panes/server.h"
 
 namespace millrace::window {
 namespace {
 
-// What one node knows of the views.
-struct DescribeViews {
-  static constexpr std::string_view kName = "window.describe";
+constexpr Duration kDescribePatience = 1s;
 
-  struct Description {
-    int64_t subscribers;
-    std::optional<Family::Standing> standing;
-  };
-
-  using Reply = std::map<ViewId, Description>;
+struct Described {
+  partition::TablePtr table;
+  Shard shard;
+  std::optional<DescribeShard::Answer> answer;
 };
+
+Task<std::vector<Described>> describe_shards(const Context& context, const catalog::State& state) {
+  std::vector<Described> all;
+  for (const auto& [name, table] : state.tables) {
+    const auto count = static_cast<uint32_t>(table->shards.size());
+    for (uint32_t index = 0; index < count; ++index) all.push_back({table, {index, count}});
+  }
+  co_await for_each_index(context.runtime, all.size(), all.size(), [&](size_t i) -> Task<> {
+    const DescribeShard request{{all[i].table->id, all[i].shard}};
+    try {
+      all[i].answer = co_await partition::ask_role(context.router, request.role.table,
+                                                   partition::shard_group(all[i].shard.index),
+                                                   kDescribePatience, kWaitMax, [&] { return request; });
+    } catch (const Error&) {
+      co_return;  // The table has been dropped, or has gained shards.
+    }
+  });
+  co_return all;
+}
+
+// A view has come only as far as its last shard.
+ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
+  ViewStatus status{std::move(view)};
+  Timestamp through = kEndOfTime;
+  for (const auto& [table, shard, answer] : shards) {
+    if (table->id != status.view->table) continue;
+    const bool knows_it = answer && answer->views.contains(ViewId{status.view->id});
+    const DescribeShard::Standing standing =
+        knows_it ? answer->views.at(ViewId{status.view->id}) : DescribeShard::Standing();
+    through = std::min(through, standing.final_through);
+    status.subscribers = std::max(status.subscribers, standing.subscribers);
+    if (status.pane_set.empty()) status.pane_set = standing.pane_set;
+    if (knows_it && shard.index == 0) status.merger = answer->merger;
+  }
+  if (through != kBeginningOfTime && through != kEndOfTime) status.final_through = through;
+  return status;
+}
 
 }  // namespace
 
 class Service::Impl {
  public:
   Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
-      : catalog(catalog),
-        context(partitions, router),
-        roster(rpc, catalog),
+      : views(catalog),
+        context(catalog, views, partitions, router),
         pane_server(context),
-        merger(context, roster, catalog.changes()),
-        relay(context, roster),
-        backlog(context.runtime),
-        describe_handler(rpc.serve<DescribeViews>([this](Caller, DescribeViews) { return describe(); })) {}
-
-  Task<DescribeViews::Reply> describe() {
-    DescribeViews::Reply reply;
-    for (const auto& [id, view] : roster.views()) {
-      const DescribeViews::Description description{relay.subscribers(id), merger.standing(*view)};
-      if (description.subscribers > 0 || description.standing) reply[id] = description;
-    }
-    co_return reply;
+        shards(context),
+        channels(context),
+        backlog(context.runtime) {
+    const auto handler = [this](const Caller& caller, auto request) {
+      return answer(caller.address, std::move(request));
+    };
+    handlers = {
+        rpc.serve<Follow>(handler), rpc.serve<ReadWindows>(handler),
+        rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); })};
   }
 
-  Task<> add_status_from(Address node, std::map<ViewId, ViewStatus>& statuses) const {
-    const Result<DescribeViews::Reply> reply = co_await context.rpc.call(node, DescribeViews{}, 2s);
-    if (!reply) co_return;
-    for (const auto& [id, description] : *reply) {
-      if (!statuses.contains(id)) continue;
-      ViewStatus& status = statuses[id];
-      status.subscribers += description.subscribers;
-      const std::optional<Family::Standing>& standing = description.standing;
-      if (!standing || (!status.merger.empty() && standing->final_through <= status.final_through)) continue;
-      status.merger = node;
-      status.pane_set = standing->pane_set;
-      if (standing->final_through != kBeginningOfTime) status.final_through = standing->final_through;
-    }
+  // These three are for a merger, or for this node as the joiner of a branch.
+  Task<Follow::Reply> answer(Address node, Follow request) {
+    if (request.role.shard) co_return co_await shards.answer(std::move(node), std::move(request));
+    if (!has_shards(request.role.table)) co_return {};
+    const std::shared_ptr<Joiner> joiner = channels.joiner(request.role.table, Joiner::For::kBranch);
+    co_return {co_await joiner->board().answer(std::move(node), std::move(request.interest))};
   }
 
-  catalog::Service& catalog;
+  Task<ReadWindows::Reply> answer(Address node, ReadWindows request) {
+    if (request.role.shard) co_return co_await shards.answer(std::move(node), request);
+    if (!has_shards(request.role.table)) co_return {};
+    co_return {co_await read_shards(context, request)};
+  }
+
+  void nudge(const Address& node, const Role& role) {
+    if (!role.shard) return channels.joiner(role.table, Joiner::For::kBranch)->board().nudge(node);
+    shards.nudge(node, role);
+  }
+
+  bool has_shards(partition::TableId id) const {
+    const partition::TablePtr table = catalog::find(context.catalog.state()->tables, id);
+    return table && !table->shards.empty();
+  }
+
+  CompiledViews views;
   Context context;
-  Roster roster;
   PaneServer pane_server;
-  Merger merger;
-  Relay relay;
+  ShardHost shards;
+  Channels channels;
   Backlog backlog;
-  std::shared_ptr<void> describe_handler;
+  std::vector<std::shared_ptr<void>> handlers;
 };
 
 Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
@@ -75,43 +112,50 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
 Service::~Service() = default;
 
 std::unique_ptr<Subscription> Service::subscribe(SubscribeRequest request) {
-  return std::make_unique<Subscriber>(impl_->context, impl_->roster, impl_->relay, impl_->backlog, request);
+  return std::make_unique<Subscriber>(impl_->context, impl_->channels, impl_->backlog, request);
 }
 
 std::unique_ptr<Reading> Service::read(ReadRequest request) {
-  SharedView view = impl_->roster.compiled(request.view);
-  return std::make_unique<WindowReader>(impl_->context, impl_->roster, std::move(view), std::move(request));
+  SharedView view = impl_->views.compiled(request.view);
+  return std::make_unique<WindowReader>(impl_->context, std::move(view), std::move(request));
 }
 
 Task<std::vector<ViewStatus>> Service::status() {
-  const std::shared_ptr<const catalog::State> state = impl_->catalog.state();
-  std::map<ViewId, ViewStatus> statuses;
-  for (const auto& [name, view] : state->views) statuses[view->id].view = view;
-  std::vector<Task<>> calls;
-  for (const catalog::NodeDef& node : state->nodes)
-    calls.push_back(impl_->add_status_from(node.address, statuses));
-  co_await when_all(impl_->context.runtime, std::move(calls));
-
+  const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
+  const std::vector<Described> described = co_await describe_shards(impl_->context, *state);
   std::vector<ViewStatus> by_name;
-  for (const auto& [name, view] : state->views) by_name.push_back(std::move(statuses[view->id]));
+  for (const auto& [name, view] : state->views) by_name.push_back(status_of(view, described));
   co_return by_name;
 }
 
-std::vector<std::string> Service::explain(const catalog::ViewDef& def) {
-  const SharedView view = impl_->roster.compiled(std::make_shared<catalog::ViewDef>(def));
-  std::vector<SharedView> family;
-  for (const auto& [id, other] : impl_->roster.views()) {
-    if (other->family == view->family) family.push_back(other);
+Task<std::vector<ShardStatus>> Service::shards() {
+  const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
+  std::vector<ShardStatus> all;
+  for (const auto& [table, shard, described] : co_await describe_shards(impl_->context, *state)) {
+    const DescribeShard::Answer answer = described.value_or(DescribeShard::Answer());
+    std::vector<Address> followers = table->shards[shard.index].replicas;
+    std::erase(followers, answer.merger);
+    all.push_back({table->id,
+                   shard.index,
+                   answer.merger,
+                   std::move(followers),
+                   answer.gatherers,
+                   {answer.joiners.begin(), answer.joiners.end()},
+                   answer.memory_bytes});
   }
+  co_return all;
+}
+
+std::vector<std::string> Service::explain(const catalog::ViewDef& def) {
+  const SharedView view = impl_->views.compiled(std::make_shared<catalog::ViewDef>(def));
+  std::vector<SharedView> family = impl_->views.of_table(def.table);
+  std::erase_if(family, [&](const SharedView& other) { return other->family != view->family; });
   if (std::ranges::count(family, view) == 0) family.push_back(view);
-  std::vector<std::string> lines =
-      explain_sharing(view, family, impl_->context.router.table(def.table)->schema);
-  if (!view->depends_on_window) lines.push_back("  Merger: " + impl_->roster.merger_to_ask(*view));
-  return lines;
+  return explain_sharing(view, family, impl_->context.router.table(def.table)->schema);
 }
 
 Task<Verification> Service::verify(ViewPtr view, TimeRange ends, int64_t windows_max) {
-  return window::verify(impl_->context, impl_->roster, impl_->roster.compiled(view), ends, windows_max);
+  return window::verify(impl_->context, impl_->views.compiled(view), ends, windows_max);
 }
 
 }  // namespace millrace::window

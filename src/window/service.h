@@ -46,6 +46,7 @@ struct ReadRequest {
   bool finals_only = false;
   // Otherwise a partition without a majority is an error that names it.
   bool allow_incomplete = false;
+  bool in_parts = false;  // A large window may come as several results. Otherwise it must fit in memory.
 };
 
 // Computes windows only as they are asked for. They count every record acknowledged before read() was called.
@@ -55,6 +56,8 @@ class Reading {
 
   // The next window that has rows, or nothing at the end. Throws the error of a window that failed.
   virtual Task<std::optional<WindowResult>> next() = 0;
+  // Whether there is a window at hand, so that next() is unlikely to wait.
+  virtual bool has_ready() const = 0;
   // Under allow_incomplete, what has been left out so far.
   virtual std::optional<Error> warning() const = 0;
 };
@@ -63,9 +66,20 @@ class Reading {
 struct ViewStatus {
   ViewPtr view;
   std::string pane_set;
-  Address merger;
+  Address merger;  // Of the first shard.
   std::optional<Timestamp> final_through;
   int64_t subscribers = 0;  // On all nodes.
+};
+
+// A row of millrace.shards.
+struct ShardStatus {
+  partition::TableId table = 0;
+  uint32_t shard = 0;
+  Address merger;  // Empty if it has none now.
+  std::vector<Address> followers;
+  std::vector<Address> gatherers;
+  std::vector<Address> joiners;
+  uint64_t memory_bytes = 0;
 };
 
 struct Verification {
@@ -85,8 +99,9 @@ class Service {
   std::unique_ptr<Subscription> subscribe(SubscribeRequest request);
   std::unique_ptr<Reading> read(ReadRequest request);
 
-  // For every view, by name. What an unreachable node knows is left out.
+  // These ask only the mergers, and leave out what one that cannot be reached knows. Views come by name.
   Task<std::vector<ViewStatus>> status();
+  Task<std::vector<ShardStatus>> shards();
 
   // Lines for EXPLAIN: the view's pane set, and what it shares. A view whose id is 0 has not been created
   // yet, and is explained as if it were.

@@ -78,11 +78,11 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
     if (is_fragile || !is_light(state)) costly.insert(state);
   }
   encode(traits, costly);
-  // Huge groupings gain more from being spread over mergers than from sharing a scan.
+  // Each class would repeat a huge grouping, and one view's size would become another's trouble.
   if (is_fragile || (groups_by_identity(plan, table) && !term_implied_by_having(plan)))
     encode(traits, view.terms);
   if (view.depends_on_window) encode(traits, view.id());
-  return XXH3_64bits(traits.data(), traits.size());
+  return FamilyId{XXH3_64bits(traits.data(), traits.size())};
 }
 
 std::vector<uint32_t> columns_of(std::span<const Expr> exprs) {

@@ -10,10 +10,10 @@
 
 namespace millrace::window {
 
-using ViewId = uint32_t;
+enum class ViewId : uint32_t {};
 
-// Views of one family may share pane sets, and have the same mergers. Every node derives the same id.
-using FamilyId = uint64_t;
+// Views of one family may share pane sets. Every node derives the same id.
+enum class FamilyId : uint64_t {};
 
 // Panes that are still filling are no wider than this, so that little is lost with a merger.
 inline constexpr Duration kLivePaneMax = 10s;
@@ -27,7 +27,7 @@ inline bool is_light(const expr::State& state) {
 struct View {
   View(std::shared_ptr<const catalog::ViewDef> def, ViewPlan plan, const partition::TableDef& table);
 
-  ViewId id() const { return def->id; }
+  ViewId id() const { return ViewId{def->id}; }
   partition::TableId table() const { return def->table; }
   Duration revise_every() const;
 
@@ -39,7 +39,7 @@ struct View {
   // The filter as terms that may be tested in any order. One that can fail stays whole. Terms
   // may be added that exclude only records which cannot affect the results.
   std::vector<expr::Expr> terms;
-  FamilyId family = 0;
+  FamilyId family{};
 
   std::optional<expr::Evaluator> having;
   expr::Projection outputs;

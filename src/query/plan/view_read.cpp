@@ -82,6 +82,11 @@ window::ReadRequest plan_view_read(Plan& plan) {
     request.finals_only = std::ranges::find(terms, is_final) != terms.end();
   }
   request.descending = stop_early(plan, view);
+  // A sort that stops early counts on having seen the whole of a window.
+  request.in_parts = std::ranges::none_of(plan.ops, [](const Op& op) {
+    const auto* sort = std::get_if<Sort>(&op);
+    return sort && sort->batches_in_order;
+  });
   return request;
 }
 

@@ -1,7 +1,5 @@
 #include "window/delivery/backlog.h"
 
-#include "base/handle.h"
-
 namespace millrace::window {
 namespace {
 
@@ -50,35 +48,14 @@ void Backlog::Account::settle(size_t count) {
     owing_since_ = backlog_.runtime_.now();
     debtors.splice(debtors.end(), debtors, *place_);
   }
-  backlog_.admit();
+  backlog_.turns_.admit();
 }
 
 Backlog::Backlog(Runtime& runtime)
     : runtime_(runtime),
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
-      turns_left_(std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
+      turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes), [this] { return !is_over_limit(); }),
       charge_(runtime.memory()) {}
-
-Task<std::shared_ptr<void>> Backlog::take_turn() {
-  const auto place = queue_.emplace(queue_.end(), runtime_);
-  const std::shared_ptr<void> leave = on_release([this, place] {
-    queue_.erase(place);
-    admit();
-  });
-  while (place != queue_.begin() || !has_room()) {
-    *place = Future<>(runtime_);
-    co_await *place;
-  }
-  --turns_left_;
-  co_return on_release([this] {
-    ++turns_left_;
-    admit();
-  });
-}
-
-void Backlog::admit() {
-  if (has_queue() && has_room()) queue_.front().set();
-}
 
 Task<> Backlog::evict_stalled() {
   // Not from within Account::add().

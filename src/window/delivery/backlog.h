@@ -6,6 +6,7 @@
 
 #include "window/context.h"
 #include "window/event.h"
+#include "window/turns.h"
 
 namespace millrace::window {
 
@@ -40,20 +41,17 @@ class Backlog {
   explicit Backlog(Runtime& runtime);
 
   // Waits until there is room to read history. The turn lasts as long as the result.
-  Task<std::shared_ptr<void>> take_turn();
-  bool has_queue() const { return !queue_.empty(); }
+  Task<Turns::Turn> take_turn() { return turns_.take(); }
+  bool has_queue() const { return turns_.waiting() > 0; }
 
  private:
   // One subscriber alone may have a window of any size.
   bool is_over_limit() const { return charge_.bytes() > limit_bytes_ && debtors_.size() > 1; }
-  bool has_room() const { return turns_left_ > 0 && !is_over_limit(); }
-  void admit();
   Task<> evict_stalled();
 
   Runtime& runtime_;
   size_t limit_bytes_;
-  size_t turns_left_;
-  std::list<Future<>> queue_;
+  Turns turns_;
   std::unordered_map<const Event*, uint32_t> holders_;
   std::list<Account*> debtors_;  // By owing_since_.
   MemoryCharge charge_;

@@ -1,43 +1,83 @@
 #include "window/delivery/channel.h"
 
+#include "base/handle.h"
+#include "window/marks.h"
+#include "window/panes/survey.h"
+
 namespace millrace::window {
 namespace {
 
+constexpr Duration kHeartbeat = 1500ms;
 constexpr Duration kRenderingsKeptFor = 2s;
 constexpr size_t kRenderingsMax = 64;
+// Subscribers that have lost one node come back to another at about the same time.
+constexpr Duration kHistoryKeptFor = 5s;
+
+Task<std::optional<Timestamp>> find_records_end(const Context& context,
+                                                std::pair<partition::TableId, Timestamp> before) {
+  const partition::TablePtr table = context.router.table(before.first);
+  const Survey found =
+      co_await survey(context, {table->id, table->partition_ids(), {.end = before.second}, {}}, 1s);
+  co_return found.extent&& found.missing.empty() ? std::optional(found.extent->end) : std::nullopt;
+}
 
 }  // namespace
 
-Channel::Channel(Runtime& runtime, SharedView view, Timestamp through, uint32_t restated)
-    : runtime_(runtime), view_(std::move(view)), changed_(runtime) {
-  bulletin_.skip_to(through, restated);
+Channel::Channel(const Context& context, SharedView view, std::shared_ptr<Joiner> joiner,
+                 const partition::Marks& marks)
+    : context_(context), view_(std::move(view)), joiner_(std::move(joiner)) {
+  const Timestamp closed = closed_through(view_->windows, marks.seal());
+  const Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
+  outlet_ = joiner_->board().follow({}, {view_->id(), before, marks.restatements_done()}, Instant::max());
+  if (view_->depends_on_window) tasks_.spawn(revise_here());
 }
 
-void Channel::apply(News news) {
-  bulletin_.apply(std::move(news), runtime_.now());
-  changed_.notify();
+std::shared_ptr<Channel> Channel::join(std::shared_ptr<Channel> channel, bool wants_revisions) {
+  channel->count(1, wants_revisions);
+  return {on_release([channel, wants_revisions] { channel->count(-1, wants_revisions); }), channel.get()};
+}
+
+void Channel::count(int subscribers, bool wants_revisions) {
+  subscribers_ += subscribers;
+  revision_subscribers_ += wants_revisions ? subscribers : 0;
+  Seen seen{.view = view_->id(), .subscribers = subscribers_};
+  if (revision_subscribers_ > 0) seen.provisional.emplace();
+  joiner_->board().follow({}, seen, subscribers_ > 0 ? Instant::max() : context_.runtime.now());
 }
 
 void Channel::tick() {
-  const Instant now = runtime_.now();
-  bulletin_.trim(now);
-  if (revision_subscribers == 0) bulletin_.drop_provisional();
+  const Instant now = context_.runtime.now();
   while (!renderings_.empty() && now - renderings_.front()->started > kRenderingsKeptFor)
     renderings_.pop_front();
+  for (auto& [history, used_at] : histories_) used_at = history.use_count() > 1 ? now : used_at;
+  const Duration kept_for = context_.memory->is_short() ? 0us : kHistoryKeptFor;
+  std::erase_if(histories_, [&](const auto& history) { return now - history.second > kept_for; });
+}
+
+std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, const History::Terms& terms) {
+  for (const auto& [history, used_at] : histories_) {
+    if (history->can_go_on_from(after, terms)) return history;
+  }
+  // Each holds a reader's panes, so only one waits for a subscriber that may never come.
+  std::erase_if(histories_, [](const auto& history) { return history.first.use_count() == 1; });
+  return histories_
+      .emplace_back(std::make_shared<History>(context_, view_, after, through, terms), context_.runtime.now())
+      .first;
 }
 
 Task<std::vector<EventPtr>> Channel::events_for(Delivery delivery, Priority priority) {
+  Runtime& runtime = context_.runtime;
   const auto found = std::ranges::find(renderings_, delivery, &Rendering::delivery);
   const auto rendering = found != renderings_.end()
                              ? *found
-                             : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
+                             : std::make_shared<Rendering>(delivery, runtime.now(), Signal(runtime));
   if (found == renderings_.end()) {
-    if (subscribers > 1) renderings_.push_back(rendering);
+    if (subscribers_ > 1 && !delivery.more) renderings_.push_back(rendering);
     if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
-    ++runtime_.metrics()["window_renderings_total"];
+    ++runtime.metrics()["window_renderings_total"];
     // Not a task of this subscriber's, which may leave while others wait.
     const auto events = std::make_shared<std::vector<EventPtr>>();
-    runtime_.submit(
+    runtime.submit(
         priority, [events, view = view_, delivery] { *events = render(*view, delivery); },
         [events, rendering] {
           rendering->events = std::move(*events);
@@ -46,6 +86,69 @@ Task<std::vector<EventPtr>> Channel::events_for(Delivery delivery, Priority prio
   }
   if (!rendering->events) co_await rendering->done.wait();
   co_return *rendering->events;
+}
+
+// A view that has no panes has no merger to revise it.
+Task<> Channel::revise_here() {
+  Bulletin& bulletin = outlet_->bulletin;
+  for (Duration pause = 100ms;; pause = view_->revise_every()) {
+    co_await sleep(context_.runtime, pause);
+    if (revision_subscribers_ == 0) continue;
+    WindowReader reader(context_, view_,
+                        {view_->def, {.begin = bulletin.through() + 1us}, true, false, true});
+    std::vector<SharedEdition> newest;
+    try {
+      while (newest.size() < kRevisedWindowsMax) {
+        const SharedEdition edition = co_await reader.next_edition();
+        if (!edition || is_closed(edition->result.status)) break;
+        newest.push_back(std::make_shared<Edition>(
+            edition->result, Basis{.is_whole = edition->result.status != Status::kIncomplete}));
+      }
+    } catch (const Error&) {
+      continue;
+    }
+    if (newest.size() == kRevisedWindowsMax) bulletin.stop_revising_before(newest.back()->result.window.end);
+    for (SharedEdition& edition : newest) bulletin.revise(std::move(edition));
+    changed().notify();
+  }
+}
+
+Channels::Channels(const Context& context)
+    : context_(context),
+      surveys_(context.runtime, [&context](auto before) { return find_records_end(context, before); }),
+      heartbeat_(context.runtime) {
+  tasks_.spawn(beat());
+}
+
+Channels::~Channels() {
+  for (const auto& [key, joiner] : joiners_) joiner->stop();
+}
+
+std::shared_ptr<Joiner> Channels::joiner(partition::TableId table, Joiner::For audience) {
+  std::shared_ptr<Joiner>& joiner = joiners_[{table, audience}];
+  if (!joiner) joiner = std::make_shared<Joiner>(context_, table, audience);
+  return joiner;
+}
+
+std::shared_ptr<Channel> Channels::join(const SharedView& view, bool wants_revisions,
+                                        const partition::Marks& marks) {
+  std::shared_ptr<Channel> channel = channels_[view->id()].lock();
+  if (!channel)
+    channel = std::make_shared<Channel>(context_, view, joiner(view->table(), Joiner::For::kThisNode), marks);
+  channels_[view->id()] = channel;
+  return Channel::join(std::move(channel), wants_revisions);
+}
+
+Task<> Channels::beat() {
+  while (true) {
+    co_await sleep(context_.runtime, kHeartbeat);
+    heartbeat_.notify();
+    std::erase_if(channels_, [](const auto& channel) { return channel.second.expired(); });
+    for (const auto& [id, channel] : channels_) channel.lock()->tick();
+    std::erase_if(joiners_, [](const auto& joiner) {
+      return joiner.second.use_count() == 1 && joiner.second->board().outlets().empty();
+    });
+  }
 }
 
 }  // namespace millrace::window

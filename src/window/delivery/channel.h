@@ -1,29 +1,33 @@
-// One view's live results on a node that has subscribers to it.
+// What a node's subscribers to one view share: its live results, its history, and the rendering of both.
 #pragma once
 
-#include "window/context.h"
+#include "window/delivery/history.h"
+#include "window/delivery/joiner.h"
 #include "window/delivery/render.h"
 
 namespace millrace::window {
 
 class Channel {
  public:
-  Channel(Runtime& runtime, SharedView view, Timestamp through, uint32_t restated);
+  // It starts with the newest window that `marks` closes.
+  Channel(const Context& context, SharedView view, std::shared_ptr<Joiner> joiner,
+          const partition::Marks& marks);
 
-  const SharedView& view() const { return view_; }
-  const Bulletin& bulletin() const { return bulletin_; }
+  // The caller counts as a subscriber for as long as it keeps the result.
+  static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, bool wants_revisions);
+
+  const Bulletin& bulletin() const { return outlet_->bulletin; }
+  // The groups that results are waiting for.
+  const std::vector<partition::PartitionId>& missing() const { return joiner_->board().missing(); }
   // Notified when the bulletin has changed.
-  Signal& changed() { return changed_; }
-
-  void apply(News news);
+  Signal& changed() { return outlet_->changed; }
   // Call every second or two.
   void tick();
 
+  // One that can go on from `after`. If it is new, it ends at `through`.
+  std::shared_ptr<History> history(Timestamp after, Timestamp through, const History::Terms& terms);
   // Subscribers that are at the same place share one rendering.
   Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
-
-  int subscribers = 0;
-  int revision_subscribers = 0;
 
  private:
   struct Rendering {
@@ -33,11 +37,45 @@ class Channel {
     std::optional<std::vector<EventPtr>> events;
   };
 
-  Runtime& runtime_;
+  void count(int subscribers, bool wants_revisions);
+  Task<> revise_here();
+
+  const Context& context_;
   SharedView view_;
-  Bulletin bulletin_;
-  Signal changed_;
+  std::shared_ptr<Joiner> joiner_;
+  SharedOutlet outlet_;
+  int subscribers_ = 0;
+  int revision_subscribers_ = 0;
+  std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
   std::deque<std::shared_ptr<Rendering>> renderings_;
+  TaskScope tasks_;
+};
+
+// All of a node's channels, and the joiners that feed them.
+class Channels {
+ public:
+  explicit Channels(const Context& context);
+  ~Channels();
+
+  std::shared_ptr<Channel> join(const SharedView& view, bool wants_revisions, const partition::Marks& marks);
+  std::shared_ptr<Joiner> joiner(partition::TableId table, Joiner::For audience);
+  // The end of the newest record before `time`, if there is one and every partition can tell.
+  Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {
+    return surveys_.get({table, time});
+  }
+
+  // Notified when every subscriber is due to be told of progress.
+  Signal& heartbeat() { return heartbeat_; }
+
+ private:
+  Task<> beat();
+
+  const Context& context_;
+  std::map<std::pair<partition::TableId, Joiner::For>, std::shared_ptr<Joiner>> joiners_;
+  std::map<ViewId, std::weak_ptr<Channel>> channels_;
+  SharedCalls<std::pair<partition::TableId, Timestamp>, std::optional<Timestamp>> surveys_;
+  Signal heartbeat_;
+  TaskScope tasks_;
 };
 
 }  // namespace millrace::window

@@ -1,8 +1,7 @@
 #include "window/delivery/reader.h"
 
-#include "partition/clock/client.h"
+#include "window/delivery/joiner.h"
 #include "window/marks.h"
-#include "window/merging/protocol.h"
 #include "window/panes/survey.h"
 
 namespace millrace::window {
@@ -11,18 +10,68 @@ namespace {
 constexpr uint32_t kWindowsWantedMax = 1024;
 // A reader that will take what there is must not spend all its time waiting for the clock.
 constexpr Duration kIncompleteClockPatience = 1500ms;
-constexpr Duration kWatchInterval = 1s;
+constexpr Duration kIncompleteMergerPatience = 2s;
+constexpr Duration kMergerPatience = 6s;
+constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kWatchPatience = 4s;
 constexpr Duration kRestatementPatience = 8s;
 
+// The answers of shards that may have come differently far.
+ReadWindows::Answer joined(const ReadWindows& request, std::span<const ReadWindows::Answer> shards) {
+  ReadWindows::Answer all{.held = {}};
+  for (const ReadWindows::Answer& shard : shards) all.held = intersection(all.held, shard.held);
+  if (std::ranges::any_of(shards, [](const ReadWindows::Answer& shard) { return !shard.rest; })) return all;
+  TimeRange done = request.ends;
+  for (const ReadWindows::Answer& shard : shards) {
+    if (is_empty(*shard.rest)) continue;
+    done = intersection(
+        done, request.descending ? TimeRange{.begin = shard.rest->end} : TimeRange{.end = shard.rest->begin});
+  }
+  all.rest =
+      request.descending ? TimeRange{request.ends.begin, done.begin} : TimeRange{done.end, request.ends.end};
+
+  std::map<Timestamp, std::vector<SharedEdition>> by_end;
+  for (size_t shard = 0; shard < shards.size(); ++shard) {
+    for (const SharedEdition& edition : shards[shard].editions) {
+      const Timestamp end = edition->result.window.end;
+      if (done.contains(end)) by_end.try_emplace(end, shards.size()).first->second[shard] = edition;
+    }
+  }
+  for (const auto& [end, editions] : by_end) all.editions.push_back(window::joined(editions));
+  if (request.descending) std::ranges::reverse(all.editions);
+  return all;
+}
+
+Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request, Joiner::For audience) {
+  const partition::TableId table = request.role.table;
+  const auto sources = sources_for(context, table, audience);
+  if (sources.empty()) co_return {};
+  std::vector<ReadWindows::Answer> answers(sources.size());
+  co_await for_each_index(context.runtime, sources.size(), sources.size(), [&](size_t i) -> Task<> {
+    const auto& [group, role] = sources[i];
+    ReadWindows own = request;
+    own.role = role;
+    std::optional<ReadWindows::Answer> answer = co_await partition::ask_role(
+        context.router, table, group, request.patience, kAnswerTimeMax, [&] { return own; });
+    if (!answer)
+      throw partition::unreachable(*context.router.table(table), std::array{to_blame(context, table, group)});
+    answers[i] = std::move(*answer);
+  });
+  co_return joined(request, answers);
+}
+
 }  // namespace
+
+Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request) {
+  return read_from(context, request, Joiner::For::kBranch);
+}
 
 Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table,
                                                    Duration patience) {
   const Future<Result<partition::ClockReading>> answer(context.runtime);
   const auto ask = [&]() -> Task<> {
     try {
-      answer.set(co_await partition::read_clock(context.router, table));
+      answer.set(co_await context.clock_reads->get(table));
     } catch (const Error& error) {
       answer.set(std::unexpected(error));
     }
@@ -40,9 +89,8 @@ Task<partition::ClockReading> latest_clock_reading(const Context& context, parti
   co_return or_throw(std::move(reading));
 }
 
-WindowReader::WindowReader(const Context& context, Roster& roster, SharedView view, ReadRequest request)
+WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest request)
     : context_(context),
-      roster_(roster),
       view_(std::move(view)),
       request_(std::move(request)),
       recomputation_(context, view_,
@@ -50,10 +98,9 @@ WindowReader::WindowReader(const Context& context, Roster& roster, SharedView vi
   request_.ends = intersection(request_.ends, kUsableTime);
 }
 
-void WindowReader::require(Timestamp watermark, uint32_t restated, Timestamp retained_from) {
+void WindowReader::require(Timestamp watermark, uint32_t restated) {
   watermark_min_ = watermark;
   restated_min_ = restated;
-  retained_from_ = retained_from;
 }
 
 Task<> WindowReader::read_marks() {
@@ -70,10 +117,7 @@ Task<> WindowReader::read_marks() {
   const TimeRange retired =
       windows.trimmed(intersection(ends, {.end = windows.first_starting_from(marks.cutoff).end}));
   if (is_empty(retired)) co_return;
-  if (windows.last_ending_by(retired.end - 1us).begin >= retained_from_) {
-    throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had",
-                view_->def->name);
-  }
+  last_retired_ = windows.last_ending_by(retired.end - 1us);
   ends.begin = retired.end;
 }
 
@@ -90,62 +134,86 @@ Task<> WindowReader::begin() {
   ends.end = std::min(ends.end, view_->windows.first_ending_after(reached).end + 1us);
 }
 
-Task<Chunk> WindowReader::take() {
+// The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
+// without some partitions. It never is because a merger is slow.
+Task<ReadWindows::Answer> WindowReader::ask_mergers() {
+  if (view_->depends_on_window || !recomputation_.missing().empty() || !context_.views.exists(view_->id()))
+    co_return {};
+  const partition::Marks& marks = clock_.marks;
+  const ReadWindows request{{view_->table()},
+                            view_->id(),
+                            request_.ends,
+                            request_.descending,
+                            windows_wanted_,
+                            marks.seal(),
+                            marks.restatements_done(),
+                            request_.allow_incomplete ? kIncompleteMergerPatience : kMergerPatience};
+  try {
+    co_return co_await read_from(context_, request, Joiner::For::kThisNode);
+  } catch (const Error& error) {
+    if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
+  }
+  co_return {};
+}
+
+Task<WindowReader::Stretch> WindowReader::take() {
   const TimeRange ends = request_.ends;
   const bool descending = request_.descending;
   const Timestamp first = descending ? ends.end - 1us : ends.begin;
-  const partition::Marks& marks = clock_.marks;
-  if (!unheld_.contains(first) && !view_->depends_on_window && recomputation_.missing().empty()) {
-    const ReadWindows request{view_->id(),     ends,         descending,
-                              windows_wanted_, marks.seal(), marks.restatements_done()};
-    const Result<ReadWindows::Reply> reply =
-        co_await context_.rpc.call(roster_.merger_to_ask(*view_), request, kMergerTimeout);
-    const TimeRange held = reply ? reply->held : TimeRange{kEndOfTime, kEndOfTime};
-    if (reply && !reply->chunk.empty()) {
+  if (!unheld_.contains(first)) {
+    ReadWindows::Answer answer = co_await ask_mergers();
+    if (answer.rest) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
-      Chunk chunk = co_await offload(context_.runtime, Priority::kScan,
-                                     [bytes = reply->chunk] { return from_bytes<Chunk>(bytes); });
-      chunk.rest = left_of(ends, intersection(ends, held), chunk.rest, descending);
-      co_return chunk;
+      co_return {co_await offload(context_.runtime, Priority::kScan,
+                                  [editions = std::move(answer.editions)]() mutable {
+                                    for (SharedEdition& edition : editions) edition = decoded(*edition);
+                                    return std::move(editions);
+                                  }),
+                 *answer.rest};
     }
+    const TimeRange held = answer.held;
     unheld_ = is_empty(held) || held.contains(first) ? TimeRange()
               : first < held.begin                   ? TimeRange{.end = held.begin}
                                                      : TimeRange{.begin = held.end};
   }
   ++context_.runtime.metrics()["window_recomputations_total"];
-  const TimeRange some = unheld_.contains(first) ? intersection(ends, unheld_) : ends;
-  Chunk chunk = co_await recomputation_.take(some, marks);
-  chunk.rest = left_of(ends, some, chunk.rest, descending);
-  co_return chunk;
+  const TimeRange some = intersection(ends, unheld_);
+  Chunk chunk = co_await recomputation_.take(some, clock_.marks);
+  Stretch stretch{.rest = left_of(ends, some, chunk.rest, descending)};
+  for (WindowResult& result : chunk.results)
+    stretch.editions.push_back(std::make_shared<Edition>(std::move(result)));
+  co_return stretch;
 }
 
-void WindowReader::add_empty(Chunk& chunk) const {
-  const Timestamp passed = is_empty(chunk.rest) ? request_.ends.end : chunk.rest.begin;
+void WindowReader::add_empty(Stretch& stretch) const {
+  const Timestamp passed = is_empty(stretch.rest) ? request_.ends.end : stretch.rest.begin;
   const TimeRange ends = intersection(including_empty_, {request_.ends.begin, passed});
   if (is_empty(ends)) return;
-  const auto end_of = [](const WindowResult& result) { return result.window.end; };
-  std::vector<WindowResult>& results = chunk.results;
-  const std::ptrdiff_t with_records = std::ssize(results);
+  const auto end_of = [](const SharedEdition& edition) { return edition->result.window.end; };
+  std::vector<SharedEdition>& editions = stretch.editions;
+  const std::ptrdiff_t with_records = std::ssize(editions);
   for (TimeRange window = view_->windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
        window = view_->windows.next(window)) {
-    if (std::ranges::binary_search(results.begin(), results.begin() + with_records, window.end, {}, end_of))
+    if (std::ranges::binary_search(editions.begin(), editions.begin() + with_records, window.end, {}, end_of))
       continue;
-    annotate(results.emplace_back(window), clock_.marks);
+    WindowResult empty{window};
+    annotate(empty, clock_.marks);
+    editions.push_back(std::make_shared<Edition>(std::move(empty)));
   }
-  std::ranges::sort(results, {}, end_of);
+  std::ranges::sort(editions, {}, end_of);
 }
 
-Task<std::optional<WindowResult>> WindowReader::next_with_records() {
+Task<SharedEdition> WindowReader::next_edition() {
   if (!std::exchange(has_begun_, true)) co_await begin();
   Instant deadline = context_.runtime.now() + kRestatementPatience;
   while (ready_.empty()) {
     request_.ends = view_->windows.trimmed(request_.ends);
-    if (is_empty(request_.ends)) co_return std::nullopt;
+    if (is_empty(request_.ends)) co_return nullptr;
     try {
-      Chunk chunk = co_await take();
-      add_empty(chunk);
-      request_.ends = chunk.rest;
-      std::ranges::move(chunk.results, std::back_inserter(ready_));
+      Stretch stretch = co_await take();
+      add_empty(stretch);
+      request_.ends = stretch.rest;
+      std::ranges::move(stretch.editions, std::back_inserter(ready_));
       deadline = context_.runtime.now() + kRestatementPatience;
       continue;
     } catch (const Error& error) {
@@ -155,9 +223,36 @@ Task<std::optional<WindowResult>> WindowReader::next_with_records() {
     co_await sleep(context_.runtime, 50ms);
     co_await read_marks();
   }
-  WindowResult result = std::move(ready_.front());
+  SharedEdition edition = std::move(ready_.front());
   ready_.pop_front();
-  co_return result;
+  co_return edition;
+}
+
+Task<std::optional<WindowResult>> WindowReader::next_whole() {
+  const SharedEdition edition = co_await next_edition();
+  if (!edition || !edition->is_paged()) co_return edition ? std::optional(edition->result) : std::nullopt;
+  std::vector<WindowResult> parts;
+  Charge charge(context_);
+  size_t bytes = 0;
+  for (PageReader pages(context_, view_, edition); pages.has_more();) {
+    const WindowResult& part = parts.emplace_back(co_await pages.next());
+    charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
+    if (charge.is_excessive()) throw too_large(*view_);
+  }
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [parts = std::move(parts)] { return united(parts); });
+}
+
+Task<std::optional<WindowResult>> WindowReader::next_rows() {
+  if (!request_.in_parts) co_return co_await next_whole();
+  if (!pages_) {
+    const SharedEdition edition = co_await next_edition();
+    if (!edition || !edition->is_paged()) co_return edition ? std::optional(edition->result) : std::nullopt;
+    pages_.emplace(context_, view_, edition);
+  }
+  WindowResult part = co_await pages_->next();
+  if (!pages_->has_more()) pages_.reset();
+  co_return part;
 }
 
 Task<std::optional<WindowResult>> WindowReader::next() {
@@ -170,8 +265,8 @@ Task<std::optional<WindowResult>> WindowReader::next() {
 
 Task<> WindowReader::find_next(Future<Outcome> outcome) {
   try {
-    std::optional<WindowResult> result = co_await next_with_records();
-    while (result && !result->error && result->rows.rows == 0) result = co_await next_with_records();
+    std::optional<WindowResult> result = co_await next_rows();
+    while (result && !result->error && result->rows.rows == 0) result = co_await next_rows();
     if (result && result->error) throw Error(*result->error);
     outcome.set(std::move(result));
   } catch (const Error& error) {
@@ -185,6 +280,8 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
   try {
     while (true) {
       co_await sleep(context_.runtime, kWatchInterval);
+      const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
+      if (clock->in_touch() && clock->reading().unavailable.empty()) continue;
       const partition::TablePtr table = context_.router.table(view_->table());
       const Survey found = co_await survey(
           context_, {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}},

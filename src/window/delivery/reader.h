@@ -1,11 +1,12 @@
-// Reads a range of a view's windows: from its merger's panes as far as those go, and else from stored
+// Reads a range of a view's windows: from the mergers' panes as far as those go, and else from stored
 // records.
 #pragma once
 
 #include <deque>
 
+#include "window/delivery/pages.h"
 #include "window/delivery/recomputation.h"
-#include "window/merging/roster.h"
+#include "window/merging/protocol.h"
 #include "window/service.h"
 
 namespace millrace::window {
@@ -13,50 +14,61 @@ namespace millrace::window {
 // Cancel a task only to destroy the reader.
 class WindowReader final : public Reading {
  public:
-  WindowReader(const Context& context, Roster& roster, SharedView view, ReadRequest request);
+  WindowReader(const Context& context, SharedView view, ReadRequest request);
 
   Task<std::optional<WindowResult>> next() override;
+  bool has_ready() const override { return !ready_.empty() && !ready_.front()->is_paged() && !pages_; }
   std::optional<Error> warning() const override;
 
-  // The next window that has records, though it may have no rows or have failed.
-  Task<std::optional<WindowResult>> next_with_records();
+  // The next window that has records, though it may have no rows or have failed. Null at the end.
+  Task<SharedEdition> next_edition();
+  // The same with its rows, however many.
+  Task<std::optional<WindowResult>> next_whole();
 
-  // Makes the reader fail with kUnavailable unless the clock has come this far, and with kRetired if
-  // retention has cut into a window that starts at or after `retained_from`.
-  void require(Timestamp watermark, uint32_t restated, Timestamp retained_from);
-  // Makes next_with_records() also give the empty windows that end in `ends`. They are closed, and read in
-  // order.
+  // Makes the reader fail with kUnavailable unless the clock has come this far.
+  void require(Timestamp watermark, uint32_t restated);
+  // Makes next_edition() also give the empty windows that end in `ends`. They are closed, and read in order.
   void include_empty(TimeRange ends) { including_empty_ = ends; }
+  // The last window that was passed over because retention had cut into it.
+  std::optional<TimeRange> last_retired() const { return last_retired_; }
 
  private:
   using Outcome = Result<std::optional<WindowResult>>;
 
+  struct Stretch {
+    std::vector<SharedEdition> editions;
+    TimeRange rest;
+  };
+
+  Task<std::optional<WindowResult>> next_rows();
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
   Task<> read_marks();
   Task<> begin();
-  Task<Chunk> take();
-  void add_empty(Chunk& chunk) const;
+  Task<Stretch> take();
+  Task<ReadWindows::Answer> ask_mergers();
+  void add_empty(Stretch& stretch) const;
 
   const Context& context_;
-  Roster& roster_;
   SharedView view_;
   ReadRequest request_;  // Its `ends` are those that are left.
   Timestamp watermark_min_ = kBeginningOfTime;
   uint32_t restated_min_ = 0;
-  Timestamp retained_from_ = kEndOfTime;
   TimeRange including_empty_{kEndOfTime, kEndOfTime};
+  std::optional<TimeRange> last_retired_;
 
   bool has_begun_ = false;
   partition::ClockReading clock_;
   Recomputation recomputation_;
-  // The merger is not asked again for a window that ends in here.
+  // The mergers are not asked again for a window that ends in here.
   TimeRange unheld_{kEndOfTime, kEndOfTime};
   uint32_t windows_wanted_ = 8;
-  std::deque<WindowResult> ready_;
+  std::deque<SharedEdition> ready_;
+  std::optional<PageReader> pages_;  // Of the window in hand.
 };
 
-inline constexpr std::string_view kRetired = "72000";
+// Asks every shard's merger, and joins their answers. Throws if one has none.
+Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request);
 
 inline constexpr Duration kClockPatience = 8s;
 

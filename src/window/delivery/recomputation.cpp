@@ -1,6 +1,7 @@
 #include "window/delivery/recomputation.h"
 
 #include "window/marks.h"
+#include "window/merging/protocol.h"
 #include "window/panes/sharing.h"
 #include "window/panes/survey.h"
 
@@ -12,14 +13,15 @@ constexpr Duration kPullSpanMin = 100ms;
 constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
 constexpr uint32_t kChunkWindowsMax = 1024;
 constexpr uint64_t kSmallChunkRecords = 1 << 24;
+constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
+
+}  // namespace
 
 Error too_large(const View& view) {
   return Error(sqlstate::kOutOfMemory, "a window of view \"{}\" has too many groups for the node's memory",
                view.def->name);
 }
-
-}  // namespace
 
 Recomputation::Recomputation(const Context& context, SharedView view, Options options)
     : context_(context),
@@ -50,8 +52,8 @@ void Recomputation::leave_out(std::vector<partition::PartitionId> missing) {
 Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Timestamp sealed_through) {
   const partition::TablePtr table = context_.router.table(view_->table());
   const partition::ReadLevel level{.confirmed = true, .sealed_through = sealed_through};
-  Survey found =
-      co_await survey(context_, {table->id, partitions_except(*table, missing_), range, level}, kPatience);
+  Survey found = co_await survey(
+      context_, {table->id, without(table->partition_ids(), missing_), range, level}, kPatience);
   leave_out(std::move(found.missing));
   co_return found.extent;
 }
@@ -73,29 +75,16 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
 
-  const Duration span = options_.each_alone ? 1us : std::min(chunk_span_, ends.end - ends.begin);
+  const Duration span =
+      options_.each_alone || slice_.count > 1 ? 1us : std::min(chunk_span_, ends.end - ends.begin);
   const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end}
                                                              : TimeRange{ends.begin, ends.begin + span});
   const TimeRange needed = windows.covered_by(some);
   const bool is_one_window = some.end - some.begin == 1us;
-  if (view_->depends_on_window) {
-    start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
-  } else if (!workspace_ || options_.each_alone || restated_ != marks.restatements_done()) {
-    start_over(view_);
-  }
-  restated_ = marks.restatements_done();
-
   const Timestamp sealed = missing_.empty() ? marks.seal() : kBeginningOfTime;
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
-    co_await load(needed, marks);
-    const SweepRequest request{some, options_.descending, kChunkWindowsMax,
-                               missing_.empty() ? sealed : kBeginningOfTime,
-                               missing_.empty() ? Status::kProvisional : Status::kIncomplete};
-    chunk = co_await offload(context_.runtime, Priority::kScan,
-                             [workspace = workspace_, panes = panes_, request] {
-                               return workspace->sweeper.sweep(*panes, request);
-                             });
+    chunk = co_await (slice_.count > 1 ? sweep_in_slices(some, marks) : sweep(some, marks));
     const bool is_small =
         panes_->memory_bytes < kSmallChunkBytes && panes_->records_within({}) < kSmallChunkRecords;
     const bool is_short = span < std::min(view_->plan.window.size, 32 * view_->plan.window.slide);
@@ -107,12 +96,61 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
     if (!error.is(sqlstate::kOutOfMemory)) throw;
     chunk_span_ = span / 8 + 1us;
     if (!is_one_window) co_return {.rest = ends};
+    if (slice_.count < kSlicesMax) {
+      slice_.count *= 4;
+      pull_span_ = kEndOfTime - Timestamp();
+      co_return {.rest = ends};
+    }
+    slice_ = {};
     chunk.results.push_back({.window = needed,
                              .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
                              .error = error});
   }
   for (WindowResult& result : chunk.results) annotate(result, marks);
   chunk.rest = left_of(ends, some, chunk.rest, options_.descending);
+  co_return chunk;
+}
+
+Task<Chunk> Recomputation::sweep(TimeRange some, const partition::Marks& marks) {
+  const TimeRange needed = view_->windows.covered_by(some);
+  if (view_->depends_on_window) {
+    start_over(for_one_window(*view_, needed, *context_.router.table(view_->table())));
+  } else if (!workspace_ || options_.each_alone || slice_.count > 1 ||
+             restated_ != marks.restatements_done()) {
+    start_over(view_);
+  }
+  restated_ = marks.restatements_done();
+  co_await load(needed, marks);
+  const SweepRequest request{some, options_.descending, kChunkWindowsMax,
+                             missing_.empty() ? marks.seal() : kBeginningOfTime,
+                             missing_.empty() ? Status::kProvisional : Status::kIncomplete};
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [workspace = workspace_, panes = panes_, request] {
+                               return workspace->sweeper.sweep(*panes, request);
+                             });
+}
+
+// `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
+Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::Marks& marks) {
+  std::vector<WindowResult> slices;
+  Charge charge(context_);
+  size_t bytes = 0;
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& result : (co_await sweep(some, marks)).results) {
+      charge.set(bytes += 2 * (result.rows.memory_bytes() + result.keys.memory_bytes()));
+      slices.push_back(std::move(result));
+    }
+    if (!charge.is_excessive()) continue;
+    slice_.count = kSlicesMax;
+    throw too_large(*view_);
+  }
+  Chunk chunk{.rest = {some.end, some.begin}};
+  if (slices.empty()) co_return chunk;
+  // A partition may have gone missing on the way.
+  const Status status = slices.back().status;
+  WindowResult& all = chunk.results.emplace_back(co_await offload(
+      context_.runtime, Priority::kScan, [slices = std::move(slices)] { return united(slices); }));
+  if (status == Status::kIncomplete) all.status = status;
   co_return chunk;
 }
 
@@ -125,14 +163,14 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
         held_.end < needed.end
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
-    std::optional<Pulled> pulled = co_await pull_part(part, marks);
+    std::optional<std::vector<PackedPane>> pulled = co_await pull_part(part, marks);
     if (!pulled) {
       if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
       continue;
     }
     panes_ = co_await offload(context_.runtime, Priority::kScan,
-                              [workspace = workspace_, kept = held_, added = std::move(pulled->panes)] {
+                              [workspace = workspace_, kept = held_, added = std::move(*pulled)] {
                                 PaneStore& store = workspace->store;
                                 store.erase({.end = kept.begin});
                                 store.erase({.begin = kept.end});
@@ -149,28 +187,21 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
 }
 
 // Nothing if it is too much.
-Task<std::optional<Pulled>> Recomputation::pull_part(TimeRange part, const partition::Marks& marks) {
+Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(TimeRange part,
+                                                                      const partition::Marks& marks) {
   const partition::ReadLevel level{.confirmed = part.end > marks.seal(),
                                    .sealed_through = std::min(part.end, marks.seal()),
                                    .restated = restated_};
-  Pulled pulled;
-  try {
-    pulled = co_await pull(context_, {.set = set_,
-                                      .range = part,
-                                      .level = level,
-                                      .left_out = missing_,
-                                      .priority = Priority::kScan,
-                                      .patience = kPatience});
-  } catch (const Error& error) {
-    if (!error.is(kTooMuch)) throw;
-    co_return std::nullopt;
-  }
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan}, {{set_, part}}};
+  Pulled pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   leave_out(pulled.missing);
   if (!pulled.is_consistent)
     throw Error(kClockMoved, "a restatement of view \"{}\" is under way", view_->def->name);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
-  co_return pulled;
+  if (pulled.sets[0].is_too_much) co_return std::nullopt;
+  co_return std::move(pulled.sets[0].panes);
 }
 
 }  // namespace millrace::window

@@ -1,4 +1,4 @@
-// Computes a view's windows from stored records, with no help from its merger.
+// Computes a view's windows from stored records, with no help from the mergers.
 #pragma once
 
 #include "window/panes/pull.h"
@@ -6,12 +6,11 @@
 
 namespace millrace::window {
 
-// The partitions are no longer as the marks say, because of a restatement or retention. Newer marks will do.
-inline constexpr std::string_view kClockMoved = "40001";
-
 // Well inside the range of time, so that adding a window's size cannot leave it.
 inline constexpr TimeRange kUsableTime{kBeginningOfTime + 4 * WindowSpec::kSizeMax,
                                        kEndOfTime - 4 * WindowSpec::kSizeMax};
+
+Error too_large(const View& view);
 
 // Use it for one pass through the windows, in one direction. Cancel take() only to destroy it.
 class Recomputation {
@@ -46,8 +45,10 @@ class Recomputation {
 
   void start_over(const SharedView& view);
   Task<TimeRange> skip_empty(TimeRange ends, Timestamp watermark);
+  Task<Chunk> sweep(TimeRange some, const partition::Marks& marks);
+  Task<Chunk> sweep_in_slices(TimeRange some, const partition::Marks& marks);
   Task<> load(TimeRange needed, const partition::Marks& marks);
-  Task<std::optional<Pulled>> pull_part(TimeRange part, const partition::Marks& marks);
+  Task<std::optional<std::vector<PackedPane>>> pull_part(TimeRange part, const partition::Marks& marks);
   void leave_out(std::vector<partition::PartitionId> missing);
 
   const Context& context_;
@@ -60,6 +61,8 @@ class Recomputation {
   uint32_t restated_ = 0;
   std::vector<partition::PartitionId> missing_;
 
+  // The groups that the store is for. A window with too many for this node is computed a part at a time.
+  Shard slice_;
   bool should_skip_ = true;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();

@@ -187,7 +187,7 @@ std::vector<EventPtr> render(const View& view, const Delivery& delivery) {
                 .rows = part_of(changes.changed, first),
                 .removed = part_of(changes.removed, first),
                 .missing_feeds = result.missing_feeds,
-                .more = first + Event::kRowsMax < rows,
+                .more = delivery.more || first + Event::kRowsMax < rows,
                 .error = result.error};
     if (!event.more) event.cursor = delivery.cursor.to_string();
     if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first));

@@ -13,6 +13,7 @@ struct Delivery {
   uint32_t revision = 0;
   Cursor cursor;
   bool json = false;
+  bool more = false;  // The edition is only some of the window's rows, and not the last.
 
   bool operator==(const Delivery&) const = default;
 };

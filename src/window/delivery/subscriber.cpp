@@ -2,10 +2,10 @@
 
 namespace millrace::window {
 
-Subscriber::Subscriber(const Context& context, Roster& roster, Relay& relay, Backlog& backlog,
+Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog,
                        const SubscribeRequest& request)
     : outbox_(context.runtime, backlog) {
-  std::map<ViewId, Follower::Options> options;
+  std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views)
     options[view->id] = {request.finals_only, request.json, {}, request.from};
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
@@ -19,11 +19,11 @@ Subscriber::Subscriber(const Context& context, Roster& roster, Relay& relay, Bac
   }
   for (const ViewPtr& view : request.views) {
     if (const auto taken = options.extract(view->id)) {
-      followers_.emplace_back(context, roster, relay, outbox_, roster.compiled(view), taken.mapped());
+      views_.emplace_back(context, channels, outbox_, context.views.compiled(view), taken.mapped());
     }
   }
-  for (Follower& follower : followers_) tasks_.spawn(follower.run());
-  tasks_.spawn(report_progress(relay.heartbeat()));
+  for (ViewSubscription& view : views_) tasks_.spawn(view.run());
+  tasks_.spawn(report_progress(channels.heartbeat()));
 }
 
 Task<> Subscriber::report_progress(Signal& heartbeat) {
@@ -31,8 +31,8 @@ Task<> Subscriber::report_progress(Signal& heartbeat) {
     co_await heartbeat.wait();
     // All or none, since there may be more views than the outbox has room for.
     const bool has_room = outbox_.has_room();
-    for (Follower& follower : followers_) {
-      if (has_room) follower.report_progress();
+    for (ViewSubscription& view : views_) {
+      if (has_room) view.report_progress();
     }
   }
 }

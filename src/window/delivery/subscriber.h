@@ -3,14 +3,13 @@
 
 #include <list>
 
-#include "window/delivery/follower.h"
+#include "window/delivery/view_subscription.h"
 
 namespace millrace::window {
 
 class Subscriber final : public Subscription {
  public:
-  Subscriber(const Context& context, Roster& roster, Relay& relay, Backlog& backlog,
-             const SubscribeRequest& request);
+  Subscriber(const Context& context, Channels& channels, Backlog& backlog, const SubscribeRequest& request);
 
   Task<std::vector<EventPtr>> next() override { return outbox_.take(); }
   Future<> evicted() const override { return outbox_.evicted(); }
@@ -19,7 +18,7 @@ class Subscriber final : public Subscription {
   Task<> report_progress(Signal& heartbeat);
 
   Outbox outbox_;
-  std::list<Follower> followers_;
+  std::list<ViewSubscription> views_;
   TaskScope tasks_;
 };
 

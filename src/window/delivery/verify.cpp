@@ -19,8 +19,7 @@ bool agree(const WindowResult& a, const WindowResult& b) {
 
 }  // namespace
 
-Task<Verification> verify(const Context& context, Roster& roster, SharedView view, TimeRange ends,
-                          int64_t windows_max) {
+Task<Verification> verify(const Context& context, SharedView view, TimeRange ends, int64_t windows_max) {
   Recomputation recomputation(context, view, {.descending = true, .each_alone = true});
   // This fails soonest if a partition has no majority.
   if (!co_await recomputation.find_records({})) co_return {};
@@ -28,9 +27,9 @@ Task<Verification> verify(const Context& context, Roster& roster, SharedView vie
   const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
-  WindowReader reader(context, roster, view, {view->def, ends, true});
+  WindowReader reader(context, view, {view->def, ends, true});
 
-  std::optional<WindowResult> published = co_await reader.next_with_records();
+  std::optional<WindowResult> published = co_await reader.next_whole();
   std::optional<WindowResult> recomputed;
   Verification verification;
   while (verification.windows < windows_max) {
@@ -56,7 +55,7 @@ Task<Verification> verify(const Context& context, Roster& roster, SharedView vie
     if (!is_right) verification.wrong.push_back(window);
     ++verification.windows;
     verification.rows += expected.rows.rows;
-    if (was_published && verification.windows < windows_max) published = co_await reader.next_with_records();
+    if (was_published && verification.windows < windows_max) published = co_await reader.next_whole();
   }
   co_return verification;
 }

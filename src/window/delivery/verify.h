@@ -6,7 +6,6 @@
 namespace millrace::window {
 
 // See Service::verify.
-Task<Verification> verify(const Context& context, Roster& roster, SharedView view, TimeRange ends,
-                          int64_t windows_max);
+Task<Verification> verify(const Context& context, SharedView view, TimeRange ends, int64_t windows_max);
 
 }  // namespace millrace::window

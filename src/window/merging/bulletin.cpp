@@ -3,12 +3,27 @@
 namespace millrace::window {
 namespace {
 
-constexpr Duration kFinalsKeptFor = 5s;
-constexpr size_t kFinalRowsMax = 1 << 19;
-
 Timestamp end_of(const SharedEdition& edition) { return edition->result.window.end; }
 
+size_t bytes_to_send(const Edition& edition) {
+  size_t bytes = 0;
+  for (const Piece& piece : edition.pieces) bytes += piece.result.size();
+  return bytes;
+}
+
 }  // namespace
+
+size_t News::bytes() const {
+  size_t bytes = 0;
+  for (const SharedEdition& edition : finals) bytes += bytes_to_send(*edition);
+  for (const SharedEdition& edition : provisional) bytes += bytes_to_send(*edition);
+  return bytes;
+}
+
+bool is_new(const News& news, Timestamp through, uint32_t restated) {
+  return news.restated > restated ||
+         (news.restated == restated && (news.through > through || !news.provisional.empty()));
+}
 
 SharedEdition Bulletin::final_after(Timestamp end) const {
   const auto found =
@@ -16,20 +31,27 @@ SharedEdition Bulletin::final_after(Timestamp end) const {
   return found == finals_.end() ? nullptr : found->edition;
 }
 
+size_t Bulletin::memory_bytes() const {
+  size_t bytes = final_bytes_;
+  for (const auto& [end, edition] : provisional_) bytes += edition->memory_bytes();
+  return bytes;
+}
+
 void Bulletin::skip_to(Timestamp through, uint32_t restated) {
+  invariant(restated >= restated_, "a bulletin never forgets a restatement");
+  if (std::exchange(restated_, restated) < restated) through_ = through;
   advance(through);
   from_ = through_;
-  restated_ = restated;
   finals_.clear();
-  final_rows_ = 0;
+  final_bytes_ = 0;
 }
 
 void Bulletin::add_final(SharedEdition edition, Instant now) {
   if (end_of(edition) <= through_) return;
   advance(end_of(edition));
-  final_rows_ += edition->result.rows.rows;
-  finals_.push_back({std::move(edition), now});
-  trim(now);
+  const size_t bytes = edition->memory_bytes();
+  final_bytes_ += bytes;
+  finals_.push_back({std::move(edition), now, bytes});
 }
 
 void Bulletin::advance(Timestamp through) {
@@ -47,54 +69,53 @@ void Bulletin::stop_revising_before(Timestamp end) {
   provisional_.erase(provisional_.begin(), provisional_.lower_bound(end));
 }
 
-void Bulletin::set_missing(std::vector<partition::PartitionId> missing) {
-  missing_ = std::move(missing);
-  for (auto& [end, edition] : provisional_) {
-    if (missing_.empty() || edition->result.status == Status::kIncomplete) continue;
-    Edition marked = *edition;
-    marked.result.status = marked.basis.status = Status::kIncomplete;
-    edition = std::make_shared<Edition>(std::move(marked));
-  }
+void Bulletin::drop_oldest_final() {
+  from_ = end_of(finals_.front().edition);
+  final_bytes_ -= finals_.front().bytes;
+  finals_.pop_front();
 }
 
-void Bulletin::trim(Instant now) {
-  while (finals_.size() > 1 &&
-         (now - finals_.front().added > kFinalsKeptFor || final_rows_ > kFinalRowsMax)) {
-    from_ = end_of(finals_.front().edition);
-    final_rows_ -= finals_.front().edition->result.rows.rows;
-    finals_.pop_front();
-  }
+void Bulletin::drop_finals_through(Timestamp end) {
+  while (!finals_.empty() && end_of(finals_.front().edition) <= end) drop_oldest_final();
+}
+
+void Bulletin::trim(Instant added_by, size_t bytes_max) {
+  while (finals_.size() > 1 && finals_.front().added <= added_by && final_bytes_ > bytes_max)
+    drop_oldest_final();
 }
 
 Seen Bulletin::seen(ViewId view, bool wants_provisional) const {
   Seen seen{view, through_, restated_};
   if (!wants_provisional) return seen;
-  seen.missing = missing_;
   seen.provisional.emplace();
   for (const auto& [end, edition] : provisional_) seen.provisional->emplace(end, edition->basis);
   return seen;
 }
 
-std::optional<News> Bulletin::news_for(const Seen& seen) const {
-  if (restated_ < seen.restated) return {};
-  News news{seen.view, std::max(from_, seen.through), through_, restated_};
-  for (const Final& final : finals_) {
-    if (end_of(final.edition) > seen.through) news.finals.push_back(final.edition);
-  }
-  if (seen.provisional) {
-    const std::map<Timestamp, Basis>& had = *seen.provisional;
-    news.revised_from = revised_from_;
-    news.missing = missing_;
-    for (const auto& [end, edition] : provisional_) {
-      const auto found = had.find(end);
-      if (end > seen.through && (found == had.end() || found->second != edition->basis))
-        news.provisional.push_back(edition);
+News Bulletin::finals_for(const Seen& seen, size_t bytes_max) const {
+  News news{seen.view, restated_ > seen.restated ? from_ : std::max(from_, seen.through), through_,
+            restated_};
+  news.revised_from = revised_from_;
+  size_t bytes = 0;
+  for (SharedEdition next = final_after(news.from); next; next = final_after(end_of(next))) {
+    if (bytes > bytes_max) {
+      news.through = end_of(news.finals.back());
+      break;
     }
+    bytes += bytes_to_send(*news.finals.emplace_back(next));
   }
-  if (through_ <= seen.through && restated_ == seen.restated && news.provisional.empty() &&
-      news.missing == seen.missing)
-    return {};
   return news;
+}
+
+void Bulletin::add_revisions(const Seen& seen, News& news, size_t bytes_max) const {
+  if (!seen.provisional || news.through < through_) return;
+  size_t bytes = 0;
+  for (const auto& [end, edition] : provisional_) {
+    const auto had = seen.provisional->find(end);
+    if (end <= seen.through || (had != seen.provisional->end() && had->second == edition->basis)) continue;
+    if (bytes > bytes_max) return;
+    bytes += bytes_to_send(*news.provisional.emplace_back(edition));
+  }
 }
 
 void Bulletin::apply(News news, Instant now) {
@@ -104,7 +125,6 @@ void Bulletin::apply(News news, Instant now) {
   advance(news.through);
   stop_revising_before(news.revised_from);
   for (SharedEdition& edition : news.provisional) revise(std::move(edition));
-  set_missing(std::move(news.missing));
 }
 
 }  // namespace millrace::window

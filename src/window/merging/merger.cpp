@@ -1,175 +1,383 @@
 #include "window/merging/merger.h"
 
-#include <spdlog/spdlog.h>
-
 namespace millrace::window {
 namespace {
 
-constexpr Duration kTick = 250ms;
-constexpr Duration kLease = 2 * kWaitMax + 1s;
-// A node that is no longer needed keeps its panes this long, for the merger that comes back to copy.
-constexpr Duration kLinger = 15s;
-// Results come in bursts, and one answer can carry many.
-constexpr Duration kNewsLinger = 20ms;
-// Long enough for a node that has restarted to take up its families again.
-constexpr Duration kShelvesClearedEvery = 2min;
-constexpr size_t kPeersAsked = 3;
-// The event loop copies each answer, and should not be held for long.
-constexpr size_t kReplyRowsMax = 1 << 17;
+using Purpose = PullTerms::Purpose;
 
-size_t rows_in(const News& news) {
-  size_t rows = 0;
-  for (const SharedEdition& edition : news.finals) rows += edition->result.rows.rows;
-  for (const SharedEdition& edition : news.provisional) rows += edition->result.rows.rows;
-  return rows;
+// A set starts with the windows that closed this recently.
+constexpr Duration kLookBack = 20s;
+// It leaps over a longer stretch than this, if no follower needs the windows that end there.
+constexpr Duration kLeapMin = 10min;
+// Further behind than this, it gives all its time to finals.
+constexpr Duration kLagMax = 1min;
+// A backlog is sealed a stretch at a time, so that it swamps no node. Stretches grow while the answers are
+// small.
+constexpr Duration kSealSpan = 1min;
+constexpr Duration kSealSpanMin = 250ms;
+constexpr uint64_t kSmallSealRecords = 1 << 24;
+constexpr size_t kSmallSealPanes = 2048;
+constexpr size_t kSmallSealBytes = size_t{16} << 20;
+// A set with more cells than this in one answer would hold up the others.
+constexpr size_t kLargeCells = 1 << 20;
+// Open panes are pulled at least this often, which leaves a seal only the stragglers.
+constexpr Duration kRefreshPeriod = kLivePaneMax;
+// Large sets spend at most a quarter of the time on revisions.
+constexpr int kRestPerLargeRound = 3;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kSuspension = 1min;
+
+// Shards that start within a minute of each other mostly start at the same time, and so share their scans.
+Timestamp start_for(const PaneSet& set, Timestamp watermark, Timestamp finals_after) {
+  return set.needed_from(std::min(floor_to(watermark - kLookBack, kSealSpan), finals_after));
+}
+
+Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duration span) {
+  if (target - from <= span) return target;
+  const Timestamp end = floor_to(from + span, span);
+  const Timestamp cut = sealable(set, end);
+  return cut > from ? cut : end;
+}
+
+size_t cells_in(const PanesFound& found) {
+  size_t cells = 0;
+  for (const PackedPane& pane : found.panes) cells += pane.cell_count;
+  return cells;
+}
+
+bool is_small(const PanesFound& found) {
+  uint64_t records = 0;
+  std::set<Timestamp> starts;
+  for (const PackedPane& pane : found.panes) {
+    records += pane.records;
+    starts.insert(pane.range.begin);
+  }
+  return records < kSmallSealRecords && starts.size() < kSmallSealPanes && found.bytes() < kSmallSealBytes;
 }
 
 }  // namespace
 
-Merger::Merger(const Context& context, Roster& roster, Signal& catalog_changes)
-    : context_(context), roster_(roster), news_(context.runtime) {
-  const auto handler = [this](Caller, auto request) { return answer(std::move(request)); };
-  handlers_ = {context.rpc.serve<Follow>(handler), context.rpc.serve<ReadWindows>(handler),
-               context.rpc.serve<ListPaneSets>(handler), context.rpc.serve<CopyPanes>(handler)};
-  tasks_.spawn(run(catalog_changes));
-  tasks_.spawn(clear_shelves());
+Instant Cadence::after(Instant start, Duration wait, Duration step) const {
+  // Rounds are a period apart only give or take a little.
+  const Instant soonest = start + wait - std::min<Duration>(wait / 16, 300ms);
+  const Timestamp time(soonest.time_since_epoch() + clock_offset);
+  return soonest + (floor_to(time + step - 1us, step) - time);
 }
 
-Task<> Merger::run(Signal& catalog_changes) {
-  while (true) {
-    follow_catalog();
-    for (auto& [id, post] : posts_) {
-      review(id, post);
-      if (post.family) post.family->tick();
+bool is_restating(uint32_t restated, const partition::Marks& marks) {
+  return restated != marks.restatements_issued() || restated != marks.restatements_done();
+}
+
+Timestamp sealable(const PaneSet& set, Timestamp watermark) {
+  if (watermark == kBeginningOfTime) return watermark;
+  return std::max(set.between_edges(watermark).begin, floor_to(watermark, kLivePaneMax));
+}
+
+bool is_warm(const PaneSet& set, Timestamp sealed_through, Timestamp watermark) {
+  return sealed_through >= sealable(set, watermark) - kLookBack;
+}
+
+void Merger::add(SharedPaneSet set) {
+  const PaneSetId id = set->id;
+  sets_.emplace(id, Progress{.set = std::move(set), .seal_span = kSealSpan});
+}
+
+Edit Merger::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
+  Progress& progress = sets_.at(id);
+  invariant(progress.phase == Phase::kRestoring, "a set is restored once");
+  const partition::Marks& marks = moment.clock.marks;
+  if (sealed.range.end == kBeginningOfTime) sealed.restated = marks.restatements_done();
+  return start(progress, std::move(sealed), marks.seal());
+}
+
+Edit Merger::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
+  progress.phase = is_warm(*progress.set, sealed.range.end, watermark) ? Phase::kLive : Phase::kCatchingUp;
+  progress.sealed_through = sealed.range.end;
+  progress.restated = sealed.restated;
+  progress.seal_span = kSealSpan;
+  progress.sealing_by.reset();
+  forget_open(progress);
+  return {progress.set->id, Edit::Kind::kStart, sealed.range,
+          sealed.restated,  kBeginningOfTime,   std::move(sealed.panes)};
+}
+
+void Merger::forget_open(Progress& progress) const {
+  progress.open = Open::kNone;
+  progress.receipts.clear();
+  progress.receipts_since = last_round_;
+}
+
+// A seal that is under way counts on the open panes of its own range.
+Edit Merger::drop_open(Progress& progress) const {
+  forget_open(progress);
+  return {progress.set->id,
+          Edit::Kind::kRefresh,
+          {.end = progress.sealed_through},
+          progress.restated,
+          progress.frontier()};
+}
+
+Edit Merger::suspend(Progress& progress, Instant now) {
+  Edit edit = start(progress, {.restated = progress.restated}, kBeginningOfTime);
+  progress.phase = Phase::kSuspended;
+  progress.suspended_until = now + kSuspension;
+  return edit;
+}
+
+Edit Merger::shed(PaneSetId id, Edit::Kind kind, Instant now) {
+  Progress& progress = sets_.at(id);
+  if (kind != Edit::Kind::kRefresh) return suspend(progress, now);
+  progress.refresh_from = now + kSuspension;
+  return drop_open(progress);
+}
+
+bool Merger::is_behind(PaneSetId id, Timestamp watermark) const {
+  const Progress& progress = sets_.at(id);
+  return progress.phase == Phase::kSuspended ||
+         progress.sealed_through < sealable(*progress.set, watermark) - kLagMax;
+}
+
+bool Merger::ask_for_refresh(PaneSetId id, RoundId round) {
+  Progress& progress = sets_.at(id);
+  return progress.refreshing_by <= round && !std::exchange(progress.has_reader, true);
+}
+
+Merger::Effects Merger::step(const Moment& moment) {
+  Effects effects;
+  if (moment.clock.version == 0) return effects;
+  for (auto& [id, progress] : sets_) {
+    if (progress.phase != Phase::kRestoring && !progress.sealing_by)
+      keep_up_with_clock(progress, moment, effects);
+  }
+  const auto is_free = [&](Lane lane) {
+    const LaneState& state = lanes_[lane];
+    if (state.is_busy || state.resting_until <= moment.now) return !state.is_busy;
+    effects.wake_at = std::min(effects.wake_at, state.resting_until);
+    return false;
+  };
+  for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions, Lane::kBacklog}) {
+    if (is_free(lane)) start_refresh(lane, moment, effects);
+  }
+  for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
+    if (is_free(lane)) start_seal(lane, moment, effects);
+  }
+  return effects;
+}
+
+void Merger::keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects) {
+  const partition::Marks& marks = moment.clock.marks;
+  if (progress.phase == Phase::kSuspended) {
+    if (moment.now < progress.suspended_until) {
+      effects.wake_at = std::min(effects.wake_at, progress.suspended_until);
+      return;
     }
-    if (co_await catalog_changes.wait_for(posts_.empty() ? Duration(1h) : kTick))
-      co_await sleep(context_.runtime, 10ms);
+    progress.phase = Phase::kLive;
   }
+  if (progress.restated < marks.restatements_done())
+    effects.edits.push_back(follow_restatements(progress, marks));
+  if (progress.phase == Phase::kCatchingUp &&
+      progress.sealed_through >= sealable(*progress.set, marks.seal()))
+    progress.phase = Phase::kCaughtUp;
+  if (marks.seal() == kBeginningOfTime) return;
+
+  const bool is_new = progress.sealed_through == kBeginningOfTime;
+  const Timestamp from =
+      start_for(*progress.set, marks.seal(), is_new ? kEndOfTime : progress.demand.finals_after);
+  if (!is_new && from <= progress.sealed_through + kLeapMin) return;
+  effects.edits.push_back(start(progress, {from, {from, from}, progress.restated}, marks.seal()));
 }
 
-Task<> Merger::clear_shelves() {
-  while (true) {
-    co_await sleep(context_.runtime, kShelvesClearedEvery);
-    std::set<std::string> in_use;
-    for (const auto& [id, post] : posts_) {
-      if (post.family) post.family->add_shelf_directories(in_use);
+// Takes back the panes that were changed, so that they are pulled again. Those that no window needs just go.
+Edit Merger::follow_restatements(Progress& progress, const partition::Marks& marks) const {
+  const PaneSet& set = *progress.set;
+  TimeRange kept{.end = progress.sealed_through};
+  // Only a loss takes the watermark back.
+  if (kept.end > marks.seal())
+    kept.end = marks.seal() == kBeginningOfTime ? kBeginningOfTime : set.between_edges(marks.seal()).begin;
+  const Timestamp needed = needed_once_sealed(set, kept.end);
+  while (progress.restated < marks.restatements_done()) {
+    const partition::Restatement& restatement = marks.restatement_after(progress.restated);
+    for (const TimeRange changed : restatement.changed) {
+      if (changed.begin < needed)
+        kept.begin =
+            std::max(kept.begin, changed.end < needed ? set.between_edges(changed.end - 1us).end : needed);
+      if (changed.end > needed && changed.begin < kept.end)
+        kept.end = changed.begin > needed ? set.between_edges(changed.begin).begin : needed;
     }
-    try {
-      co_await offload(context_.runtime, Priority::kMerge,
-                       [disk = &context_.runtime.disk(), in_use] { Shelf::remove_all_but(*disk, in_use); });
-    } catch (const Error& error) {
-      spdlog::warn("could not remove cached panes: {}", error.message());
+    progress.restated = restatement.number;
+  }
+  progress.sealed_through = kept.end;
+  progress.seal_span = kSealSpan;
+  forget_open(progress);
+  return {set.id, Edit::Kind::kRestate, kept, progress.restated, kept.end};
+}
+
+void Merger::start_seal(Lane lane, const Moment& moment, Effects& effects) {
+  const partition::Marks& marks = moment.clock.marks;
+  Pull pull{{table_,
+             Purpose::kSeal,
+             shard_,
+             {.restated = marks.restatements_done()},
+             lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
+  for (auto& [id, progress] : sets_) {
+    const Lane own = progress.phase != Phase::kLive ? Lane::kBacklog
+                     : progress.is_large            ? Lane::kLargeFinals
+                                                    : Lane::kFinals;
+    const bool is_at_work = progress.phase != Phase::kRestoring && progress.phase != Phase::kSuspended;
+    // A window that is still open when a restatement begins has no final to replace, so its first must wait.
+    if (own != lane || !is_at_work || progress.sealing_by || is_restating(progress.restated, marks)) continue;
+    const Timestamp target = sealable(*progress.set, marks.seal());
+    if (target <= progress.sealed_through) continue;
+    progress.sealing_by = next_round();
+    progress.seal_target = target;
+    progress.sealing_through = seal_end(*progress.set, progress.sealed_through, target, progress.seal_span);
+    pull.sets.push_back(
+        {progress.set, {progress.sealed_through, progress.sealing_through}, progress.receipts});
+    pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, progress.sealing_through);
+  }
+  start_round(lane, std::move(pull), moment, effects);
+}
+
+Instant Merger::refresh_due(const Progress& progress, Lane lane, const Moment& moment) const {
+  const partition::Marks& marks = moment.clock.marks;
+  if (progress.restated != marks.restatements_done()) return Instant::max();
+  if (lane == Lane::kBacklog) return progress.phase == Phase::kCaughtUp ? moment.now : Instant::max();
+  if (progress.phase != Phase::kLive || progress.is_large != (lane == Lane::kLargeRevisions))
+    return Instant::max();
+  Instant due = Instant::max();
+  if (!is_behind(progress.set->id, marks.seal())) {
+    due = progress.has_reader ? moment.now : progress.demand.revise_at;
+    if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
+  }
+  // A partition that is lost or back changes the status of every window, which should not wait its turn.
+  if (!missing_.empty() || !moment.clock.unavailable.empty())
+    due = std::min(due, lanes_.at(lane).ended_at + moment.cadence.idle_period());
+  return std::max(due, progress.refresh_from);
+}
+
+void Merger::start_refresh(Lane lane, const Moment& moment, Effects& effects) {
+  // Confirmed even for revisions: a leader that has lost its majority must not pass for a whole partition.
+  const partition::ReadLevel level{.confirmed = true, .restated = moment.clock.marks.restatements_done()};
+  Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
+  for (auto& [id, progress] : sets_) {
+    const Instant due = refresh_due(progress, lane, moment);
+    if (!Cadence::has_come(due, moment.now)) {
+      effects.wake_at = std::min(effects.wake_at, due);
+      continue;
     }
+    pull.sets.push_back({progress.set, {.begin = progress.frontier()}, progress.receipts});
+    pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
+    if (!std::exchange(progress.has_reader, false)) continue;
+    progress.refreshing_by = next_round();
+    pull.terms.age_max = 0us;
+    pull.terms.priority = Priority::kPane;
   }
+  start_round(lane, std::move(pull), moment, effects);
 }
 
-void Merger::follow_catalog() {
-  if (roster_version_ == roster_.version()) return;
-  roster_version_ = roster_.version();
-  for (auto& [id, post] : posts_) post.views.clear();
-  for (const auto& [id, view] : roster_.views()) {
-    Post& post = posts_[view->family];
-    post.table = view->table();
-    post.views.push_back(view);
-  }
-  std::erase_if(posts_, [](const auto& post) { return post.second.views.empty(); });
-  for (auto& [id, post] : posts_) {
-    if (post.family) post.family->set_views(post.views);
-  }
-  news_.notify();
+void Merger::start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects) {
+  if (pull.sets.empty()) return;
+  last_round_ = next_round();
+  lanes_[lane].is_busy = true;
+  effects.rounds.push_back({last_round_, lane, moment.now, std::move(pull)});
 }
 
-void Merger::review(FamilyId id, Post& post) {
-  const Instant now = context_.runtime.now();
-  const Address& self = context_.rpc.self();
-  const bool is_asked = now < post.asked_until;
-  if (!post.family && !is_asked && !roster_.is_ranked(post.table, id)) return;
-  std::vector<Address> peers = roster_.mergers(post.table, id, kPeersAsked);
-  const auto rank = std::ranges::find(peers, self);
-  const bool acts = is_asked || (rank != peers.end() && rank == peers.begin());
-  if (acts || (rank != peers.end() && rank - peers.begin() == 1)) post.needed_until = now + kLinger;
-  if (now >= post.needed_until) return post.family.reset();
+std::vector<Edit> Merger::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
+  const bool is_seal = round.pull.terms.purpose == Purpose::kSeal;
+  const bool has_failed = !pulled || (is_seal && (!pulled->missing.empty() || !pulled->is_consistent));
+  if (has_failed) lanes_[round.lane].resting_until = moment.now + kRetryDelay;
+  if (!has_failed && !is_seal) missing_ = pulled->missing;
 
-  try {
-    if (!post.family) {
-      post.family = std::make_unique<Family>(context_, post.table, id, news_);
-      post.family->set_views(post.views);
+  std::vector<Edit> edits;
+  for (size_t i = 0; i < round.pull.sets.size(); ++i) {
+    const Pull::Set& asked = round.pull.sets[i];
+    const auto found = sets_.find(asked.set->id);
+    if (found == sets_.end()) continue;
+    Progress& progress = found->second;
+    if (is_seal && progress.sealing_by == round.id) {
+      progress.sealing_by.reset();
+      // Refreshes have meanwhile left the range to this seal, so without it the open panes have a gap.
+      edits.push_back(has_failed
+                          ? drop_open(progress)
+                          : absorb_seal(progress, asked, std::move(pulled->sets[i]), pulled->cutoff, moment));
+    } else if (!is_seal && !has_failed && round.id > progress.receipts_since) {
+      if (auto edit = absorb_refresh(progress, round, asked, std::move(pulled->sets[i]), moment))
+        edits.push_back(std::move(*edit));
     }
-    std::erase(peers, self);
-    post.family->set_duty(acts, std::move(peers));
-  } catch (const Error& error) {
-    // The partitions have yet to hear of the table.
-    if (!error.is(sqlstate::kUnavailable)) throw;
+    if (progress.refreshing_by == round.id) progress.refreshing_by = progress.refreshed_by;
   }
+  return edits;
 }
 
-Family* Merger::enlist(ViewId view_id) {
-  follow_catalog();
-  const SharedView view = roster_.find(view_id);
-  if (!view) return nullptr;
-  Post& post = posts_.at(view->family);
-  post.asked_until = context_.runtime.now() + kLease;
-  if (!post.family || !post.family->acts()) review(view->family, post);
-  return post.family.get();
-}
-
-Family* Merger::find(FamilyId id) const {
-  const auto found = posts_.find(id);
-  return found == posts_.end() ? nullptr : found->second.family.get();
-}
-
-std::optional<Family::Standing> Merger::standing(const View& view) const {
-  const Family* family = find(view.family);
-  return family && family->acts() ? std::optional(family->standing(view.id())) : std::nullopt;
-}
-
-Task<Follow::Reply> Merger::answer(Follow request) {
-  const Instant deadline = context_.runtime.now() + kWaitMax;
-  std::vector<std::shared_ptr<const Outlet>> outlets(request.views.size());
-  std::set<FamilyId> families;
-  std::vector<News> all_news;
-  while (true) {
-    const Instant now = context_.runtime.now();
-    size_t rows = 0;
-    for (size_t i = 0; i < outlets.size() && rows < kReplyRowsMax; ++i) {
-      const Seen& seen = request.views[i];
-      if (Family* family = outlets[i] ? nullptr : enlist(seen.view)) {
-        outlets[i] = family->follow(seen, now + kLease);
-        families.insert(family->id());
-      }
-      std::optional<News> news = outlets[i] ? outlets[i]->bulletin.news_for(seen) : std::nullopt;
-      if (news) rows += rows_in(all_news.emplace_back(std::move(*news)));
-    }
-    if (!all_news.empty() || now >= deadline) break;
-    if (co_await news_.wait_until(deadline)) co_await sleep(context_.runtime, kNewsLinger);
+Edit Merger::absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
+                         const Moment& moment) {
+  const TimeRange range = asked.range;
+  invariant(range.begin == progress.sealed_through, "seals leave no gap");
+  if (found.is_too_much) {
+    progress.seal_span = (range.end - range.begin) / 4;
+    return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
   }
-
-  Follow::Reply reply;
-  for (const FamilyId id : families) {
-    if (const Family* family = find(id); family != nullptr && family->is_cut_off())
-      reply.cut_off.push_back(family->table());
+  if (range.end == progress.seal_target) {
+    if (progress.phase == Phase::kCatchingUp) progress.phase = Phase::kCaughtUp;
+    progress.seal_span = std::min(progress.seal_span, kSealSpan);
+  } else if (is_small(found)) {
+    progress.seal_span = std::min(progress.seal_span * 4, WindowSpec::kSizeMax);
   }
-  if (all_news.empty()) co_return reply;
-  reply.news = co_await offload(context_.runtime, Priority::kPane,
-                                [all_news = std::move(all_news)] { return to_bytes(all_news); });
-  co_return reply;
+  progress.is_large |= range.end - range.begin <= kLivePaneMax && cells_in(found) > kLargeCells;
+  progress.sealed_through = range.end;
+
+  Edit edit{progress.set->id,
+            Edit::Kind::kSeal,
+            {cutoff > range.begin ? cutoff : kBeginningOfTime, range.end},
+            progress.restated};
+  if (found.receipts_honoured < asked.receipts.size()) {
+    forget_open(progress);
+    edit.dropped_from = range.begin;
+  }
+  edit.added = std::move(found.panes);
+  return edit;
 }
 
-Task<ReadWindows::Reply> Merger::answer(ReadWindows request) {
-  Family* family = enlist(request.view);
-  if (family == nullptr) co_return {};
-  co_return co_await family->read(request);
+std::optional<Edit> Merger::absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
+                                           PanesFound found, const Moment& moment) {
+  // What has been sealed meanwhile, or is being, gets its own records, by the same receipts.
+  const Timestamp frontier = progress.frontier();
+  std::erase_if(found.panes, [&](const PackedPane& pane) { return pane.range.end <= frontier; });
+  if (std::ranges::any_of(found.panes, [&](const PackedPane& pane) { return pane.range.begin < frontier; }))
+    return {};
+
+  if (progress.phase == Phase::kCaughtUp) progress.phase = Phase::kLive;
+  progress.refresh_at = moment.cadence.after(round.started, kRefreshPeriod / 2, kRefreshPeriod);
+  if (progress.refreshing_by == round.id) progress.refreshed_by = round.id;
+  if (found.is_too_much) {
+    progress.refresh_from = moment.now + kRefreshPeriod;
+    return drop_open(progress);
+  }
+  progress.is_large |=
+      progress.open != Open::kNone && found.receipts_honoured > 0 && cells_in(found) > kLargeCells;
+  progress.open = missing_.empty() ? Open::kWhole : Open::kPartial;
+  progress.receipts = std::move(found.receipts);
+  progress.receipts_since = last_round_;
+  const bool adds = found.receipts_honoured == asked.receipts.size();
+  return Edit{progress.set->id,
+              Edit::Kind::kRefresh,
+              {.end = progress.sealed_through},
+              progress.restated,
+              adds ? kEndOfTime : frontier,
+              std::move(found.panes),
+              missing_.empty() ? std::optional(Freshness{progress.refreshed_by, frontier}) : std::nullopt};
 }
 
-Task<ListPaneSets::Reply> Merger::answer(ListPaneSets request) const {
-  const Family* family = find(request.family);
-  co_return family ? family->list(request.only_warm) : ListPaneSets::Reply();
-}
-
-Task<CopyPanes::Reply> Merger::answer(CopyPanes request) const {
-  Family* family = find(request.family);
-  if (family == nullptr) co_return std::nullopt;
-  co_return co_await family->copy(request);
+void Merger::end(const Round& round, const Moment& moment) {
+  LaneState& lane = lanes_[round.lane];
+  invariant(std::exchange(lane.is_busy, false), "a round ends once");
+  lane.ended_at = moment.now;
+  if (round.pull.terms.purpose == Purpose::kSeal) return;
+  const bool rests = round.lane == Lane::kLargeRevisions && round.pull.terms.age_max > 0us;
+  const Duration rest =
+      rests ? kRestPerLargeRound * std::min<Duration>(moment.now - round.started, kRefreshPeriod) : 0us;
+  lane.resting_until =
+      std::max({lane.resting_until, moment.now + rest, round.started + moment.cadence.spacing});
 }
 
 }  // namespace millrace::window

@@ -1,66 +1,131 @@
-// What nodes ask of mergers.
+// What nodes ask of mergers, of their followers, and of joiners.
 #pragma once
 
+#include "partition/agents.h"
+#include "window/merging/archive.h"
 #include "window/merging/bulletin.h"
-#include "window/merging/keeper.h"
-#include "window/panes/sweep.h"
+#include "window/shard.h"
 
 namespace millrace::window {
 
-// A merger answers a waiting request after this long even if it has nothing to tell.
+// A waiting request is answered after this long, even if there is nothing to tell or the answer is "busy".
 inline constexpr Duration kWaitMax = 2s;
-inline constexpr Duration kMergerTimeout = 30s;
+// Silence ends a call long before this.
+inline constexpr Duration kAnswerTimeMax = 10min;
 
-// Waits for news of any of the views. Being asked makes a node act as their merger for a while.
-struct Follow {
-  static constexpr std::string_view kName = "window.follow";
+// The partitions are no longer as a reader's marks say, because of a restatement or retention, or the table
+// has other shards. Newer marks will do.
+inline constexpr std::string_view kClockMoved = "40001";
 
-  struct Reply {
-    Bytes news;  // A std::vector<News>, to be decoded off the loop. Empty if there is none.
-    // It cannot reach the clock or some partitions of these tables. Perhaps another merger can.
-    std::vector<partition::TableId> cut_off;
-  };
-
-  std::vector<Seen> views;
+// Names one of a table's mergers or, without a shard, the joiner of the caller's branch.
+struct Role {
+  partition::TableId table;
+  std::optional<Shard> shard;
 };
 
-// Some windows from one end of `ends`, if the merger holds their panes.
+struct Interest {
+  std::vector<Seen> views;
+  std::vector<partition::PartitionId> missing;  // As last heard.
+};
+
+struct Newsletter {
+  std::vector<News> news;
+  std::vector<partition::PartitionId> missing;  // The groups that results are waiting for.
+};
+
+// Waits for news of any of the views.
+struct Follow {
+  static constexpr std::string_view kName = "window.follow";
+  using Reply = partition::FromRole<Newsletter>;
+
+  Role role;
+  Interest interest;
+};
+
+// Has the sender's Follow answered at once, because its interest has changed.
+struct Nudge {
+  static constexpr std::string_view kName = "window.nudge";
+
+  Role role;
+};
+
+// Some windows from one end of `ends`, if the mergers hold their panes.
 struct ReadWindows {
   static constexpr std::string_view kName = "window.read";
 
-  struct Reply {
-    TimeRange held{kEndOfTime, kEndOfTime};  // The ends that it could answer for.
-    Bytes chunk;  // A Chunk of those. Empty unless they include the first window asked for.
+  struct Answer {
+    TimeRange held{kEndOfTime, kEndOfTime};  // The ends that could be answered for.
+    // The ends that are left. Nothing unless `held` includes the first window asked for.
+    std::optional<TimeRange> rest;
+    std::vector<SharedEdition> editions;  // In the order asked for.
   };
 
+  using Reply = partition::FromRole<Answer>;
+
+  Role role;
   ViewId view;
   TimeRange ends;
   bool descending;
   uint32_t windows_max;
-  // What the reader knows of the clock. The answer is no older.
+  // What the reader knows of the clock. Windows are final or not as of this.
   Timestamp watermark;
   uint32_t restated;
+  Duration patience;  // With a shard that has no merger.
 };
 
-// The encoded definitions of the pane sets that a merger keeps for a family, oldest first.
-struct ListPaneSets {
-  static constexpr std::string_view kName = "window.list";
-  using Reply = std::vector<Bytes>;
+// One page of a merger's piece of a large window. It is refused with kClockMoved if that is no longer to be
+// had.
+struct ReadPage {
+  static constexpr std::string_view kName = "window.page";
+  using Reply = partition::FromRole<Bytes>;  // A WindowResult.
 
-  FamilyId family;
-  bool only_warm;
+  Role role;
+  ViewId view;
+  Timestamp end;
+  bool is_closed;
+  Basis basis;  // The piece's.
+  uint32_t page;
 };
 
-// Sealed panes for a standby or a restarted merger. Nothing if the merger has none to give.
+// The table's pane sets, from the merger of its first shard.
+struct GetLayout {
+  static constexpr std::string_view kName = "window.layout";
+  using Reply = partition::FromRole<Bytes>;  // A Layout.
+
+  partition::TableId table;
+  ViewId newest_view;  // That the caller knows.
+};
+
+// The sealed panes that the caller's archives lack, from any replica.
 struct CopyPanes {
   static constexpr std::string_view kName = "window.copy";
-  using Reply = std::optional<PaneCopy>;
+  using Reply = std::map<PaneSetId, PaneCopy>;  // Some of them, and only as much as suits one message.
 
-  FamilyId family;
-  PaneSetId set;
-  Timestamp through;
-  uint32_t restated;
-  bool waits;
+  partition::TableId table;
+  Shard shard;
+  std::map<PaneSetId, Reach> sets;
+};
+
+struct DescribeShard {
+  static constexpr std::string_view kName = "window.describe";
+
+  struct Standing {
+    std::string pane_set;
+    Timestamp final_through = kBeginningOfTime;
+    int64_t subscribers = 0;
+  };
+
+  struct Answer {
+    Address merger;
+    uint64_t memory_bytes = 0;
+    std::vector<Address> gatherers;
+    std::set<Address> joiners;
+    std::map<ViewId, Standing> views;
+  };
+
+  using Reply = partition::FromRole<Answer>;
+
+  Role role;
 };
 
 }  // namespace millrace::window

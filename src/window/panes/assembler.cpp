@@ -168,13 +168,6 @@ class Assembler::Totals {
     return found->second;
   }
 
-  static Rows order_of(const Batch& keys) {
-    std::vector<SortKey> columns;
-    columns.reserve(keys.columns.size());
-    for (uint32_t column = 0; column < keys.columns.size(); ++column) columns.push_back({column});
-    return sorted_rows(keys, columns);
-  }
-
   const Rows& order() {
     if (order_.empty()) order_ = order_of(keys({}));
     return order_;

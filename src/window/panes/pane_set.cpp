@@ -26,7 +26,7 @@ bool has(const std::vector<T>& all, const T& element) {
 PaneSet::PaneSet(PaneSetDef def_in)
     : def(std::move(def_in)),
       encoded(to_bytes(def)),
-      id(XXH3_64bits(encoded.data(), encoded.size())),
+      id(PaneSetId{XXH3_64bits(encoded.data(), encoded.size())}),
       windows(def.windows.begin(), def.windows.end()) {}
 
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time) {
@@ -49,7 +49,7 @@ std::vector<Type> PaneSetDef::key_types() const {
   return types;
 }
 
-std::string PaneSet::name() const { return fmt::format("{:08x}", id >> 32); }
+std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
 
 SharedBinding bind(SharedView view, const PaneSet& set) {
   const PaneSetDef& def = set.def;

@@ -93,9 +93,14 @@ std::optional<Timestamp> Panes::across(Timestamp time) const {
   return {};
 }
 
-PackedPane Panes::packed(const Pane& pane) const {
-  if (pane.error) return {pane.range, pane.records, pane.error};
-  return pack(pane.range, pane.records, keys.take(pane.groups), *pane.sparse_states());
+std::vector<PackedPane> Panes::packed(std::span<const SharedPane> some) const {
+  std::vector<PackedPane> all;
+  for (const SharedPane& pane : some) {
+    all.push_back(pane->groups.empty()
+                      ? PackedPane{pane->range, pane->records, pane->error}
+                      : pack(pane->range, pane->records, keys.take(pane->groups), *pane->sparse_states()));
+  }
+  return all;
 }
 
 PaneStore::PaneStore(SharedPaneSet set)

@@ -52,7 +52,7 @@ struct Panes {
   uint64_t records_within(TimeRange range) const;
   // The start of a pane that reaches across `time`, if there is one.
   std::optional<Timestamp> across(Timestamp time) const;
-  PackedPane packed(const Pane& pane) const;
+  std::vector<PackedPane> packed(std::span<const SharedPane> some) const;
 
   SharedPaneSet set;
   // Rises when what was derived from earlier contents no longer holds, as when groups are renumbered.

@@ -1,53 +1,86 @@
-// What nodes ask of the partitions' leaders.
+// What nodes ask of the partitions' leaders, and of the gatherers that ask them in a large cluster.
 #pragma once
 
 #include "window/context.h"
 #include "window/panes/pane_store.h"
+#include "window/shard.h"
 
 namespace millrace::window {
 
-// A pull fails with these when its range holds too much for one answer, and when a partition can no longer
-// tell which of its records came after a position.
-inline constexpr std::string_view kTooMuch = "54P01";
-inline constexpr std::string_view kPositionLost = "55P10";
+// Says which of one leader's open panes a merger has been sent: see LocalPanes.
+struct Receipt {
+  partition::PartitionId partition;  // The first of those whose records they hold.
+  uint64_t series;
+  uint64_t parts;
+};
 
-inline Error too_much() { return Error(kTooMuch, "the panes do not fit in memory"); }
+// One pane set's part in a pull.
+struct PanesWanted {
+  PaneSetId set;
+  Bytes def;  // Its PaneSetDef. Empty unless the node has said that it does not know it.
+  TimeRange range;
+  std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
+};
 
-// The panes of some partitions' records, combined. Partitions that the node does not lead are redirected.
-struct PullPanes {
-  static constexpr std::string_view kName = "window.pull";
+struct PanesFound {
+  size_t bytes() const {
+    size_t bytes = 0;
+    for (const PackedPane& pane : panes) bytes += pane.cells.size();
+    return bytes;
+  }
 
-  struct Source {
-    partition::PartitionId partition;
-    uint64_t position;
-    Timestamp cutoff;
-    bool is_consistent;  // See Pulled.
-  };
+  // Adds those of other partitions.
+  void add(PanesFound other) {
+    if (other.is_too_much) *this = {.is_too_much = true};
+    if (is_too_much) return;
+    std::ranges::move(other.panes, std::back_inserter(panes));
+    std::ranges::copy(other.receipts, std::back_inserter(receipts));
+    receipts_honoured += other.receipts_honoured;
+  }
 
-  struct Reply {
-    size_t bytes() const {
-      size_t bytes = 0;
-      for (const PackedPane& pane : panes) bytes += pane.cells.size();
-      return bytes;
-    }
+  std::vector<PackedPane> panes;
+  uint32_t receipts_honoured = 0;
+  std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
+  bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
+};
 
-    partition::Redirects redirects;
-    std::vector<Source> sources;
-    std::vector<PackedPane> panes;
-    uint64_t records_read = 0;
+// What all the sets of a pull have in common.
+struct PullTerms {
+  enum class Purpose : uint8_t {
+    kSeal,     // The ranges are behind the seal. Leaders keep the panes a while, for the other shards.
+    kRefresh,  // The ranges are endless. Leaders keep the panes, and go on adding to them.
+    kOnce,     // Leaders keep nothing.
   };
 
   partition::TableId table;
-  Bytes set;  // A PaneSetDef.
-  TimeRange range;
-  TimeRange live;  // Here panes are also cut at multiples of kLivePaneMax.
+  Purpose purpose;
+  Shard shard;
   partition::ReadLevel level;
-  std::map<partition::PartitionId, uint64_t> after;  // The partitions, each with a position.
-  Priority priority;
-  bool can_wait = false;  // It may wait a good while for others to share its scan.
+  Priority priority = Priority::kPane;
+  Duration age_max{};  // A refresh may lack the records that are younger than this.
 };
 
-// The same from any node, which asks the leaders in turn and combines their answers.
+// One shard of some pane sets, combined over the partitions that the node leads.
+struct PullPanes {
+  static constexpr std::string_view kName = "window.pull";
+
+  struct Reply {
+    std::vector<PaneSetId> unknown;  // If there are any, that is all.
+    std::vector<partition::PartitionId> served;
+    partition::Redirects redirects;
+    std::vector<PanesFound> sets;
+    Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
+    // Whether every partition has exactly the restatements that the level names, as far as the ranges go.
+    bool is_consistent = true;
+  };
+
+  PullTerms terms;
+  // Also those that the caller takes to be led elsewhere, so that a wrong guess splits no leader's panes.
+  std::vector<partition::PartitionId> partitions;
+  std::vector<PanesWanted> sets;
+};
+
+// The same from a gatherer, which asks the leaders in turn and combines their answers.
 struct GatherPanes {
   static constexpr std::string_view kName = "window.gather";
   using Reply = PullPanes::Reply;
@@ -70,7 +103,7 @@ struct SurveyRecords {
   partition::ReadLevel level;
 };
 
-// The same from any node, which asks the leaders in turn.
+// The same from a gatherer.
 struct GatherSurveys {
   static constexpr std::string_view kName = "window.gather_surveys";
   using Reply = SurveyRecords::Reply;
@@ -78,6 +111,9 @@ struct GatherSurveys {
   SurveyRecords survey;
   Duration patience;
 };
+
+// How long a gatherer tries before it says what it has, and is asked again for the rest.
+inline constexpr Duration kGatherPatience = 1500ms;
 
 inline void widen(std::optional<TimeRange>& extent, std::optional<TimeRange> part) {
   if (part && !is_empty(*part)) extent = hull(extent.value_or(*part), *part);

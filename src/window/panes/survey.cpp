@@ -1,6 +1,6 @@
 #include "window/panes/survey.h"
 
-#include "window/panes/gatherers.h"
+#include "partition/agents.h"
 
 namespace millrace::window {
 namespace {
@@ -14,48 +14,37 @@ SurveyRecords narrowed(const SurveyRecords& request, std::vector<PartitionId> pa
   return {request.table, std::move(partitions), request.range, request.level};
 }
 
+Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>> call, Survey& found) {
+  Result<SurveyRecords::Reply> reply = co_await call;
+  if (!reply) co_return std::unexpected(reply.error());
+  widen(found.extent, reply->extent);
+  co_return std::move(reply->redirects);
+}
+
 }  // namespace
 
-Task<SurveyRecords::Reply> survey_leaders(const Context& context, SurveyRecords request, Duration patience) {
-  SurveyRecords::Reply found;
-  const auto attempt = [&](Address node,
-                           std::vector<PartitionId> some) -> Task<Result<partition::Redirects>> {
-    Result<SurveyRecords::Reply> reply =
-        co_await context.rpc.call(std::move(node), narrowed(request, std::move(some)), kSurveyTimeMax);
-    if (!reply) co_return std::unexpected(reply.error());
-    widen(found.extent, reply->extent);
-    co_return std::move(reply->redirects);
+Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience) {
+  Survey found;
+  const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+    return add_answer(context.rpc.call(std::move(node), narrowed(request, std::move(some)), kSurveyTimeMax),
+                      found);
   };
-  for (const PartitionId id :
-       co_await partition::scatter(context.router, request.table, request.partitions, patience, attempt))
-    found.redirects.push_back({id, {}});
+  found.missing =
+      co_await partition::scatter(context.router, request.table, request.partitions, patience, attempt);
   co_return found;
 }
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience) {
-  const Instant deadline = context.runtime.now() + patience;
+  if (context.router.branches(*context.router.table(request.table)).is_flat())
+    co_return co_await survey_leaders(context, std::move(request), patience);
   Survey found;
-  std::set<PartitionId> left(request.partitions.begin(), request.partitions.end());
-  const auto ask = [&](Share share) -> Task<> {
-    const GatherSurveys message{narrowed(request, share.partitions), patience / 4};
-    const Result<SurveyRecords::Reply> reply =
-        co_await context.rpc.call(share.gatherer, message, patience / 2);
-    if (!reply) co_return;
-    widen(found.extent, reply->extent);
-    for (const PartitionId id : share.partitions) left.erase(id);
-    for (const partition::Redirect& redirect : reply->redirects) left.insert(redirect.partition);
+  const auto attempt = [&](Address node, std::vector<PartitionId> some) {
+    const GatherSurveys message{narrowed(request, std::move(some)), std::min(patience / 2, kGatherPatience)};
+    return add_answer(context.rpc.call(std::move(node), message, message.patience + kSurveyTimeMax), found);
   };
   // Each node keeps to its own gatherers, and so to a few links.
-  const uint64_t seed = checksum(context.rpc.self());
-  std::vector<Task<>> calls;
-  for (Share& share : share_out(context, request.table, request.partitions, seed))
-    calls.push_back(ask(std::move(share)));
-  co_await when_all(context.runtime, std::move(calls));
-
-  const SurveyRecords::Reply rest = co_await survey_leaders(
-      context, narrowed(request, {left.begin(), left.end()}), deadline - context.runtime.now());
-  widen(found.extent, rest.extent);
-  for (const partition::Redirect& redirect : rest.redirects) found.missing.push_back(redirect.partition);
+  found.missing = co_await partition::scatter_to_agents(context.router, request.table, request.partitions,
+                                                        checksum(context.rpc.self()), patience, attempt);
   co_return found;
 }
 

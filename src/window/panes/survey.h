@@ -12,6 +12,6 @@ struct Survey {
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
 // Straight from the leaders, for a node that gathers for another.
-Task<SurveyRecords::Reply> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
+Task<Survey> survey_leaders(const Context& context, SurveyRecords request, Duration patience);
 
 }  // namespace millrace::window

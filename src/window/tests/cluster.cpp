@@ -12,6 +12,40 @@ std::string key_of(const std::string& line, size_t key_count) {
   return line.substr(0, end);
 }
 
+// A node's view of the one catalog, which its partitions follow before its windows do.
+class CatalogCopy final : public catalog::Service {
+ public:
+  CatalogCopy(Runtime& runtime, catalog::Service& shared, partition::Host& partitions)
+      : runtime_(runtime), shared_(shared), partitions_(partitions), changes_(runtime) {
+    tasks_.spawn(follow());
+  }
+
+  std::shared_ptr<const catalog::State> state() const override { return shared_.state(); }
+  Signal& changes() override { return changes_; }
+  Task<Result<>> change(catalog::Change change) override { return shared_.change(std::move(change)); }
+  Task<Result<>> sync() override { return shared_.sync(); }
+
+ private:
+  Task<> follow() {
+    while (true) {
+      const auto current = state();
+      for (const auto& [name, table] : current->tables) {
+        partitions_.update(table);
+        partitions_.follow_views(table->id, demands_of(*current)[table->id]);
+      }
+      changes_.notify();
+      co_await shared_.changes().wait();
+      co_await sleep(runtime_, 0us);
+    }
+  }
+
+  Runtime& runtime_;
+  catalog::Service& shared_;
+  partition::Host& partitions_;
+  Signal changes_;
+  TaskScope tasks_;
+};
+
 }  // namespace
 
 Lines Told::Window::lines() const {
@@ -85,7 +119,8 @@ void ClusterTest::TearDown() {
 
 partition::Router& ClusterTest::route(sim::Machine& machine) {
   Rpc& rpc = machine.emplace<Rpc>(machine.runtime());
-  return machine.emplace<partition::Router>(rpc, [this](partition::TableId /*id*/) { return table; });
+  return machine.emplace<partition::Router>(
+      rpc, [this](partition::TableId id) { return catalog::find(catalog->state()->tables, id); });
 }
 
 void ClusterTest::start(size_t node) {
@@ -95,10 +130,8 @@ void ClusterTest::start(size_t node) {
   auto& groups = machine.emplace<consensus::Host>(routes.rpc());
   auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
-  partitions.update(table);
-  partitions.follow_views(table->id, demands_of(*catalog->state())[table->id]);
-  nodes[node].partitions = &partitions;
-  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), *catalog, partitions, routes);
+  auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
+  nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes);
 }
 
 int64_t ClusterTest::metric(std::string_view name) {
@@ -109,10 +142,7 @@ int64_t ClusterTest::metric(std::string_view name) {
 
 ViewPtr ClusterTest::create(const catalog::ViewDef& def) {
   or_throw(world->run(catalog->change(catalog::CreateView{def})));
-  const partition::ViewDemands demands = demands_of(*catalog->state())[table->id];
-  for (const Node& node : nodes) {
-    if (node.machine->running()) node.partitions->follow_views(table->id, demands);
-  }
+  table = catalog::find(catalog->state()->tables, table->id);
   world->run(announce_views(*router, *catalog->state(), table->id));
   return catalog::find(catalog->state()->views, def.name);
 }

@@ -11,7 +11,7 @@ constexpr Timestamp kStart = sim::World::kStart;
 
 using Faults = ClusterTest;
 
-TEST_F(Faults, AStandbyFinishesALongWindowWithoutScanningItAgain) {
+TEST_F(Faults, AFollowerFinishesALongWindowWithoutScanningItAgain) {
   form(4);
   const TestView& view = create({.window = {5min, 5min}, .keys = {"district"}});
   world->run_for(1s);
@@ -258,6 +258,7 @@ TEST_F(Faults, EachSetThatFallsBehindReadsARecordAboutOnce) {
   // Workers are slow, and event time runs away from them.
   const int64_t scanned = metric("window_records_scanned_total");
   const int64_t recomputations = metric("window_recomputations_total");
+  const int64_t tenures = metric("window_tenures_total");
   const size_t saved = records.size();
   const Duration usual = std::exchange(world->conditions.job_delay_max, 600ms);
   for (int i = 0; i < 25; ++i) write_for(2min);
@@ -268,7 +269,7 @@ TEST_F(Faults, EachSetThatFallsBehindReadsARecordAboutOnce) {
   // There are twelve sets.
   EXPECT_LT(metric("window_records_scanned_total") - scanned, 13 * (records.size() - saved));
   EXPECT_EQ(metric("window_recomputations_total"), recomputations);
-  EXPECT_EQ(metric("window_mergers_avoided_total"), 0);
+  EXPECT_EQ(metric("window_tenures_total"), tenures);
 }
 
 TEST_F(Faults, AWatermarkThatWasHeldUpSealsOpenPanesWithoutScanningThemAgain) {

@@ -2,12 +2,10 @@
 #pragma once
 
 #include "window/delivery/backlog.h"
-#include "window/delivery/relay.h"
+#include "window/delivery/channel.h"
 #include "window/service.h"
 
 namespace millrace::window {
-
-class WindowReader;
 
 // A subscription's events that have yet to be taken.
 class Outbox {
@@ -42,7 +40,7 @@ class Outbox {
 
 // It works only while the outbox has room, and decides what comes next only then, so a slow subscriber costs
 // nothing but its place.
-class Follower {
+class ViewSubscription {
  public:
   struct Options {
     bool finals_only = false;
@@ -51,14 +49,16 @@ class Follower {
     std::optional<Timestamp> from;
   };
 
-  Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view,
-           Options options);
+  ViewSubscription(const Context& context, Channels& channels, Outbox& outbox, SharedView view,
+                   Options options);
 
   // Never ends, except by failing the outbox.
   Task<> run();
   void report_progress();
 
  private:
+  enum class Stage : uint8_t { kStarting, kBetweenWindows, kWithinWindow };
+
   struct Sent {
     SharedEdition edition;
     uint32_t revision = 0;
@@ -72,23 +72,26 @@ class Follower {
   // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
   TimeRange worth_announcing(TimeRange ends) const;
   Task<> withdraw_after(Timestamp watermark);
-  Task<bool> send_all(WindowReader& reader, std::function<Cursor(Timestamp end)> cursor_after);
+  Task<bool> send_all(Timestamp after, Timestamp through, History::Terms terms, Timestamp retained_from,
+                      std::function<Cursor(Timestamp end)> cursor_after);
   Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
+  Task<> send_pages(Delivery delivery);
   Task<bool> send_revision();
   void advance(Timestamp through);
 
   const Context& context_;
-  Roster& roster_;
-  Relay& relay_;
+  Channels& channels_;
   Outbox& outbox_;
   SharedView view_;
   Options options_;
-  std::shared_ptr<Channel> channel_;  // Null until it has started.
+  Stage stage_ = Stage::kStarting;
+  std::shared_ptr<Channel> channel_;  // Null at first.
   Cursor cursor_;
   // Windows that start earlier had been cut into before the subscription began.
   Timestamp retained_from_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
   uint32_t revision_max_ = 0;
+  Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.
   Timestamp reported_through_ = kBeginningOfTime;
 };
 

@@ -1,12 +1,11 @@
-#include "window/delivery/follower.h"
+#include "window/delivery/view_subscription.h"
 
-#include "window/delivery/reader.h"
 #include "window/marks.h"
-#include "window/panes/survey.h"
 
 namespace millrace::window {
 namespace {
 
+constexpr std::string_view kRetired = "72000";
 constexpr size_t kOutboxEventsMax = 256;
 constexpr size_t kOutboxRowsMax = 1 << 15;
 constexpr Duration kTurn = 2s;
@@ -23,9 +22,8 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
   } else {
     causes.emplace_back("table clock");
   }
-  if (channel != nullptr)
-    partitions.insert(channel->bulletin().missing().begin(), channel->bulletin().missing().end());
-  for (const partition::PartitionId id : partitions) causes.push_back(fmt::format("partition {}", id));
+  if (channel != nullptr) partitions.insert(channel->missing().begin(), channel->missing().end());
+  for (const partition::PartitionId id : partitions) causes.push_back(partition::name_of_group(id));
   return causes;
 }
 
@@ -41,7 +39,7 @@ Outbox::Outbox(Runtime& runtime, Backlog& backlog)
 void Outbox::evict() {
   events_.clear();
   taken_ = 0;
-  rows_ = kOutboxRowsMax;  // So that no follower goes on.
+  rows_ = kOutboxRowsMax;  // So that no view goes on.
   error_.reset();
   fail(Error(
       sqlstate::kOutOfMemory,
@@ -87,19 +85,14 @@ Task<std::vector<EventPtr>> Outbox::take() {
   co_return std::exchange(events_, {});
 }
 
-Follower::Follower(const Context& context, Roster& roster, Relay& relay, Outbox& outbox, SharedView view,
-                   Options options)
-    : context_(context),
-      roster_(roster),
-      relay_(relay),
-      outbox_(outbox),
-      view_(std::move(view)),
-      options_(options) {}
+ViewSubscription::ViewSubscription(const Context& context, Channels& channels, Outbox& outbox,
+                                   SharedView view, Options options)
+    : context_(context), channels_(channels), outbox_(outbox), view_(std::move(view)), options_(options) {}
 
-Task<> Follower::run() {
+Task<> ViewSubscription::run() {
   while (true) {
     try {
-      if (!channel_) co_await start();
+      if (stage_ == Stage::kStarting) co_await start();
       while (true) {
         co_await outbox_.wait_for_room();
         if (co_await step()) continue;
@@ -107,14 +100,16 @@ Task<> Follower::run() {
         co_await channel_->changed().wait();
       }
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kUnavailable)) co_return outbox_.fail(error);
+      // A window that has been begun cannot be begun again.
+      if (!error.is(sqlstate::kUnavailable) || stage_ == Stage::kWithinWindow) co_return outbox_.fail(error);
     }
     co_await sleep(context_.runtime, kRetryDelay);
   }
 }
 
-Task<> Follower::start() {
+Task<> ViewSubscription::start() {
   const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  channel_ = channels_.join(view_, !options_.finals_only, marks);
   if (options_.after) {
     cursor_ = *options_.after;
     const bool is_this_tables = cursor_.restated <= marks.restatements_issued();
@@ -124,28 +119,29 @@ Task<> Follower::start() {
     if (cursor_.through == kBeginningOfTime) retained_from_ = marks.cutoff;
   } else {
     const Timestamp through = options_.from ? *options_.from : co_await before_newest_final(marks.seal());
-    cursor_ = {view_->id(), std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
+    cursor_ = {view_->def->id, std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
                marks.restatements_done()};
     retained_from_ = marks.cutoff;
   }
-  channel_ = relay_.join(view_, !options_.finals_only, marks);
+  stage_ = Stage::kBetweenWindows;
 }
 
 // The newest final is that of the last closed window that has records, which may be long ago.
-Task<Timestamp> Follower::before_newest_final(Timestamp watermark) {
+Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
   if (watermark == kBeginningOfTime) co_return watermark;
   const Windows& windows = view_->windows;
   Timestamp newest = closed_through(windows, watermark);
-  const partition::TablePtr table = context_.router.table(view_->table());
-  const Survey found =
-      co_await survey(context_, {table->id, table->partition_ids(), {.end = newest}, {}}, 1s);
-  if (found.extent && found.missing.empty())
-    newest = std::min(newest, windows.last_starting_by(found.extent->end - 1us).end);
+  // Usually it is the last closed window, and the channel shows that without asking every partition.
+  while (channel_->bulletin().through() < newest) co_await channel_->changed().wait();
+  if (!channel_->bulletin().final_after(newest - 1us)) {
+    if (const std::optional<Timestamp> end = co_await channels_.records_end(view_->table(), newest))
+      newest = std::min(newest, windows.last_starting_by(*end - 1us).end);
+  }
   co_return closed_through(windows, newest - 1us);
 }
 
 // False if there is nothing to do until the channel changes.
-Task<bool> Follower::step() {
+Task<bool> ViewSubscription::step() {
   const Bulletin& bulletin = channel_->bulletin();
   if (cursor_.restated < bulletin.restated()) {
     const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
@@ -167,15 +163,13 @@ Task<bool> Follower::step() {
   co_return true;
 }
 
-Task<> Follower::send_history(Timestamp through) {
-  ++context_.runtime.metrics()["window_history_reads_total"];
-  WindowReader reader(context_, roster_, view_, {view_->def, {cursor_.through + 1us, through + 1us}});
-  reader.require(through, cursor_.restated, retained_from_);
-  if (co_await send_all(reader, [&](Timestamp end) { return Cursor{cursor_.view, end, cursor_.restated}; }))
+Task<> ViewSubscription::send_history(Timestamp through) {
+  const auto cursor_after = [&](Timestamp end) { return Cursor{cursor_.view, end, cursor_.restated}; };
+  if (co_await send_all(cursor_.through, through, {cursor_.restated}, retained_from_, cursor_after))
     advance(through);
 }
 
-Task<> Follower::send_restated(partition::Restatement restatement) {
+Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
   // Where it had got to in a restatement that has since been folded into this one is of no use.
   if (cursor_.restated + 1 < restatement.number)
     cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
@@ -185,25 +179,24 @@ Task<> Follower::send_restated(partition::Restatement restatement) {
     const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
                          std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
     if (is_empty(ends)) continue;
-    WindowReader reader(context_, roster_, view_, {view_->def, ends});
-    reader.require(last, restatement.number, kEndOfTime);
-    if (is_loss) reader.include_empty(worth_announcing(ends));
+    History::Terms terms{restatement.number};
+    if (is_loss) terms.including_empty = worth_announcing(ends);
     const auto cursor_after = [&](Timestamp end) {
       return Cursor{cursor_.view, cursor_.through, cursor_.restated, end};
     };
-    if (!co_await send_all(reader, cursor_after)) co_return;
+    if (!co_await send_all(ends.begin - 1us, ends.end - 1us, terms, kEndOfTime, cursor_after)) co_return;
   }
   if (is_loss) co_await withdraw_after(restatement.watermark);
   cursor_ = {cursor_.view, cursor_.through, restatement.number};
 }
 
-TimeRange Follower::worth_announcing(TimeRange ends) const {
+TimeRange ViewSubscription::worth_announcing(TimeRange ends) const {
   const Timestamp newest = ends.end - kEmptyWindowsMax * view_->windows.spec().slide;
   return intersection(ends, {.begin = std::max(newest, options_.from.value_or(kBeginningOfTime) + 1us)});
 }
 
 // A table clock that has lost its last states opens windows again. Their finals are void, and will come anew.
-Task<> Follower::withdraw_after(Timestamp watermark) {
+Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
   if (options_.from >= cursor_.through || cursor_.through <= watermark) co_return;
   const Windows& windows = view_->windows;
   const TimeRange ends = worth_announcing({watermark + 1us, cursor_.through + 1us});
@@ -213,17 +206,33 @@ Task<> Follower::withdraw_after(Timestamp watermark) {
     co_await send_closed(std::make_shared<Edition>(WindowResult{window, Status::kRestated}), cursor_,
                          Priority::kScan);
   }
-  cursor_.through = std::max(watermark, options_.from.value_or(watermark));
+  cursor_.through = closed_through_ = std::max(watermark, options_.from.value_or(watermark));
 }
 
 // False if it gave up its turn early, because the subscriber stalled or others wait. The cursor says where.
-Task<bool> Follower::send_all(WindowReader& reader, std::function<Cursor(Timestamp end)> cursor_after) {
-  const std::shared_ptr<void> turn = co_await outbox_.backlog().take_turn();
+// It fails if retention has cut into a window that starts at or after `retained_from`.
+Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
+                                      Timestamp retained_from,
+                                      std::function<Cursor(Timestamp end)> cursor_after) {
+  const Turns::Turn turn = co_await outbox_.backlog().take_turn();
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
-  while (std::optional<WindowResult> result = co_await reader.next_with_records()) {
-    const Cursor next = cursor_after(result->window.end);
-    co_await send_closed(std::make_shared<Edition>(std::move(*result)), next, Priority::kScan);
+  for (std::shared_ptr<History> history; after < through;) {
+    if (!history || !history->can_go_on_from(after, terms))
+      history = channel_->history(after, through, terms);
+    if (after == history->windows().through()) {
+      co_await history->extend();
+      continue;
+    }
+    const std::optional<TimeRange> retired = history->last_retired();
+    if (retired && retired->end > after && retired->begin >= retained_from) {
+      throw Error(kRetired, "retention has removed windows of view \"{}\" that the subscriber has not had",
+                  view_->def->name);
+    }
+    const SharedEdition edition = history->windows().final_after(after);
+    after = edition ? edition->result.window.end : history->windows().through();
+    if (!edition || after > through) continue;
+    co_await send_closed(edition, cursor_after(after), Priority::kScan);
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
     }
@@ -232,7 +241,7 @@ Task<bool> Follower::send_all(WindowReader& reader, std::function<Cursor(Timesta
   co_return true;
 }
 
-Task<> Follower::send_closed(SharedEdition edition, Cursor next, Priority priority) {
+Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority) {
   const WindowResult& result = edition->result;
   const auto sent = provisional_.find(result.window.end);
   const bool is_restated = result.window.end <= cursor_.through;
@@ -240,22 +249,37 @@ Task<> Follower::send_closed(SharedEdition edition, Cursor next, Priority priori
                                  : sent == provisional_.end() ? 0
                                                               : sent->second.revision;
   // An empty window needs a message only to replace one that had rows.
-  if (result.rows.rows > 0 || result.error || last_revision > 0) {
+  if (result.rows.rows > 0 || edition->is_paged() || result.error || last_revision > 0) {
     const Delivery delivery{edition, nullptr, last_revision + 1, next, options_.json};
-    for (EventPtr& event : co_await channel_->events_for(delivery, priority)) outbox_.add(std::move(event));
+    if (edition->is_paged()) {
+      co_await send_pages(delivery);
+    } else {
+      for (EventPtr& event : co_await channel_->events_for(delivery, priority)) outbox_.add(std::move(event));
+    }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
   cursor_ = next;
   advance(next.through);
 }
 
-void Follower::advance(Timestamp through) {
+Task<> ViewSubscription::send_pages(Delivery delivery) {
+  for (PageReader pages(context_, view_, delivery.edition); pages.has_more();) {
+    co_await outbox_.wait_for_room();
+    delivery.edition = std::make_shared<Edition>(co_await pages.next());
+    delivery.more = pages.has_more();
+    for (EventPtr& event : co_await channel_->events_for(delivery, Priority::kScan))
+      outbox_.add(std::move(event));
+    stage_ = delivery.more ? Stage::kWithinWindow : Stage::kBetweenWindows;
+  }
+}
+
+void ViewSubscription::advance(Timestamp through) {
   cursor_.through = through;
   provisional_.erase(provisional_.begin(), provisional_.upper_bound(through));
 }
 
 // Sends the first provisional window that the subscriber has an older edition of. False if there is none.
-Task<bool> Follower::send_revision() {
+Task<bool> ViewSubscription::send_revision() {
   for (const auto& [end, latest] : channel_->bulletin().provisional()) {
     const SharedEdition edition = latest;  // The bulletin may change meanwhile.
     if (end <= cursor_.through || edition->result.error) continue;
@@ -277,10 +301,11 @@ Task<bool> Follower::send_revision() {
   co_return false;
 }
 
-void Follower::report_progress() {
-  if (!roster_.find(view_->id())) {
+void ViewSubscription::report_progress() {
+  if (!context_.views.exists(view_->id())) {
     return outbox_.fail(Error(sqlstate::kUndefinedTable, "view \"{}\" has been dropped", view_->def->name));
   }
+  if (stage_ == Stage::kWithinWindow) return;
   Event progress{.type = Event::Type::kProgress, .view = view_->def, .waiting_for = {"table clock"}};
   try {
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
@@ -289,10 +314,10 @@ void Follower::report_progress() {
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) throw;
   }
-  if (channel_) {
+  if (stage_ != Stage::kStarting) {
     reported_through_ = cursor_.through;
     progress.cursor = cursor_.to_string();
-    const Timestamp closed = channel_->bulletin().through();
+    const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->bulletin().through());
     const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
     if (through != kBeginningOfTime) progress.final_through = through;
     // This node may hear from the merger before it does from the clock.

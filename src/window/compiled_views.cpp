@@ -1,0 +1,55 @@
+#include "window/compiled_views.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::window {
+
+void CompiledViews::follow_catalog() {
+  if (state_ && state_->version == catalog_.state()->version) return;
+  state_ = catalog_.state();
+  std::map<ViewId, Slot> before = std::exchange(slots_, {});
+  for (const auto& [name, def] : state_->views) {
+    Slot& known = before[ViewId{def->id}];
+    const bool is_same = known.def && known.def->name == def->name;
+    slots_[ViewId{def->id}] = is_same ? std::move(known) : Slot{def};
+  }
+}
+
+bool CompiledViews::exists(ViewId id) {
+  follow_catalog();
+  return slots_.contains(id);
+}
+
+SharedView CompiledViews::find(ViewId id) {
+  if (!exists(id)) return nullptr;
+  Slot& slot = slots_.at(id);
+  try {
+    if (!slot.view) slot.view = compile_now(slot.def);
+  } catch (const Error& error) {
+    spdlog::error("view {} cannot run on this node: {}", slot.def->name, error.message());
+    slot.view = nullptr;
+  }
+  return *slot.view;
+}
+
+std::vector<SharedView> CompiledViews::of_table(partition::TableId table) {
+  follow_catalog();
+  std::vector<SharedView> views;
+  for (const auto& [id, slot] : slots_) {
+    if (SharedView view = slot.def->table == table ? find(id) : nullptr) views.push_back(std::move(view));
+  }
+  return views;
+}
+
+SharedView CompiledViews::compiled(const std::shared_ptr<const catalog::ViewDef>& def) {
+  const SharedView known = find(ViewId{def->id});
+  return known ? known : compile_now(def);
+}
+
+SharedView CompiledViews::compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const {
+  const partition::TablePtr table = catalog::find(state_->tables, def->table);
+  if (!table) throw Error(sqlstate::kUndefinedTable, "the table of view \"{}\" has been dropped", def->name);
+  return compile(def, *table);
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,37 @@
+// The catalog's views, each compiled when this node first needs it.
+#pragma once
+
+#include "catalog/service.h"
+#include "window/view.h"
+
+namespace millrace::window {
+
+class CompiledViews {
+ public:
+  explicit CompiledViews(catalog::Service& catalog) : catalog_(catalog) {}
+
+  // These go by the catalog's present state.
+  bool exists(ViewId id);
+  // Null if it does not exist, or cannot run on this node.
+  SharedView find(ViewId id);
+  // In the order of their ids.
+  std::vector<SharedView> of_table(partition::TableId table);
+
+  // Also for a view that has been dropped or not yet created. Throws if its table is gone.
+  SharedView compiled(const std::shared_ptr<const catalog::ViewDef>& def);
+
+ private:
+  struct Slot {
+    std::shared_ptr<const catalog::ViewDef> def;
+    std::optional<SharedView> view;
+  };
+
+  void follow_catalog();
+  SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const;
+
+  catalog::Service& catalog_;
+  std::shared_ptr<const catalog::State> state_;
+  std::map<ViewId, Slot> slots_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,261 @@
+#include "window/delivery/joiner.h"
+
+namespace millrace::window {
+namespace {
+
+// A role that has not answered for this long is not just being elected.
+constexpr Duration kLostAfter = kWaitMax + 4s;
+constexpr Duration kTick = 1s;
+// Subscribers tend to come many at a time.
+constexpr Duration kDemandPause = 5ms;
+constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
+
+}  // namespace
+
+std::vector<std::pair<partition::PartitionId, Role>> sources_for(const Context& context,
+                                                                 partition::TableId table_id,
+                                                                 Joiner::For audience) {
+  const partition::TablePtr table = context.router.table(table_id);
+  const partition::Branches& branches = context.router.branches(*table);
+  if (audience == Joiner::For::kThisNode && !branches.is_flat() && !table->shards.empty())
+    return {{branches.agent(branches.of_node(context.rpc.self()), kJoinerSeed), {table_id}}};
+  std::vector<std::pair<partition::PartitionId, Role>> mergers;
+  const auto count = static_cast<uint32_t>(table->shards.size());
+  mergers.reserve(count);
+  for (uint32_t index = 0; index < count; ++index)
+    mergers.emplace_back(partition::shard_group(index), Role{table_id, Shard{index, count}});
+  return mergers;
+}
+
+partition::PartitionId to_blame(const Context& context, partition::TableId table,
+                                partition::PartitionId group) {
+  if (!partition::is_shard_group(group)) return group;
+  return context.router.table(table)->shards.at(partition::shard_index(group)).home.value_or(group);
+}
+
+Joiner::Joiner(const Context& context, partition::TableId table, For audience)
+    : context_(context),
+      table_(table),
+      audience_(audience),
+      board_(context, [this] { has_new_demand_ = true, wake(); }),
+      woken_(context.runtime),
+      demand_(context.runtime),
+      charge_(context) {
+  tasks_.spawn(run());
+}
+
+void Joiner::stop() {
+  tasks_.cancel();
+  following_.cancel();
+  board_.close();
+}
+
+void Joiner::wake() {
+  is_woken_ = true;
+  woken_.notify();
+}
+
+Task<> Joiner::run() {
+  for (Instant tick_at;;) {
+    if (!is_woken_) co_await woken_.wait_until(parts_.empty() ? context_.runtime.now() + 1h : tick_at);
+    if (has_new_demand_) co_await sleep(context_.runtime, kDemandPause);
+    is_woken_ = false;
+    try {
+      choose_sources();
+    } catch (const Error&) {
+      tick_at =
+          context_.runtime.now() + kTick;  // This node has yet to hear of the table, or it has been dropped.
+    }
+    if (std::exchange(has_new_demand_, false)) follow_demand();
+    co_await join_changed();
+    if (context_.runtime.now() < tick_at) continue;
+    tick_at = context_.runtime.now() + kTick;
+    size_t bytes = 0;
+    for (auto& [id, parts] : parts_) {
+      for (Bulletin& copy : parts.copies) {
+        copy.trim(context_.runtime.now(),
+                  context_.memory->is_short() ? 0 : kUnjoinedBytesMax / sources_.size());
+        bytes += copy.memory_bytes();
+      }
+    }
+    charge_.set(bytes);
+  }
+}
+
+void Joiner::choose_sources() {
+  const auto wanted = sources_for(context_, table_, audience_);
+  const auto is_same = [](const Source& source, const auto& other) {
+    return source.group == other.first && source.role.shard == other.second.shard;
+  };
+  if (std::ranges::equal(sources_, wanted, is_same)) return;
+  following_.cancel();
+  parts_.clear();
+  changed_.clear();
+  sources_.clear();
+  for (const auto& [group, role] : wanted) sources_.push_back({group, role});
+  for (size_t source = 0; source < sources_.size(); ++source) following_.spawn(follow(source));
+  has_new_demand_ = true;
+}
+
+void Joiner::follow_demand() {
+  std::erase_if(parts_, [&](const auto& parts) { return !board_.outlets().contains(parts.first); });
+  for (const auto& [id, outlet] : board_.outlets()) {
+    const Bulletin start(outlet->bulletin.through(), outlet->bulletin.restated());
+    Parts& parts = parts_.try_emplace(id, std::vector(sources_.size(), start)).first->second;
+    // What was dropped while nobody wanted it must be joined again.
+    if (!outlet->wants_revisions() || outlet->bulletin.provisional().empty()) parts.joined.clear();
+    if (!outlet->wants_revisions()) std::ranges::for_each(parts.copies, &Bulletin::drop_provisional);
+    changed_.insert(id);
+  }
+  demand_.notify();
+  for (const Source& source : sources_) {
+    if (!source.asked.empty()) context_.rpc.send(source.asked, Nudge{source.role});
+  }
+}
+
+Follow Joiner::request_to(size_t source) const {
+  Follow request{sources_[source].role, {.missing = sources_[source].missing}};
+  for (const auto& [id, parts] : parts_) {
+    const auto outlet = board_.outlets().find(id);
+    if (outlet == board_.outlets().end()) continue;
+    Seen& seen =
+        request.interest.views.emplace_back(parts.copies[source].seen(id, outlet->second->wants_revisions()));
+    seen.subscribers = outlet->second->subscribers();
+  }
+  return request;
+}
+
+Task<> Joiner::follow(size_t index) {
+  Runtime& runtime = context_.runtime;
+  Source& source = sources_[index];
+  for (Instant heard_at = runtime.now();;) {
+    for (; parts_.empty(); heard_at = runtime.now()) co_await demand_.wait();
+    try {
+      const auto make_request = [&] {
+        source.asked = context_.router.leader(*context_.router.table(table_), source.group);
+        return request_to(index);
+      };
+      std::optional<Newsletter> letter = co_await partition::ask_role(context_.router, table_, source.group,
+                                                                      kTick, kAnswerTimeMax, make_request);
+      source.asked.clear();
+      if (letter) {
+        heard_at = runtime.now();
+        source.missing = std::move(letter->missing);
+        for (News& news : letter->news) {
+          const auto parts = parts_.find(news.view);
+          if (parts == parts_.end()) continue;
+          changed_.insert(news.view);
+          parts->second.copies[index].apply(std::move(news), runtime.now());
+        }
+        if (!changed_.empty()) wake();
+      } else if (runtime.now() - heard_at > kLostAfter) {
+        source.missing = {to_blame(context_, table_, source.group)};
+      }
+      note_missing();
+      if (letter) continue;
+    } catch (const Error&) {
+      source.asked.clear();  // The table has been dropped.
+    }
+    co_await sleep(runtime, jittered(runtime, 50ms));
+  }
+}
+
+void Joiner::note_missing() {
+  std::set<partition::PartitionId> missing;
+  for (const Source& source : sources_) missing.insert(source.missing.begin(), source.missing.end());
+  if (std::ranges::equal(missing, board_.missing())) return;
+  board_.set_missing({missing.begin(), missing.end()});
+  for (const auto& [id, outlet] : board_.outlets()) label(*outlet);
+}
+
+// Being incomplete is said of the view, so it costs the mergers nothing, and needs none of them.
+void Joiner::label(Outlet& outlet) const {
+  if (audience_ == For::kBranch) return;
+  for (const auto& [end, edition] : outlet.bulletin.provisional()) {
+    const Status status =
+        edition->basis.is_whole && board_.missing().empty() ? Status::kProvisional : Status::kIncomplete;
+    if (edition->result.status == status) continue;
+    Edition labelled = *edition;
+    labelled.result.status = status;
+    outlet.bulletin.revise(std::make_shared<Edition>(std::move(labelled)));
+  }
+  outlet.changed.notify();
+}
+
+Task<> Joiner::join_changed() {
+  std::vector<News> all;
+  for (const ViewId id : std::exchange(changed_, {})) {
+    const auto outlet = board_.outlets().find(id);
+    const auto parts = parts_.find(id);
+    if (outlet == board_.outlets().end() || parts == parts_.end() || sources_.empty()) continue;
+    const Bulletin& whole = outlet->second->bulletin;
+    News news = join(id, parts->second, whole);
+    if (is_new(news, whole.through(), whole.restated())) all.push_back(std::move(news));
+  }
+  if (all.empty()) co_return;
+  if (audience_ == For::kThisNode) {
+    all = co_await offload(context_.runtime, Priority::kPane, [all = std::move(all)]() mutable {
+      for (News& news : all) {
+        for (SharedEdition& edition : news.finals) edition = decoded(*edition);
+        for (SharedEdition& edition : news.provisional) edition = decoded(*edition);
+      }
+      return std::move(all);
+    });
+  }
+  for (News& news : all) {
+    const auto outlet = board_.outlets().find(news.view);
+    if (outlet == board_.outlets().end()) continue;
+    outlet->second->bulletin.apply(std::move(news), context_.runtime.now());
+    label(*outlet->second);
+  }
+  board_.announce();
+}
+
+// A window is joined when every shard has passed it.
+News Joiner::join(ViewId view, Parts& parts, const Bulletin& whole) {
+  News news{view, kBeginningOfTime, kEndOfTime, parts.copies[0].restated()};
+  for (const Bulletin& copy : parts.copies) {
+    if (copy.restated() != news.restated) return {view, kBeginningOfTime, kBeginningOfTime};
+    news.from = std::max(news.from, copy.from());
+    news.through = std::min(news.through, copy.through());
+    news.revised_from = std::max(news.revised_from, copy.revised_from());
+  }
+  if (news.restated == whole.restated()) news.from = std::max(news.from, whole.through());
+  news.from = std::min(news.from, news.through);
+
+  std::map<Timestamp, std::vector<SharedEdition>> finals;
+  for (size_t source = 0; source < parts.copies.size(); ++source) {
+    Bulletin& copy = parts.copies[source];
+    for (Timestamp end = news.from; SharedEdition edition = copy.final_after(end);) {
+      end = edition->result.window.end;
+      if (end > news.through) break;
+      finals.try_emplace(end, parts.copies.size()).first->second[source] = std::move(edition);
+    }
+    copy.drop_finals_through(news.through);
+  }
+  for (const auto& [end, shards] : finals) news.finals.push_back(joined(shards));
+  join_revisions(parts, news);
+  return news;
+}
+
+// Every shard revises a window when it gains a record, so waiting for all makes one revision of each round.
+void Joiner::join_revisions(Parts& parts, News& news) {
+  parts.joined.erase(parts.joined.begin(), parts.joined.upper_bound(news.through));
+  for (const auto& [end, first] : parts.copies[0].provisional()) {
+    std::vector<SharedEdition> shards;
+    std::vector<Basis> bases;
+    for (const Bulletin& copy : parts.copies) {
+      const auto found = copy.provisional().find(end);
+      if (found == copy.provisional().end()) break;
+      bases.push_back(shards.emplace_back(found->second)->basis);
+    }
+    std::vector<Basis>& last = parts.joined[end];
+    if (shards.size() < parts.copies.size() || bases == last) continue;
+    const bool agree = std::ranges::count(bases, bases[0]) == std::ssize(bases);
+    if (!agree && !last.empty() && !std::ranges::equal(bases, last, std::not_equal_to())) continue;
+    last = std::move(bases);
+    news.provisional.push_back(joined(shards));
+  }
+}
+
+}  // namespace millrace::window

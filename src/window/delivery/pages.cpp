@@ -1,0 +1,99 @@
+#include "window/delivery/pages.h"
+
+#include "column/kernels.h"
+#include "window/merging/protocol.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Duration kPatience = 8s;
+
+// A row of some shard's.
+struct Place {
+  const Batch* keys;
+  size_t row;
+
+  bool operator<(const Place& other) const {
+    for (size_t key = 0; key < keys->columns.size(); ++key) {
+      if (const int order = compare_values(keys->columns[key], row, other.keys->columns[key], other.row))
+        return order < 0;
+    }
+    return false;
+  }
+};
+
+}  // namespace
+
+PageReader::PageReader(const Context& context, SharedView view, SharedEdition edition)
+    : context_(context),
+      view_(std::move(view)),
+      edition_(std::move(edition)),
+      shards_(edition_->pieces.size()) {}
+
+bool PageReader::has_more() const {
+  return std::ranges::any_of(shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
+         std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()),
+                             [&](size_t index) { return has_pages_left(index); });
+}
+
+// A piece that came whole counts as one page.
+bool PageReader::has_pages_left(size_t index) const {
+  const Piece& piece = edition_->pieces[index];
+  return !piece.result.empty() && shards_[index].next_page < std::max(piece.pages, 1U);
+}
+
+Task<> PageReader::fetch(uint32_t index) {
+  const Piece& piece = edition_->pieces[index];
+  const WindowResult& window = edition_->result;
+  std::optional<Bytes> page = piece.result;
+  if (piece.pages > 0) {
+    const ReadPage request{{view_->table(), Shard{index, static_cast<uint32_t>(shards_.size())}},
+                           view_->id(),
+                           window.window.end,
+                           is_closed(window.status),
+                           piece.basis,
+                           shards_[index].next_page};
+    try {
+      page = co_await partition::ask_role(context_.router, view_->table(), partition::shard_group(index),
+                                          kPatience, kAnswerTimeMax, [&] { return request; });
+    } catch (const Error& error) {
+      throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+    }
+    if (!page)
+      throw partition::unreachable(*context_.router.table(view_->table()),
+                                   std::array{partition::shard_group(index)});
+  }
+  shards_[index].rows =
+      co_await offload(context_.runtime, Priority::kScan, [page] { return from_bytes<WindowResult>(*page); });
+  ++shards_[index].next_page;
+}
+
+Task<WindowResult> PageReader::next() {
+  std::vector<Task<>> fetches;
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].rows.rows.rows == 0 && has_pages_left(index)) fetches.push_back(fetch(index));
+  }
+  co_await when_all(context_.runtime, std::move(fetches));
+
+  // No row that is yet to be fetched comes before this one.
+  std::optional<Place> bound;
+  for (size_t index = 0; index < shards_.size() && is_closed(edition_->result.status); ++index) {
+    const Batch& keys = shards_[index].rows.keys;
+    if (has_pages_left(index) && (!bound || Place{&keys, keys.rows - 1} < *bound))
+      bound = {&keys, keys.rows - 1};
+  }
+  std::vector<WindowResult> ready = {edition_->result};
+  std::vector<size_t> taken;
+  for (const Part& shard : shards_) {
+    const auto rows = std::views::iota(size_t{0}, shard.rows.rows.rows);
+    const auto is_ready = [&](size_t row) { return !bound || !(*bound < Place{&shard.rows.keys, row}); };
+    ready.push_back(slice_of(
+        shard.rows, 0, taken.emplace_back(std::ranges::partition_point(rows, is_ready) - rows.begin())));
+  }
+  for (size_t index = 0; index < shards_.size(); ++index)
+    shards_[index].rows = slice_of(shards_[index].rows, taken[index], SIZE_MAX);
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [ready = std::move(ready)] { return united(ready); });
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,35 @@
+// Reads a window that is too large to be sent at once, a few pages of each shard at a time.
+#pragma once
+
+#include "window/context.h"
+#include "window/merging/edition.h"
+#include "window/view.h"
+
+namespace millrace::window {
+
+class PageReader {
+ public:
+  // `edition` is decoded and paged.
+  PageReader(const Context& context, SharedView view, SharedEdition edition);
+
+  bool has_more() const;
+  // The next rows, of which there are some. Those of a closed window come in the order of their keys. Throws
+  // kUnavailable if the window is no longer to be had.
+  Task<WindowResult> next();
+
+ private:
+  struct Part {
+    WindowResult rows;  // Fetched, and not yet given.
+    uint32_t next_page = 0;
+  };
+
+  bool has_pages_left(size_t index) const;
+  Task<> fetch(uint32_t index);
+
+  const Context& context_;
+  SharedView view_;
+  SharedEdition edition_;
+  std::vector<Part> shards_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,129 @@
+#include "window/merging/board.h"
+
+namespace millrace::window {
+namespace {
+
+// Outlasts the change of a joiner.
+constexpr Duration kLease = 2 * kWaitMax + 2s;
+// Results come in bursts, and one answer can carry many.
+constexpr Duration kLinger = 10ms;
+constexpr Duration kFinalsKeptFor = 10s;
+constexpr Duration kFinalsKeptWhenShort = 2s;
+constexpr size_t kViewBytesMax = size_t{32} << 20;
+// An answer goes on adding finals, or revisions, until it is this large.
+constexpr size_t kFinalsBytes = size_t{16} << 20;
+constexpr size_t kRevisionsBytes = size_t{2} << 20;
+
+}  // namespace
+
+void trim(Bulletin& bulletin, const Context& context) {
+  const Instant now = context.runtime.now();
+  bulletin.trim(now - kFinalsKeptFor);
+  bulletin.trim(now - kFinalsKeptWhenShort, context.memory->is_short() ? 0 : kViewBytesMax);
+}
+
+bool Outlet::wants_revisions() const {
+  return std::ranges::any_of(std::views::values(audiences), &Audience::wants_revisions);
+}
+
+int64_t Outlet::subscribers() const {
+  int64_t count = 0;
+  for (const auto& [node, audience] : audiences) count += audience.subscribers;
+  return count;
+}
+
+Board::Board(const Context& context, std::function<void()> on_demand)
+    : context_(context), on_demand_(std::move(on_demand)), news_(context.runtime), charge_(context) {}
+
+SharedOutlet Board::follow(const Address& node, const Seen& seen, Instant until) {
+  SharedOutlet& outlet = outlets_[seen.view];
+  if (!outlet)
+    outlet = std::make_shared<Outlet>(Bulletin(seen.through, seen.restated), Signal(context_.runtime));
+  if (tasks_.size() == 0) tasks_.spawn(tend());
+  const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), until};
+  const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);
+  const Outlet::Audience before = std::exchange(place->second, audience);
+  if (is_new || before.subscribers != audience.subscribers ||
+      before.wants_revisions != audience.wants_revisions)
+    on_demand_();
+  return outlet;
+}
+
+void Board::nudge(const Address& node) {
+  nudged_.insert(node);
+  announce();
+}
+
+void Board::set_missing(std::vector<partition::PartitionId> missing) {
+  if (std::exchange(missing_, std::move(missing)) != missing_) announce();
+}
+
+void Board::close() {
+  is_closed_ = true;
+  tasks_.cancel();
+  announce();
+}
+
+Task<Newsletter> Board::answer(Address node, Interest interest) {
+  const Instant deadline = context_.runtime.now() + kWaitMax;
+  nudged_.erase(node);
+  for (const Seen& seen : interest.views) follow(node, seen, context_.runtime.now() + kLease);
+  for (bool is_over = false;;) {
+    Newsletter letter{news_for(interest.views), missing_};
+    if (!letter.news.empty() || letter.missing != interest.missing || nudged_.contains(node) || is_over ||
+        is_closed_)
+      co_return letter;
+    is_over = !co_await news_.wait_until(deadline);
+    if (!is_over && !nudged_.contains(node)) co_await sleep(context_.runtime, kLinger);
+  }
+}
+
+// Starting at a random view, so that none can starve another.
+std::vector<News> Board::news_for(std::span<const Seen> views) const {
+  std::vector<std::tuple<const Seen*, const Bulletin*, News>> candidates;
+  const size_t first = context_.runtime.random();
+  size_t bytes = 0;
+  for (size_t i = 0; i < views.size() && bytes < kFinalsBytes; ++i) {
+    const Seen& seen = views[(first % views.size() + i) % views.size()];
+    const auto outlet = outlets_.find(seen.view);
+    if (outlet == outlets_.end()) continue;
+    const Bulletin& bulletin = outlet->second->bulletin;
+    News news = bulletin.finals_for(seen, kFinalsBytes / 16);
+    bytes += news.bytes();
+    candidates.emplace_back(&seen, &bulletin, std::move(news));
+  }
+  std::vector<News> all;
+  for (auto& [seen, bulletin, news] : candidates) {
+    if (bytes < kRevisionsBytes) {
+      const size_t others = bytes - news.bytes();
+      bulletin->add_revisions(*seen, news, kRevisionsBytes - bytes);
+      bytes = others + news.bytes();
+    }
+    if (is_new(news, seen->through, seen->restated)) all.push_back(std::move(news));
+  }
+  return all;
+}
+
+Task<> Board::tend() {
+  do {
+    co_await sleep(context_.runtime, 1s);
+    const Instant now = context_.runtime.now();
+    size_t lapsed = 0;
+    size_t bytes = 0;
+    for (const auto& [id, outlet] : outlets_) {
+      lapsed += std::erase_if(outlet->audiences,
+                              [&](const auto& audience) { return audience.second.until <= now; });
+      if (!outlet->wants_revisions()) {
+        outlet->bulletin.drop_provisional();
+        outlet->revise_at = {};
+      }
+      trim(outlet->bulletin, context_);
+      if (!outlet->audiences.empty()) bytes += outlet->bulletin.memory_bytes();
+    }
+    std::erase_if(outlets_, [](const auto& outlet) { return outlet.second->audiences.empty(); });
+    charge_.set(bytes);
+    if (lapsed > 0) on_demand_();
+  } while (!outlets_.empty());
+}
+
+}  // namespace millrace::window

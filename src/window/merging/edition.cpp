@@ -1,0 +1,106 @@
+#include "window/merging/edition.h"
+
+#include "column/builder.h"
+#include "column/kernels.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr size_t kOverheadBytes = 256;
+
+Batch concatenated(std::span<const WindowResult> shards, Batch WindowResult::* part, size_t rows) {
+  std::vector<Type> types;
+  for (const Column& column : (shards[0].*part).columns) types.push_back(column.type);
+  BatchBuilder all(types);
+  all.reserve(rows);
+  for (const WindowResult& shard : shards) all.append(shard.*part);
+  return all.view();
+}
+
+}  // namespace
+
+void Edition::encode(Buffer& out) const {
+  millrace::encode(out, result.window);
+  millrace::encode(out, basis);
+  millrace::encode(out, pieces);
+}
+
+Edition Edition::decode(Reader& in) {
+  using millrace::decode;
+  return {{decode<TimeRange>(in)}, decode<Basis>(in), decode<std::vector<Piece>>(in)};
+}
+
+size_t Edition::memory_bytes() const {
+  size_t bytes = kOverheadBytes + result.rows.memory_bytes() + result.keys.memory_bytes();
+  for (const Piece& piece : pieces) bytes += piece.result.size();
+  return bytes;
+}
+
+WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
+  WindowResult slice = result;
+  end = std::min(end, result.rows.rows);
+  slice.rows = begin < end ? result.rows.slice(begin, end) : Batch();
+  slice.keys = begin < end ? result.keys.slice(begin, end) : Batch();
+  return slice;
+}
+
+SharedEdition encoded(WindowResult result, Basis basis, size_t piece_bytes_max) {
+  const size_t rows = result.rows.rows;
+  // The first page tells whether the rest is worth encoding.
+  Bytes bytes = to_bytes(rows > Piece::kPageRows ? slice_of(result, 0, Piece::kPageRows) : result);
+  const size_t pages = (rows + Piece::kPageRows - 1) / Piece::kPageRows;
+  if (pages > 1 && bytes.size() * pages > piece_bytes_max) {
+    const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis};
+    return std::make_shared<Edition>(std::move(result), basis, std::vector{piece});
+  }
+  if (pages > 1) bytes = to_bytes(result);
+  return std::make_shared<Edition>(WindowResult{result.window}, basis, std::vector{Piece{std::move(bytes)}});
+}
+
+SharedEdition joined(std::span<const SharedEdition> shards) {
+  if (shards.size() == 1) return shards[0];
+  Edition all;
+  for (const SharedEdition& shard : shards) {
+    // Shards that read open panes at different moments may disagree on which windows have records.
+    if (!shard) {
+      all.pieces.emplace_back();
+      continue;
+    }
+    all.result.window = shard->result.window;
+    all.basis = {all.basis.records + shard->basis.records, shard->basis.restated,
+                 all.basis.is_whole && shard->basis.is_whole};
+    all.pieces.insert(all.pieces.end(), shard->pieces.begin(), shard->pieces.end());
+  }
+  return std::make_shared<Edition>(std::move(all));
+}
+
+SharedEdition decoded(const Edition& edition) {
+  std::vector<WindowResult> shards;
+  for (const Piece& piece : edition.pieces) {
+    if (!piece.result.empty()) shards.push_back(from_bytes<WindowResult>(piece.result));
+  }
+  WindowResult result = united(std::move(shards));
+  if (!edition.is_paged() || result.error) return std::make_shared<Edition>(std::move(result), edition.basis);
+  return std::make_shared<Edition>(slice_of(result, 0, 0), edition.basis, edition.pieces);
+}
+
+WindowResult united(std::vector<WindowResult> shards) {
+  const auto failed =
+      std::ranges::find_if(shards, [](const WindowResult& shard) { return shard.error.has_value(); });
+  if (failed != shards.end()) return *failed;
+  WindowResult all = shards.at(0);
+  std::erase_if(shards, [](const WindowResult& shard) { return shard.rows.rows == 0; });
+  if (shards.size() < 2) return shards.empty() ? all : shards[0];
+
+  size_t rows = 0;
+  for (const WindowResult& shard : shards) rows += shard.rows.rows;
+  all.rows = concatenated(shards, &WindowResult::rows, rows);
+  all.keys = concatenated(shards, &WindowResult::keys, rows);
+  if (!is_closed(all.status)) return all;
+  const Rows order = order_of(all.keys);
+  all.rows = all.rows.take(order);
+  all.keys = all.keys.take(order);
+  return all;
+}
+
+}  // namespace millrace::window

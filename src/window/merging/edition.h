@@ -1,0 +1,54 @@
+// One window of one view on its way from the mergers to a subscriber's node.
+#pragma once
+
+#include "base/codec.h"
+#include "window/event.h"
+
+namespace millrace::window {
+
+// What a result was computed from. Between restatements records are only ever added, so their count tells.
+struct Basis {
+  uint64_t records = 0;
+  uint32_t restated = 0;
+  bool is_whole = true;  // Whether every partition answered.
+
+  auto operator<=>(const Basis&) const = default;
+};
+
+// One shard's rows of a window. Its merger encodes them once, and only a subscriber's node decodes them.
+struct Piece {
+  static constexpr size_t kPageRows = 2 * Event::kRowsMax;
+
+  Bytes result;        // A WindowResult.
+  uint32_t pages = 0;  // Unless zero, that has no rows: there are so many that they are fetched in pages.
+  Basis basis;         // Tells which edition those are of.
+};
+
+struct Edition {
+  // These leave out `result`, apart from its window.
+  void encode(Buffer& out) const;
+  static Edition decode(Reader& in);
+
+  bool is_paged() const { return std::ranges::any_of(pieces, &Piece::pages); }
+  size_t memory_bytes() const;
+
+  // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
+  WindowResult result;
+  Basis basis;
+  std::vector<Piece> pieces;  // By shard.
+};
+
+using SharedEdition = std::shared_ptr<const Edition>;
+
+// A merger's edition of its own rows. Not for the event loop.
+SharedEdition encoded(WindowResult result, Basis basis, size_t piece_bytes_max);
+// One edition with the pieces of each shard's.
+SharedEdition joined(std::span<const SharedEdition> shards);
+// Not for the event loop.
+SharedEdition decoded(const Edition& edition);
+
+// The rows of several shards as one result. Those of a closed window come in the order of their keys.
+WindowResult united(std::vector<WindowResult> shards);
+WindowResult slice_of(const WindowResult& result, size_t begin, size_t end);
+
+}  // namespace millrace::window

@@ -1,0 +1,111 @@
+#include "window/merging/shard_host.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::window {
+namespace {
+
+// Long enough for a node that has restarted to take up its pane sets again.
+constexpr Duration kShelvesClearedEvery = 2min;
+// A replica also goes when its group's floor is known, which need not change the catalog.
+constexpr Duration kReviewEvery = 5s;
+
+}  // namespace
+
+ShardHost::ShardHost(const Context& context) : context_(context) {
+  const auto to_merger = [this](const Caller& caller, auto request) {
+    return answer(caller.address, std::move(request));
+  };
+  handlers_ = {context.rpc.serve<ReadPage>(to_merger), context.rpc.serve<DescribeShard>(to_merger),
+               context.rpc.serve<GetLayout>(
+                   [this](const Caller&, GetLayout request) { return answer_layout(request); }),
+               context.rpc.serve<CopyPanes>(
+                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
+  tasks_.spawn(run());
+  tasks_.spawn(clear_shelves());
+}
+
+ShardHost::~ShardHost() {
+  for (const auto& [key, replica] : replicas_) replica->stop();
+}
+
+Task<> ShardHost::run() {
+  while (true) {
+    follow_catalog();
+    co_await context_.catalog.changes().wait_for(replicas_.empty() ? Duration(1h) : kReviewEvery);
+  }
+}
+
+void ShardHost::follow_catalog() {
+  auto before = std::exchange(replicas_, {});
+  for (const auto& [name, table] : context_.catalog.state()->tables) {
+    const auto count = static_cast<uint32_t>(table->shards.size());
+    for (uint32_t index = 0; index < count; ++index) {
+      std::shared_ptr<partition::ShardGroup> group = context_.partitions.shard_group(table->id, index);
+      if (!group) continue;
+      const auto known = before.find({table->id, index});
+      if (known != before.end() && known->second->group() == group) {
+        replicas_.insert(before.extract(known)).position->second->follow_catalog(count);
+      } else {
+        replicas_[{table->id, index}] =
+            std::make_shared<ShardReplica>(context_, table->id, Shard{index, count}, std::move(group));
+      }
+    }
+  }
+  for (const auto& [key, replica] : before) replica->stop();
+}
+
+Task<> ShardHost::clear_shelves() {
+  while (true) {
+    co_await sleep(context_.runtime, kShelvesClearedEvery);
+    // A replica that has yet to learn its sets may need any of them.
+    if (!std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets)) continue;
+    std::set<std::string> in_use;
+    for (const auto& [key, replica] : replicas_) replica->add_shelf_directories(in_use);
+    try {
+      co_await offload(context_.runtime, Priority::kMerge,
+                       [disk = &context_.runtime.disk(), in_use] { Shelf::remove_all_but(*disk, in_use); });
+    } catch (const Error& error) {
+      spdlog::warn("could not remove cached panes: {}", error.message());
+    }
+  }
+}
+
+std::shared_ptr<ShardReplica> ShardHost::find(partition::TableId table, uint32_t index) const {
+  const auto found = replicas_.find({table, index});
+  return found == replicas_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<Tenure> ShardHost::find_tenure(const Role& role) const {
+  if (!role.shard) throw Error(sqlstate::kProtocolViolation, "a request to a merger names no shard");
+  const std::shared_ptr<ShardReplica> replica = find(role.table, role.shard->index);
+  if (replica && replica->shard_count() > role.shard->count)
+    throw Error(kClockMoved, "the table has gained shards");
+  return replica ? replica->tenure(*role.shard) : nullptr;
+}
+
+void ShardHost::nudge(const Address& node, const Role& role) const {
+  const std::shared_ptr<ShardReplica> replica = find(role.table, role.shard->index);
+  if (const std::shared_ptr<Tenure> tenure = replica ? replica->tenure(*role.shard) : nullptr)
+    tenure->nudge(node);
+}
+
+Address ShardHost::leader_of(partition::TableId table, uint32_t index) const {
+  const std::shared_ptr<ShardReplica> replica = find(table, index);
+  return replica ? replica->group()->leader() : "";
+}
+
+Task<GetLayout::Reply> ShardHost::answer_layout(GetLayout request) const {
+  GetLayout::Reply reply;
+  if (const std::shared_ptr<ShardReplica> replica = find(request.table, 0))
+    reply.answer = co_await replica->answer(request);
+  if (!reply.answer) reply.ask_instead = leader_of(request.table, 0);
+  co_return reply;
+}
+
+Task<CopyPanes::Reply> ShardHost::answer_copy(CopyPanes request) const {
+  const std::shared_ptr<ShardReplica> replica = find(request.table, request.shard.index);
+  co_return replica ? replica->answer(request) : CopyPanes::Reply();
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,42 @@
+// This node's replicas of shards, for all tables, and the requests that reach them.
+#pragma once
+
+#include "window/merging/shard_replica.h"
+
+namespace millrace::window {
+
+class ShardHost {
+ public:
+  explicit ShardHost(const Context& context);
+  ~ShardHost();
+
+  // For a request to a merger. Any node that is not the one says whom to ask instead.
+  template <class Request>
+  Task<typename Request::Reply> answer(Address node, Request request) {
+    const Role role = request.role;
+    typename Request::Reply reply;
+    if (const std::shared_ptr<Tenure> tenure = find_tenure(role))
+      reply.answer = co_await tenure->answer(std::move(node), std::move(request));
+    if (!reply.answer) reply.ask_instead = leader_of(role.table, role.shard->index);
+    co_return reply;
+  }
+
+  void nudge(const Address& node, const Role& role) const;
+
+ private:
+  std::shared_ptr<Tenure> find_tenure(const Role& role) const;
+  Task<> run();
+  void follow_catalog();
+  Task<> clear_shelves();
+  std::shared_ptr<ShardReplica> find(partition::TableId table, uint32_t index) const;
+  Address leader_of(partition::TableId table, uint32_t index) const;
+  Task<GetLayout::Reply> answer_layout(GetLayout request) const;
+  Task<CopyPanes::Reply> answer_copy(CopyPanes request) const;
+
+  const Context& context_;
+  std::map<std::pair<partition::TableId, uint32_t>, std::shared_ptr<ShardReplica>> replicas_;
+  std::vector<std::shared_ptr<void>> handlers_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,373 @@
+#include "window/merging/shard_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/shards.h"
+
+namespace millrace::window {
+namespace {
+
+// Views tend to be created many at a time, and each new set reads whole windows of records.
+constexpr Duration kPlanningPause = 200ms;
+// Leaders keep sealed panes for much longer than this, so a follower that takes over reads no record again.
+constexpr Duration kCopyEvery = 2s;
+constexpr size_t kCopyBytesMax = size_t{16} << 20;
+// Event time may run far faster than the clock.
+constexpr Duration kShelvingPause = 5s;
+constexpr Duration kBequestKeptFor = 2min;
+
+std::vector<ViewId> ids_of(std::span<const SharedView> views) {
+  std::vector<ViewId> ids;
+  for (const SharedView& view : views) ids.push_back(view->id());
+  return ids;
+}
+
+// One shard's part of panes that were made for fewer shards.
+PaneCopy narrowed(const SharedPaneSet& set, PaneCopy copy, Shard shard) {
+  for (PackedPane& packed : copy.panes) {
+    if (packed.cell_count == 0) continue;
+    PaneStore store(set);
+    store.add({&packed, 1});
+    const SharedPanes panes = store.snapshot();
+    const Pane& pane = *panes->list[0];
+    packed = split(set->def, pane.range, pane.records, panes->keys.take(pane.groups), *pane.sparse_states(),
+                   shard.count)[shard.index];
+  }
+  return copy;
+}
+
+}  // namespace
+
+ShardReplica::Set::Set(const Context& context, Shard shard, SharedPaneSet set)
+    : archive(set), shelf(context.runtime.disk(), shard, std::move(set)), charge(context) {}
+
+ShardReplica::ShardReplica(const Context& context, partition::TableId table, Shard shard,
+                           std::shared_ptr<partition::ShardGroup> group)
+    : context_(context),
+      table_(table),
+      shard_(shard),
+      group_(std::move(group)),
+      clock_(context.partitions.clock(table)),
+      planning_(context.runtime, 1),
+      catalog_changed_(context.runtime),
+      sets_changed_(context.runtime) {
+  tasks_.spawn(follow_group());
+  tasks_.spawn(follow_layout());
+  tasks_.spawn(tend());
+}
+
+void ShardReplica::stop() {
+  tasks_.cancel();
+  end_tenure();
+}
+
+void ShardReplica::follow_catalog(uint32_t shard_count) {
+  catalog_changed_.notify();
+  if (shard_count == shard_.count) return;
+  end_tenure();
+  bequest_ = {shard_, std::exchange(sets_, {}), context_.runtime.now() + kBequestKeptFor};
+  shard_.count = shard_count;
+  for (const auto& [id, set] : bequest_->sets) add_set(set->archive.set());
+  if (term_) start_tenure();
+}
+
+Task<> ShardReplica::follow_group() {
+  while (true) {
+    if (std::exchange(term_, group_->leading_in()) != term_) {
+      end_tenure();
+      if (term_) start_tenure();
+    }
+    co_await group_->changed().wait();
+  }
+}
+
+void ShardReplica::start_tenure() {
+  const auto on_sealed = [this](PaneSetId id, PaneCopy copy) { absorb(*sets_.at(id), std::move(copy)); };
+  const auto on_outgrown = [this] { tenure_tasks_.spawn(ask_for_more_shards()); };
+  tenure_ = std::make_shared<Tenure>(context_, table_, shard_, Tenure::Listener{on_sealed, on_outgrown});
+  assign();
+  tenure_tasks_.spawn(restore_sets());
+}
+
+void ShardReplica::end_tenure() {
+  tenure_tasks_.cancel();
+  if (tenure_) std::exchange(tenure_, nullptr)->stop();
+}
+
+Task<> ShardReplica::ask_for_more_shards() {
+  const uint32_t count = 2 * shard_.count;
+  if (count > catalog::shard_count_max(*context_.catalog.state())) co_return;
+  spdlog::info("asking for {} shards, since a pane set has outgrown one of {}", count, shard_.count);
+  std::ignore = co_await context_.catalog.change(catalog::AddShards{table_, count});
+}
+
+Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
+  const Turns::Turn turn = co_await planning_.take();
+  if (!tenure_) co_return std::nullopt;
+  const std::shared_ptr<const catalog::State> state = context_.catalog.state();
+  const Layout layout = Layout::parse(group_->note());
+  std::vector<SharedView> views = context_.views.of_table(table_);
+  const bool is_laid_out = !layout.views.empty() && layout.views.back() >= request.newest_view;
+  if (!is_laid_out && state->next_id <= std::to_underlying(request.newest_view))
+    throw Error(sqlstate::kBusy, "the merger has yet to hear of the view");
+  if (state->version <= layout.catalog_version || ids_of(views) == layout.views) co_return to_bytes(layout);
+  const Bytes next = co_await offload(context_.runtime, Priority::kRevision,
+                                      [layout, views = std::move(views), version = state->version] {
+                                        return to_bytes(revised(layout, views, version));
+                                      });
+  co_return co_await group_->write_note(next) ? std::optional(next) : std::nullopt;
+}
+
+Task<> ShardReplica::follow_layout() {
+  for (std::vector<SharedView> known;;) {
+    std::vector<SharedView> views = context_.views.of_table(table_);
+    if (views == known) {
+      co_await catalog_changed_.wait();
+      continue;
+    }
+    try {
+      const GetLayout request{table_, views.empty() ? ViewId{} : views.back()->id()};
+      const std::optional<Bytes> layout =
+          views.empty() ? Bytes()
+                        : co_await partition::ask_role(context_.router, table_, partition::shard_group(0),
+                                                       kWaitMax, kAnswerTimeMax, [&] { return request; });
+      if (layout) {
+        co_await adopt(Layout::parse(*layout), views);
+        known = std::move(views);
+      }
+    } catch (const Error& error) {
+      spdlog::debug("could not get the table's pane sets: {}", error.message());
+    }
+    co_await sleep(context_.runtime, kPlanningPause);
+  }
+}
+
+Task<> ShardReplica::adopt(Layout layout, std::vector<SharedView> views) {
+  using Plan = std::pair<std::map<ViewId, Member>, std::vector<SharedPaneSet>>;
+  auto [members, sets] = co_await offload(
+      context_.runtime, Priority::kRevision,
+      [layout = std::move(layout), views = std::move(views), before = planned_] {
+        Plan plan;
+        for (const SharedView& view : views) plan.first[view->id()] = {view};
+        for (const Layout::Set& planned : layout.sets) {
+          const SharedPaneSet& set =
+              plan.second.emplace_back(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(planned.def)));
+          for (const ViewId id : planned.views) {
+            const auto member = plan.first.find(id);
+            const auto known = before.find(id);
+            if (member == plan.first.end()) continue;
+            const bool is_same = known != before.end() && known->second.set == set->id;
+            member->second.binding =
+                is_same ? known->second.binding : window::bind(member->second.view, *set);
+            if (member->second.binding) member->second.set = set->id;
+          }
+        }
+        return plan;
+      });
+  planned_ = std::move(members);
+  for (SharedPaneSet& set : sets) {
+    if (!sets_.contains(set->id)) add_set(std::move(set));
+  }
+  assign();
+}
+
+void ShardReplica::add_set(SharedPaneSet set) {
+  const PaneSetId id = set->id;
+  tasks_.spawn(load(sets_[id] = std::make_shared<Set>(context_, shard_, std::move(set))));
+}
+
+void ShardReplica::assign() {
+  const auto through = [&](const Member& member) { return sets_.at(*member.set)->archive.reach().through; };
+  std::map<ViewId, Member> serving;
+  std::set<PaneSetId> used;
+  for (const auto& [id, planned] : planned_) {
+    const auto old = serving_.find(id);
+    const bool stays = old != serving_.end() && old->second.set && planned.set &&
+                       through(planned) < floor_to(through(old->second), kLivePaneMax);
+    const Member& member = serving[id] = stays ? old->second : planned;
+    if (planned.set) used.insert({*planned.set, *member.set});
+  }
+  serving_ = std::move(serving);
+  std::erase_if(sets_, [&](const auto& set) { return !used.contains(set.first); });
+  if (!tenure_) return;
+  std::vector<SharedPaneSet> sets;
+  for (const auto& [id, set] : sets_) sets.push_back(set->archive.set());
+  tenure_->assign(sets, serving_);
+  sets_changed_.notify();
+}
+
+Task<> ShardReplica::tend() {
+  while (true) {
+    co_await sleep(context_.runtime, jittered(context_.runtime, kCopyEvery));
+    if (const Address leader = group_->leader();
+        !tenure_ && !leader.empty() && leader != context_.rpc.self()) {
+      const auto all = std::views::values(sets_);
+      for (const std::vector<SharedSet> sets(all.begin(), all.end()); co_await copy_from(leader, sets);)
+        continue;
+    }
+    const auto is_moving = [&](const auto& view) { return view.second.set != serving_.at(view.first).set; };
+    if (std::ranges::any_of(planned_, is_moving)) assign();
+    const Instant now = context_.runtime.now();
+    for (const auto& [id, set] : sets_) {
+      if (set->state == Set::State::kReady && set->shelve_from <= now &&
+          set->shelf.is_due(set->archive, set->shelved))
+        tasks_.spawn(shelve(set));
+    }
+    if (bequest_ && now >= bequest_->until) bequest_.reset();
+  }
+}
+
+Task<> ShardReplica::load(SharedSet set) {
+  try {
+    std::optional<Archive> archive =
+        co_await offload(context_.runtime, Priority::kPane, [shelf = set->shelf] { return shelf.load(); });
+    if (archive) {
+      ++context_.runtime.metrics()["window_pane_sets_loaded_total"];
+      set->shelved = archive->reach();
+      absorb(*set, archive->copy_after({}));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("could not read the cached panes of set {}: {}", set->archive.set()->name(),
+                 error.message());
+  }
+  set->state = Set::State::kReady;
+  sets_changed_.notify();
+}
+
+Task<> ShardReplica::shelve(SharedSet set) {
+  const Archive archive = set->archive;
+  set->state = Set::State::kSaving;
+  Duration pause = kShelvingPause;
+  try {
+    co_await offload(context_.runtime, Priority::kMerge,
+                     [shelf = set->shelf, archive, saved = std::exchange(set->shelved, {})] {
+                       shelf.save(archive, saved);
+                     });
+    set->shelved = archive.reach();
+  } catch (const Error& error) {
+    spdlog::warn("could not cache the panes of set {}: {}", archive.set()->name(), error.message());
+    pause = 1min;
+  }
+  set->state = Set::State::kReady;
+  set->shelve_from = context_.runtime.now() + pause;
+}
+
+void ShardReplica::add_shelf_directories(std::set<std::string>& directories) const {
+  for (const auto& [id, set] : sets_) directories.insert(set->shelf.directory());
+}
+
+void ShardReplica::absorb(Set& set, PaneCopy copy) {
+  set.archive.absorb(std::move(copy));
+  set.charge.set(set.archive.memory_bytes());
+}
+
+// The smallest first, so that a large set holds up no other.
+CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
+  if (request.shard != shard_ && (!bequest_ || request.shard != bequest_->shard)) return {};
+  std::multimap<size_t, std::pair<PaneSetId, PaneCopy>> by_size;
+  for (const auto& [id, set] : request.shard == shard_ ? sets_ : bequest_->sets) {
+    const auto asked = request.sets.find(id);
+    const Reach reach = set->archive.reach();
+    if (asked == request.sets.end() || reach <= asked->second || reach.through == kBeginningOfTime) continue;
+    PaneCopy copy = set->archive.copy_after(asked->second, kCopyBytesMax);
+    by_size.emplace(copy.bytes(), std::pair(id, std::move(copy)));
+  }
+  CopyPanes::Reply reply;
+  size_t total = 0;
+  for (auto& [bytes, copy] : by_size) {
+    total += bytes;
+    if (total > kCopyBytesMax && !reply.empty()) break;
+    reply.insert(std::move(copy));
+  }
+  return reply;
+}
+
+// False if that node has nothing more.
+Task<bool> ShardReplica::copy_from(Address node, std::vector<SharedSet> sets) {
+  std::erase_if(sets, [](const SharedSet& set) { return set->state == Set::State::kLoading; });
+  if (sets.empty()) co_return false;
+  CopyPanes request{table_, shard_};
+  for (const SharedSet& set : sets) request.sets[set->archive.set()->id] = set->archive.reach();
+  Result<CopyPanes::Reply> reply = co_await context_.rpc.call(std::move(node), request, kAnswerTimeMax);
+  if (!reply || request.shard != shard_) co_return false;
+  bool has_moved = false;
+  for (const SharedSet& set : sets) {
+    const PaneSetId id = set->archive.set()->id;
+    const auto copy = reply->find(id);
+    // A merger's archive follows its own panes alone.
+    const bool is_merged_here = tenure_ && !tenure_->is_restoring(id);
+    if (copy == reply->end() || is_merged_here || set->archive.reach() != request.sets.at(id)) continue;
+    ++context_.runtime.metrics()["window_pane_copies_total"];
+    absorb(*set, std::move(copy->second));
+    has_moved = true;
+  }
+  co_return has_moved;
+}
+
+Task<> ShardReplica::restore_sets() {
+  // Whether an archive is recent enough depends on the watermark.
+  while (clock_->reading().version == 0) co_await clock_->changed().wait();
+  while (true) {
+    std::vector<SharedSet> sets;
+    for (const auto& [id, set] : sets_) {
+      if (set->state != Set::State::kLoading && tenure_->is_restoring(id)) sets.push_back(set);
+    }
+    if (sets.empty()) {
+      co_await sets_changed_.wait();
+    } else {
+      co_await restore(std::move(sets));
+    }
+  }
+}
+
+// A peer's panes, if it has any, spare reading whole windows of records again.
+Task<> ShardReplica::restore(std::vector<SharedSet> sets) {
+  restore_those(sets, true);
+  try {
+    for (const Address& peer : context_.router.table(table_)->holders(partition::shard_group(shard_.index))) {
+      if (peer == context_.rpc.self() || !context_.rpc.can_reach(peer)) continue;
+      while (co_await copy_from(peer, sets)) restore_those(sets, true);
+    }
+    co_await inherit(sets);
+  } catch (const Error& error) {
+    spdlog::debug("could not copy panes: {}", error.message());
+  }
+  restore_those(sets, false);
+}
+
+// Leaves the others in `sets`.
+void ShardReplica::restore_those(std::vector<SharedSet>& sets, bool only_warm) {
+  std::erase_if(sets, [&](const SharedSet& set) {
+    const Archive& archive = set->archive;
+    if (only_warm && !is_warm(*archive.set(), archive.reach().through, clock_->reading().marks.seal()))
+      return false;
+    if (tenure_->is_restoring(archive.set()->id)) tenure_->restore(archive);
+    return true;
+  });
+}
+
+// After the table has gained shards, each has a part of the groups of one that there was before.
+Task<> ShardReplica::inherit(std::vector<SharedSet> sets) {
+  const partition::TablePtr table = context_.router.table(table_);
+  if (table->former_shard_count == 0) co_return;
+  const Shard former{shard_.index % table->former_shard_count, table->former_shard_count};
+  for (const Address& node : table->holders(partition::shard_group(former.index))) {
+    for (bool has_more = context_.rpc.can_reach(node); has_more && !sets.empty(); restore_those(sets, true)) {
+      CopyPanes request{table_, former};
+      for (const SharedSet& set : sets) request.sets[set->archive.set()->id] = set->archive.reach();
+      CopyPanes::Reply reply =
+          (co_await context_.rpc.call(node, request, kAnswerTimeMax)).value_or(CopyPanes::Reply());
+      has_more = !reply.empty();
+      for (const SharedSet& set : sets) {
+        const SharedPaneSet& def = set->archive.set();
+        if (!reply.contains(def->id)) continue;
+        absorb(*set, co_await offload(context_.runtime, Priority::kPane,
+                                      [def, copy = reply[def->id], shard = shard_] {
+                                        return narrowed(def, copy, shard);
+                                      }));
+      }
+    }
+  }
+}
+
+}  // namespace millrace::window

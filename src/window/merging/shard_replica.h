@@ -1,0 +1,99 @@
+// One node's replica of one shard of a table's views.
+//
+// The shard's Raft group elects one of its three replicas, which then merges it: see Tenure. The other two
+// copy its sealed panes. So only three nodes can ever merge a shard, all are warm, and a failover is an
+// election.
+#pragma once
+
+#include "partition/shard_group.h"
+#include "window/merging/layout.h"
+#include "window/merging/shelf.h"
+#include "window/merging/tenure.h"
+
+namespace millrace::window {
+
+// Requests keep it alive while they run, even after stop().
+class ShardReplica {
+ public:
+  ShardReplica(const Context& context, partition::TableId table, Shard shard,
+               std::shared_ptr<partition::ShardGroup> group);
+  ~ShardReplica() { stop(); }
+  void stop();
+
+  const std::shared_ptr<partition::ShardGroup>& group() const { return group_; }
+  uint32_t shard_count() const { return shard_.count; }
+  bool knows_its_sets() const { return !planned_.empty() || context_.views.of_table(table_).empty(); }
+  // Call when the catalog has changed.
+  void follow_catalog(uint32_t shard_count);
+
+  // Null unless this node merges that shard.
+  std::shared_ptr<Tenure> tenure(Shard shard) const { return shard == shard_ ? tenure_ : nullptr; }
+  // Nothing unless this node merges the first shard.
+  Task<std::optional<Bytes>> answer(GetLayout request);
+  CopyPanes::Reply answer(const CopyPanes& request) const;
+  void add_shelf_directories(std::set<std::string>& directories) const;
+
+ private:
+  struct Set {
+    enum class State : uint8_t { kLoading, kReady, kSaving };
+
+    Set(const Context& context, Shard shard, SharedPaneSet set);
+
+    Archive archive;
+    Shelf shelf;
+    State state = State::kLoading;
+    Reach shelved;
+    Instant shelve_from;
+    Charge charge;
+  };
+
+  using SharedSet = std::shared_ptr<Set>;
+
+  // What it had when the table had fewer shards, for those that this one has been split into.
+  struct Bequest {
+    Shard shard;
+    std::map<PaneSetId, SharedSet> sets;
+    Instant until;
+  };
+
+  Task<> follow_group();
+  void start_tenure();
+  void end_tenure();
+
+  Task<> follow_layout();
+  Task<> adopt(Layout layout, std::vector<SharedView> views);
+  void add_set(SharedPaneSet set);
+  void assign();
+
+  Task<> tend();
+  Task<> load(SharedSet set);
+  Task<> shelve(SharedSet set);
+  static void absorb(Set& set, PaneCopy copy);
+  Task<bool> copy_from(Address node, std::vector<SharedSet> sets);
+  Task<> restore_sets();
+  Task<> restore(std::vector<SharedSet> sets);
+  void restore_those(std::vector<SharedSet>& sets, bool only_warm);
+  Task<> inherit(std::vector<SharedSet> sets);
+  Task<> ask_for_more_shards();
+
+  const Context& context_;
+  partition::TableId table_;
+  Shard shard_;
+  std::shared_ptr<partition::ShardGroup> group_;
+  std::shared_ptr<partition::ClockFollower> clock_;
+
+  std::map<PaneSetId, SharedSet> sets_;
+  std::map<ViewId, Member> planned_;  // As the layout has it.
+  std::map<ViewId, Member> serving_;  // A view stays with its old set until the new one has caught up.
+  std::optional<Bequest> bequest_;
+
+  std::optional<consensus::Term> term_;
+  std::shared_ptr<Tenure> tenure_;
+  Turns planning_;
+  Signal catalog_changed_;
+  Signal sets_changed_;
+  TaskScope tenure_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

@@ -1,0 +1,464 @@
+#include "window/merging/tenure.h"
+
+#include <spdlog/spdlog.h>
+
+#include "window/marks.h"
+#include "window/panes/sweep.h"
+
+namespace millrace::window {
+namespace {
+
+// A refresh then does without the partitions that have no leader. A seal waits for them.
+constexpr Duration kRefreshPatience = 3s;
+constexpr Duration kSealPatience = 24h;
+// Of all the shards' pieces of one window. Beyond it they are fetched in pages.
+constexpr size_t kEditionBytesMax = size_t{32} << 20;
+constexpr size_t kReadCellsMax = 1 << 20;
+constexpr Duration kReadWaitMax = 30s;
+constexpr Duration kPagesKeptFor = 30s;
+
+TimeRange window_asked_first(const Windows& windows, const ReadWindows& request) {
+  return request.descending ? windows.last_ending_by(request.ends.end - 1us)
+                            : windows.first_ending_after(request.ends.begin - 1us);
+}
+
+}  // namespace
+
+Tenure::Set::Set(const Context& context, SharedPaneSet set_in, Board& board, size_t piece_bytes_max)
+    : set(std::move(set_in)),
+      panes(std::make_shared<MergedPanes>(set)),
+      holding(panes->holding()),
+      publisher(context.runtime, board, piece_bytes_max),
+      edits(context.runtime, 1),
+      revisions(context.runtime, 1),
+      charge(context) {}
+
+Tenure::Tenure(const Context& context, partition::TableId table, Shard shard, Listener listener)
+    : context_(context),
+      table_(table),
+      shard_(shard),
+      listener_(std::move(listener)),
+      clock_(context.partitions.clock(table)),
+      piece_bytes_max_(std::min(kEditionBytesMax, context.memory->limit_bytes / 16) / shard.count),
+      merger_(table, shard),
+      board_(context, [this] { has_new_demand_ = true, wake(); }),
+      paged_charge_(context),
+      woken_(context.runtime),
+      progressed_(context.runtime),
+      restated_(context.runtime) {
+  ++context.runtime.metrics()["window_tenures_total"];
+  tasks_.spawn(run());
+  tasks_.spawn(follow_clock());
+}
+
+void Tenure::stop() {
+  is_stopped_ = true;
+  tasks_.cancel();
+  board_.close();
+  progressed_.notify();
+}
+
+Merger::Moment Tenure::moment() const {
+  const Instant now = context_.runtime.now();
+  const size_t nodes = context_.catalog.state()->nodes.size();
+  return {now,
+          clock_->reading(),
+          {clock_->now().time_since_epoch() - now.time_since_epoch(), std::max<Duration>(10ms, 1ms * nodes)}};
+}
+
+void Tenure::wake() {
+  is_woken_ = true;
+  woken_.notify();
+}
+
+void Tenure::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members) {
+  std::map<PaneSetId, SharedSet> before = std::exchange(sets_, {});
+  for (const SharedPaneSet& set : sets) {
+    if (auto known = before.extract(set->id)) {
+      known.mapped()->views.clear();
+      sets_.insert(std::move(known));
+    } else {
+      sets_[set->id] = std::make_shared<Set>(context_, set, board_, piece_bytes_max_);
+      merger_.add(set);
+    }
+  }
+  for (const auto& [id, set] : before) {
+    set->views.clear();
+    merger_.remove(id);
+  }
+  members_ = std::move(members);
+  for (const auto& [id, member] : members_) {
+    if (member.set) sets_.at(*member.set)->views.push_back(id);
+  }
+  has_new_demand_ = true;
+  wake();
+}
+
+void Tenure::restore(const Archive& archive) {
+  const PaneSetId id = archive.set()->id;
+  tasks_.spawn(apply(sets_.at(id), merger_.restore(id, archive.copy_after({}), moment())));
+  wake();
+}
+
+Task<> Tenure::follow_clock() {
+  for (uint32_t restated = marks().restatements_done();;) {
+    co_await clock_->changed().wait();
+    if (std::exchange(restated, marks().restatements_done()) != restated) restated_.notify();
+    wake();
+  }
+}
+
+Task<> Tenure::run() {
+  for (Timestamp watermark = kBeginningOfTime;;) {
+    is_woken_ = false;
+    if (std::exchange(has_new_demand_, false)) follow_demand();
+    Merger::Effects effects = merger_.step(moment());
+    for (Edit& edit : effects.edits) {
+      SharedSet set = sets_.at(edit.set);
+      tasks_.spawn(apply(std::move(set), std::move(edit)));
+    }
+    for (Merger::Round& round : effects.rounds) tasks_.spawn(run_round(std::move(round)));
+    // Panes from a peer may be ahead of what this node has heard from the clock.
+    for (const auto& [id, set] : sets_) {
+      if (watermark < set->holding.sealed.end && watermark != marks().seal()) tasks_.spawn(publish_soon(set));
+    }
+    watermark = marks().seal();
+    pass_over_unserved();
+
+    const Instant now = context_.runtime.now();
+    std::erase_if(paged_, [&](const auto& paged) { return now - paged.second.used_at > kPagesKeptFor; });
+    size_t paged_bytes = 0;
+    for (const auto& [key, paged] : paged_) paged_bytes += paged.edition->memory_bytes();
+    paged_charge_.set(paged_bytes);
+    progressed_.notify();
+    if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + kPagesKeptFor));
+  }
+}
+
+std::vector<Served> Tenure::followed(const Set& set) const {
+  std::vector<Served> views;
+  for (const ViewId id : set.views) {
+    const auto outlet = board_.outlets().find(id);
+    if (outlet != board_.outlets().end()) views.push_back({members_.at(id).binding, outlet->second});
+  }
+  return views;
+}
+
+void Tenure::follow_demand() {
+  for (const auto& [id, set] : sets_) {
+    note_demand(*set);
+    tasks_.spawn(publish_soon(set));
+  }
+}
+
+void Tenure::note_demand(const Set& set) {
+  if (!is_current(set)) return;
+  Merger::Demand demand;
+  for (const auto& [binding, outlet] : followed(set)) {
+    demand.finals_after = std::min(demand.finals_after, outlet->bulletin.through());
+    if (!outlet->wants_revisions()) continue;
+    demand.revise_at = std::min(demand.revise_at, outlet->revise_at);
+    demand.revise_every = std::min(demand.revise_every, binding->view->revise_every());
+  }
+  merger_.set_demand(set.set->id, demand);
+}
+
+// A view that has no panes is computed where it is followed.
+void Tenure::pass_over_unserved() {
+  if (clock_->reading().version == 0) return;
+  const auto pass = [&](ViewId id) {
+    const auto outlet = board_.outlets().find(id);
+    if (outlet != board_.outlets().end() &&
+        pass_over(outlet->second->bulletin, members_.at(id).view->windows, marks()))
+      board_.announce();
+  };
+  for (const auto& [id, member] : members_) {
+    if (member.view->depends_on_window) pass(id);
+  }
+  for (const auto& [id, set] : sets_) {
+    if (merger_.phase(id) == Merger::Phase::kSuspended) std::ranges::for_each(set->views, pass);
+  }
+}
+
+Task<Result<Pulled>> Tenure::pull_for(const Merger::Round& round) {
+  const Future<Result<Pulled>> outcome(context_.runtime);
+  const auto run_pull = [&]() -> Task<> {
+    const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
+    try {
+      outcome.set(co_await pull(context_, round.pull, context_.router.table(table_)->partition_ids(),
+                                is_seal ? kSealPatience : kRefreshPatience));
+    } catch (const Error& error) {
+      spdlog::debug("panes could not be pulled: {}", error.message());
+      outcome.set(std::unexpected(error));
+    }
+  };
+  // After a loss, the partitions may not reach the seal that was asked for.
+  const auto give_up = [&]() -> Task<> {
+    co_await restated_.wait();
+    outcome.set(fail(kClockMoved, "the table has been restated"));
+  };
+  TaskScope tasks;
+  tasks.spawn(give_up());
+  tasks.spawn(run_pull());
+  co_return co_await outcome;
+}
+
+Task<> Tenure::run_round(Merger::Round round) {
+  std::vector<Edit> edits = merger_.absorb(round, co_await pull_for(round), moment());
+  board_.set_missing(merger_.missing());
+  const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
+  const bool is_idle = std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty(); });
+  std::vector<Task<>> tasks;
+  for (Edit& edit : edits) {
+    SharedSet set = sets_.at(edit.set);
+    tasks.push_back(is_seal ? apply(std::move(set), std::move(edit))
+                            : refresh(std::move(set), std::move(edit), round, is_idle));
+  }
+  co_await when_all(context_.runtime, std::move(tasks));
+  merger_.end(round, moment());
+  wake();
+}
+
+Task<> Tenure::apply(SharedSet set, Edit edit) {
+  const Turns::Turn turn = co_await set->edits.take();
+  co_await apply_in_turn(*set, std::move(edit));
+}
+
+Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
+  const Edit::Kind kind = edit.kind;
+  const bool is_restored = kind == Edit::Kind::kStart && !edit.added.empty();
+  const Timestamp changed_from = kind == Edit::Kind::kSeal ? set.holding.sealed.end : edit.sealed.end;
+  const Ledger& memory = *context_.memory;
+  const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
+  try {
+    set.holding = co_await offload(
+        context_.runtime, Priority::kPane,
+        [panes = set.panes, edit = std::move(edit), spare_bytes] { return panes->apply(edit, spare_bytes); });
+    progressed_.notify();
+    if (kind == Edit::Kind::kStart) note_start(set);
+    if (kind != Edit::Kind::kRefresh) co_await publish_finals(set);
+    if (kind != Edit::Kind::kRefresh && !is_restored) {
+      const auto pack = [holding = set.holding, changed_from] { return holding.copy_after(changed_from); };
+      PaneCopy copy = co_await offload(context_.runtime, Priority::kPane, pack);
+      if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
+    co_return shed(set, Edit::Kind::kSeal);
+  }
+  set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
+  if (set.charge.is_excessive() && !set.holding.panes->list.empty()) shed(set, kind);
+}
+
+bool Tenure::is_current(const Set& set) const {
+  const auto found = sets_.find(set.set->id);
+  return found != sets_.end() && found->second.get() == &set;
+}
+
+void Tenure::note_start(Set& set) {
+  set.publisher.clear();
+  if (!is_current(set) || merger_.phase(set.set->id) != Merger::Phase::kSuspended) return;
+  spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one", set.set->name());
+  ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
+  listener_.on_outgrown();
+}
+
+void Tenure::shed(Set& set, Edit::Kind kind) {
+  const PaneSetId id = set.set->id;
+  if (!is_current(set) || merger_.phase(id) == Merger::Phase::kSuspended) return;
+  if (kind == Edit::Kind::kRefresh && merger_.is_crowded(id, context_.runtime.now())) return;
+  if (kind == Edit::Kind::kRefresh) ++context_.runtime.metrics()["window_open_panes_dropped_total"];
+  tasks_.spawn(apply(sets_.at(id), merger_.shed(id, kind, context_.runtime.now())));
+  wake();
+}
+
+Task<> Tenure::publish_finals(Set& set) {
+  // Its windows would lack their label if only a peer knew what a restatement changed.
+  if (is_restating(set.holding.restated, marks()) || !is_current(set) ||
+      merger_.phase(set.set->id) == Merger::Phase::kRestoring)
+    co_return;
+  co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
+  note_demand(set);
+}
+
+Task<> Tenure::publish_soon(SharedSet set) {
+  if (std::exchange(set->wants_publishing, true)) co_return;
+  const Turns::Turn turn = co_await set->edits.take();
+  set->wants_publishing = false;
+  co_await publish_finals(*set);
+}
+
+Task<> Tenure::refresh(SharedSet set, Edit edit, const Merger::Round& round, bool is_idle) {
+  const bool is_whole = merger_.missing().empty();
+  const auto is_due = [&](const Served& view) {
+    const auto is_incomplete = [](const auto& edition) { return !edition.second->basis.is_whole; };
+    return view.outlet->wants_revisions() &&
+           (Cadence::has_come(view.outlet->revise_at, round.started) ||
+            (is_whole && std::ranges::any_of(view.outlet->bulletin.provisional(), is_incomplete)));
+  };
+  Turns::Turn edit_turn = co_await set->edits.take();
+  co_await apply_in_turn(*set, std::move(edit));
+  std::vector<Served> due = followed(*set);
+  std::erase_if(due, std::not_fn(is_due));
+  if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
+
+  const Holding holding = set->holding;
+  std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
+  const Turns::Turn revision_turn = co_await set->revisions.take();
+  edit_turn = nullptr;
+  const Timestamp event_time =
+      std::max(clock_->reading().event_time.value_or(kBeginningOfTime), marks().seal());
+  const std::set<ViewId> changed =
+      co_await set->publisher.revise(holding, event_time, is_whole, std::move(revisions));
+
+  const Cadence cadence = moment().cadence;
+  for (const auto& [binding, outlet] : due) {
+    const Duration period = binding->view->revise_every();
+    const Duration step = std::min(period, is_idle && changed.empty() ? cadence.idle_period() : kLivePaneMax);
+    outlet->revise_at =
+        cadence.after(round.started, changed.contains(binding->view->id()) ? period : step, step);
+  }
+  note_demand(*set);
+}
+
+Task<std::optional<Newsletter>> Tenure::answer(Address node, Follow request) {
+  Newsletter letter = co_await board_.answer(std::move(node), std::move(request.interest));
+  if (is_stopped_) co_return std::nullopt;
+  for (const News& news : letter.news) {
+    for (const SharedEdition& edition : news.finals) keep_pages(news.view, edition);
+  }
+  co_return letter;
+}
+
+Tenure::SharedSet Tenure::set_of(ViewId view) const {
+  const auto member = members_.find(view);
+  return member == members_.end() || !member->second.set ? nullptr : sets_.at(*member->second.set);
+}
+
+Tenure::Readiness Tenure::readiness(const ReadWindows& request, RoundId asked_after) {
+  const SharedSet set = set_of(request.view);
+  if (!set) return Readiness::kNotYet;
+  const PaneSetId id = set->set->id;
+  const Holding& holding = set->holding;
+  if (merger_.phase(id) == Merger::Phase::kSuspended) return Readiness::kNoPanes;
+  if (holding.restated > request.restated) throw Error(kClockMoved, "the table has been restated");
+  // Whoever waited for a partition that has no majority would wait for good.
+  const bool is_hopeless = !merger_.missing().empty();
+  if (merger_.phase(id) == Merger::Phase::kRestoring || holding.restated < request.restated ||
+      is_restating(holding.restated, marks()) || marks().seal() < request.watermark)
+    return is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
+
+  const Windows& windows = members_.at(request.view).view->windows;
+  const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
+  if (holding.sealed.end < std::min(last, closed_through(windows, request.watermark)))
+    return is_hopeless || merger_.is_behind(id, request.watermark) ? Readiness::kSealedPanes
+                                                                   : Readiness::kNotYet;
+  if (window_asked_first(windows, request).end <= request.watermark) return Readiness::kSealedPanes;
+  if (merger_.is_crowded(id, context_.runtime.now()) || merger_.is_behind(id, marks().seal()))
+    return Readiness::kSealedPanes;
+  if (merger_.ask_for_refresh(id, asked_after)) wake();
+  if (!merger_.was_refreshed_after(id, asked_after)) return Readiness::kNotYet;
+  if (!merger_.has_open_panes(id)) return Readiness::kSealedPanes;
+  const std::optional<Freshness>& fresh = holding.freshness;
+  return fresh && fresh->round > asked_after && fresh->from <= holding.sealed.end ? Readiness::kAllPanes
+                                                                                  : Readiness::kNotYet;
+}
+
+Task<std::optional<ReadWindows::Answer>> Tenure::answer(Address /*node*/, ReadWindows request) {
+  const RoundId asked_after = merger_.last_round();
+  for (const Instant deadline = context_.runtime.now() + kReadWaitMax; !is_stopped_;) {
+    const Readiness ready = readiness(request, asked_after);
+    if (ready == Readiness::kNoPanes) co_return ReadWindows::Answer();
+    if (ready != Readiness::kNotYet) co_return co_await sweep(request, ready);
+    const bool is_unknown = !members_.contains(request.view) && !context_.views.exists(request.view);
+    if (co_await progressed_.wait_until(is_unknown ? deadline - kReadWaitMax + kWaitMax : deadline)) continue;
+    if (is_unknown) co_return ReadWindows::Answer();
+    throw Error(sqlstate::kBusy, "the merger is behind");
+  }
+  co_return std::nullopt;
+}
+
+Task<ReadWindows::Answer> Tenure::sweep(ReadWindows request, Readiness ready) {
+  const SharedBinding binding = members_.at(request.view).binding;
+  const Holding holding = set_of(request.view)->holding;
+  const Windows& windows = binding->view->windows;
+  const Timestamp sealed = std::min(holding.sealed.end, request.watermark);
+  ReadWindows::Answer answer{.held = {holding.unheld_through(windows) + 1us,
+                                      ready == Readiness::kAllPanes ? kEndOfTime : sealed + 1us}};
+  if (!answer.held.contains(window_asked_first(windows, request).end)) co_return answer;
+
+  const size_t fitting = kReadCellsMax / (holding.panes->keys.rows * shard_.count + 1);
+  const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
+                           static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};
+  TimeRange rest;
+  std::tie(rest, answer.editions) =
+      co_await offload(context_.runtime, Priority::kScan,
+                       [panes = holding.panes, binding, sweep, restated = holding.restated, marks = marks(),
+                        bytes_max = piece_bytes_max_] {
+                         Chunk swept = Sweeper(*panes->set, binding).sweep(*panes, sweep);
+                         std::vector<SharedEdition> editions;
+                         for (WindowResult& result : swept.results) {
+                           annotate(result, marks);
+                           const Basis basis{panes->records_within(result.window), restated};
+                           editions.push_back(encoded(std::move(result), basis, bytes_max));
+                         }
+                         return std::pair(swept.rest, std::move(editions));
+                       });
+  answer.rest = left_of(request.ends, sweep.ends, rest, request.descending);
+  for (const SharedEdition& edition : answer.editions) keep_pages(request.view, edition);
+  co_return answer;
+}
+
+void Tenure::keep_pages(ViewId view, const SharedEdition& edition) {
+  if (!edition->is_paged()) return;
+  const WindowResult& result = edition->result;
+  const PagedKey key{view, result.window.end, is_closed(result.status), edition->basis};
+  paged_.try_emplace(key, edition).first->second.used_at = context_.runtime.now();
+  wake();
+}
+
+// A closed window is the same whoever computes it, so a reader can go on where another merger left off.
+Task<std::optional<Bytes>> Tenure::answer(Address node, ReadPage request) {
+  const PagedKey key{request.view, request.end, request.is_closed, request.basis};
+  if (!paged_.contains(key) && request.is_closed) {
+    const ReadWindows again{request.role, request.view,          {request.end, request.end + 1us}, false, 1,
+                            request.end,  request.basis.restated};
+    if (!co_await answer(std::move(node), again)) co_return std::nullopt;
+  }
+  const auto found = paged_.find(key);
+  if (found == paged_.end()) throw Error(kClockMoved, "a large window changed while it was being read");
+  found->second.used_at = context_.runtime.now();
+  co_return co_await offload(
+      context_.runtime, Priority::kScan, [edition = found->second.edition, page = request.page] {
+        return to_bytes(slice_of(edition->result, page * Piece::kPageRows, (page + 1) * Piece::kPageRows));
+      });
+}
+
+Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, DescribeShard /*request*/) {
+  if (is_stopped_) co_return std::nullopt;
+  DescribeShard::Answer answer{.merger = context_.rpc.self()};
+  for (const auto& [id, set] : sets_)
+    answer.memory_bytes += set->holding.panes->memory_bytes + set->publisher.memory_bytes();
+  for (const auto& [id, member] : members_) {
+    DescribeShard::Standing& standing = answer.views[id];
+    const SharedSet set = set_of(id);
+    const Merger::Phase phase = set ? merger_.phase(set->set->id) : Merger::Phase::kRestoring;
+    standing.pane_set = set ? set->set->name() : member.view->depends_on_window ? "none" : "";
+    if (member.view->depends_on_window || phase == Merger::Phase::kSuspended) {
+      standing.final_through = closed_through(member.view->windows, marks().seal());
+    } else if (phase == Merger::Phase::kLive || phase == Merger::Phase::kCaughtUp) {
+      standing.final_through = closed_through(member.view->windows, set->holding.sealed.end);
+    }
+  }
+  const partition::TablePtr table = context_.router.table(table_);
+  const partition::Branches& branches = context_.router.branches(*table);
+  for (const auto& [id, outlet] : board_.outlets()) {
+    answer.views[id].subscribers = outlet->subscribers();
+    for (const auto& [node, audience] : outlet->audiences) answer.joiners.insert(node);
+  }
+  for (size_t branch = 0; branch < branches.size() && !branches.is_flat(); ++branch)
+    answer.gatherers.push_back(context_.router.leader(*table, branches.agent(branch, gatherer_seed(shard_))));
+  co_return answer;
+}
+
+}  // namespace millrace::window

@@ -1,0 +1,118 @@
+// What a shard's replica does for as long as it leads: it carries out its Merger's decisions, publishes the
+// results, and answers for them.
+#pragma once
+
+#include "window/merging/publisher.h"
+#include "window/turns.h"
+
+namespace millrace::window {
+
+// A view, and where it finds its panes. It has no set if it uses none, or until it has been given one.
+struct Member {
+  SharedView view;
+  std::optional<PaneSetId> set;
+  SharedBinding binding;
+};
+
+class Tenure {
+ public:
+  // What it tells the replica. Neither is called after stop().
+  struct Listener {
+    std::function<void(PaneSetId, PaneCopy)> on_sealed;
+    std::function<void()> on_outgrown;
+  };
+
+  Tenure(const Context& context, partition::TableId table, Shard shard, Listener listener);
+  // Ends its work. Requests that are waiting get no answer, and may keep it alive until they notice.
+  void stop();
+
+  // A set that is new to it does nothing until it is restored.
+  void assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member> members);
+  bool is_restoring(PaneSetId id) const {
+    return merger_.has(id) && merger_.phase(id) == Merger::Phase::kRestoring;
+  }
+  void restore(const Archive& archive);
+
+  // These give nothing if it has stopped.
+  Task<std::optional<Newsletter>> answer(Address node, Follow request);
+  Task<std::optional<ReadWindows::Answer>> answer(Address node, ReadWindows request);
+  Task<std::optional<Bytes>> answer(Address node, ReadPage request);
+  Task<std::optional<DescribeShard::Answer>> answer(Address node, DescribeShard request);
+  void nudge(const Address& node) { board_.nudge(node); }
+
+ private:
+  struct Set {
+    Set(const Context& context, SharedPaneSet set, Board& board, size_t piece_bytes_max);
+
+    SharedPaneSet set;
+    std::shared_ptr<MergedPanes> panes;
+    Holding holding;  // After the last edit that has been applied.
+    Publisher publisher;
+    std::vector<ViewId> views;
+    Turns edits;  // For each edit, with the finals that follow from it.
+    Turns revisions;
+    bool wants_publishing = false;
+    Charge charge;
+  };
+
+  using SharedSet = std::shared_ptr<Set>;
+
+  // This shard's rows of a window that is fetched in pages.
+  struct Paged {
+    SharedEdition edition;
+    Instant used_at;
+  };
+
+  // The view, the window's end, whether it is closed, and its basis.
+  using PagedKey = std::tuple<ViewId, Timestamp, bool, Basis>;
+
+  enum class Readiness : uint8_t { kNotYet, kSealedPanes, kAllPanes, kNoPanes };
+
+  Merger::Moment moment() const;
+  const partition::Marks& marks() const { return clock_->reading().marks; }
+  void wake();
+  Task<> run();
+  Task<> follow_clock();
+  void follow_demand();
+  void note_demand(const Set& set);
+  void pass_over_unserved();
+  std::vector<Served> followed(const Set& set) const;
+
+  Task<> run_round(Merger::Round round);
+  Task<Result<Pulled>> pull_for(const Merger::Round& round);
+  Task<> apply(SharedSet set, Edit edit);
+  Task<> publish_finals(Set& set);
+  Task<> publish_soon(SharedSet set);
+  Task<> refresh(SharedSet set, Edit edit, const Merger::Round& round, bool is_idle);
+  Task<> apply_in_turn(Set& set, Edit edit);
+  void note_start(Set& set);
+  void shed(Set& set, Edit::Kind kind);
+  bool is_current(const Set& set) const;
+
+  SharedSet set_of(ViewId view) const;
+  Readiness readiness(const ReadWindows& request, RoundId asked_after);
+  Task<ReadWindows::Answer> sweep(ReadWindows request, Readiness ready);
+  void keep_pages(ViewId view, const SharedEdition& edition);
+
+  const Context& context_;
+  partition::TableId table_;
+  Shard shard_;
+  Listener listener_;
+  std::shared_ptr<partition::ClockFollower> clock_;
+  size_t piece_bytes_max_;
+  Merger merger_;
+  Board board_;
+  std::map<PaneSetId, SharedSet> sets_;
+  std::map<ViewId, Member> members_;
+  std::map<PagedKey, Paged> paged_;
+  Charge paged_charge_;
+  bool is_stopped_ = false;
+  bool is_woken_ = false;
+  bool has_new_demand_ = false;
+  Signal woken_;
+  Signal progressed_;
+  Signal restated_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window

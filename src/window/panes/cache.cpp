@@ -1,0 +1,375 @@
+#include "window/panes/cache.h"
+
+#include "window/panes/pull.h"
+
+namespace millrace::window {
+namespace {
+
+using partition::PartitionId;
+using Purpose = PullTerms::Purpose;
+
+// A seal then has few records left to read, and they are still in memory.
+constexpr Duration kFillEvery = 2s;
+// Sealed panes wait this long for the other shards, and for a merger that takes over.
+constexpr Duration kSealedKeptFor = 15s;
+constexpr Duration kSealedKeptWhenShort = 2s;
+// Mergers refresh several times within this.
+constexpr Duration kOpenKeptFor = 45s;
+constexpr Duration kCrowdedFor = 1min;
+// Partitions that were gained one by one are read again as one when leadership has been still this long.
+constexpr Duration kUniteAfter = 1min;
+constexpr size_t kLongScansMax = 2;
+constexpr size_t kLongScansWaitingMax = 256;
+constexpr int kReadsMax = 3;
+
+std::vector<PartitionId> partitions_of(std::span<const partition::View> views) {
+  std::vector<PartitionId> partitions;
+  for (const partition::View& view : views) partitions.push_back(view.partition);
+  return partitions;
+}
+
+// A damaged replica steps aside to be repaired, and another leader will answer.
+Error for_caller(const Error& error) {
+  const bool is_storage = error.is(sqlstate::kDamaged) || error.is(sqlstate::kIo);
+  return is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+}
+
+}  // namespace
+
+PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
+    : panes(std::move(panes)), made_at(context.runtime.now()), charge(context) {}
+
+PaneCache::PaneCache(const Context& context)
+    : context_(context), long_scans_(context.runtime, kLongScansMax), updated_(context.runtime) {
+  tasks_.spawn(tend());
+}
+
+PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
+  return {terms.table, terms.level.restated, terms.shard.count, set};
+}
+
+Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
+  const Instant arrived_at = context_.runtime.now();
+  for (int reads = 0; reads < kReadsMax; ++reads) {
+    PullPanes::Reply reply;
+    const Reading reading = co_await read(request, reply);
+    if (reading.views.empty() || !reply.is_consistent) co_return reply;
+    if (request.terms.purpose == Purpose::kOnce) {
+      co_await answer_once(request, sets, reading, reply);
+    } else if (auto found = co_await answer_from(request, sets, reading, arrived_at)) {
+      reply.sets = std::move(*found);
+    } else {
+      continue;
+    }
+    fit_in_message(reply.sets);
+    co_return reply;
+  }
+  throw Error(sqlstate::kBusy, "the panes keep changing");
+}
+
+Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Reply& reply) const {
+  const PullTerms& terms = request.terms;
+  const Instant asked_at = context_.runtime.now();
+  partition::Views views = co_await context_.partitions.read(terms.table, request.partitions, terms.level);
+  reply.served = partitions_of(views.served);
+  reply.redirects = std::move(views.redirected);
+  for (const partition::View& view : views.served) {
+    const partition::Header& header = view.header;
+    reply.cutoff = std::max(reply.cutoff, header.cutoff);
+    // Open panes take in restated records like any others, and are dropped when the restatement is done.
+    if (terms.purpose == Purpose::kRefresh) continue;
+    const auto is_restating = [&](const PanesWanted& set) {
+      return header.restating && header.restating->overlaps(set.range);
+    };
+    reply.is_consistent &=
+        header.restated == terms.level.restated && std::ranges::none_of(request.sets, is_restating);
+  }
+  co_return {asked_at, std::move(views.served)};
+}
+
+Task<Turns::Turn> PaneCache::take_long_turn() {
+  if (long_scans_.waiting() >= kLongScansWaitingMax)
+    throw Error(sqlstate::kBusy, "too many scans are waiting");
+  co_return co_await long_scans_.take();
+}
+
+// It runs in the caller's task, and so ends if the caller gives up.
+Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
+                              PullPanes::Reply& reply) {
+  const PullTerms& terms = request.terms;
+  Positions start;
+  for (const partition::View& view : reading.views) start[view.partition] = 0;
+  std::vector<Pass> passes;
+  std::vector<Pass*> all;
+  passes.reserve(sets.size());
+  for (size_t i = 0; i < sets.size(); ++i) {
+    const TimeRange range = request.sets[i].range;
+    all.push_back(
+        &passes.emplace_back(sets[i].recipe, range, start, cuts_for(*sets[i].set, range), terms.shard.count));
+  }
+  const Turns::Turn turn = co_await take_long_turn();
+  try {
+    co_await run_passes(context_, terms.table, std::move(all), reading.views, terms.priority);
+  } catch (const Error& error) {
+    throw for_caller(error);
+  }
+  for (Pass& pass : passes) {
+    PanesFound& found = reply.sets.emplace_back(PanesFound{.is_too_much = pass.is_too_much});
+    if (pass.is_too_much) continue;
+    for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
+  }
+}
+
+// Entries that between them have each of the views' partitions once.
+std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, const Known& known,
+                                                      TimeRange range,
+                                                      std::span<const partition::View> views) {
+  const Instant now = context_.runtime.now();
+  std::vector<SharedEntry>& entries = entries_[key_of(terms, known.set->id)];
+  std::ranges::sort(entries, std::greater(), [](const SharedEntry& entry) {
+    return std::tuple(entry->panes.partitions().size(), entry->panes.sealed_through(), entry->made_at);
+  });
+  std::vector<PartitionId> left = partitions_of(views);
+  std::vector<SharedEntry> chosen;
+  for (const SharedEntry& entry : entries) {
+    if (!std::ranges::includes(left, entry->panes.partitions()) || !entry->panes.can_serve(range)) continue;
+    chosen.push_back(entry);
+    left = without(left, entry->panes.partitions());
+  }
+  const auto is_old = [&](const SharedEntry& entry) { return now - entry->made_at > kUniteAfter; };
+  if (terms.purpose == Purpose::kRefresh && chosen.size() > 1 && left.empty() &&
+      std::ranges::all_of(chosen, is_old)) {
+    chosen.clear();
+    left = partitions_of(views);
+  }
+  if (!left.empty()) {
+    LocalPanes panes(known.set, known.recipe, terms.shard.count, left, range.begin,
+                     context_.runtime.random());
+    chosen.push_back(entries.emplace_back(std::make_shared<Entry>(context_, std::move(panes))));
+  }
+  for (const SharedEntry& entry : chosen) entry->used_at = now;
+  if (terms.purpose != Purpose::kRefresh) return chosen;
+
+  for (const SharedEntry& entry : entries) {
+    const bool is_chosen = std::ranges::count(chosen, entry) > 0;
+    const auto is_served = [&](PartitionId id) {
+      return std::ranges::binary_search(views, id, {}, &partition::View::partition);
+    };
+    if (entry->state == Entry::State::kCrowded && now - entry->state_since < kCrowdedFor) continue;
+    if (is_chosen || std::ranges::any_of(entry->panes.partitions(), is_served))
+      entry->enter(is_chosen ? Entry::State::kFilling : Entry::State::kResting, now);
+  }
+  return chosen;
+}
+
+bool PaneCache::lacks(const Entry& entry, const PullTerms& terms, TimeRange range, Instant arrived_at) const {
+  if (terms.purpose == Purpose::kSeal) return entry.panes.sealed_through() < range.end;
+  return entry.state != Entry::State::kCrowded &&
+         (!entry.panes.knows_all() || entry.panes.sealed_through() < range.begin ||
+          entry.answered_as_of + terms.age_max <= arrived_at);
+}
+
+// Nothing if the panes have meanwhile taken in records that `reading` lacks.
+Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPanes& request,
+                                                                    std::span<const Known> sets,
+                                                                    const Reading& reading,
+                                                                    Instant arrived_at) {
+  const PullTerms& terms = request.terms;
+  std::vector<std::pair<size_t, SharedEntry>> lacking;
+  Chosen chosen;
+  for (bool must_wait = true; must_wait;) {
+    chosen.clear();
+    lacking.clear();
+    for (size_t set = 0; set < sets.size(); ++set) {
+      const TimeRange range = request.sets[set].range;
+      for (const SharedEntry& entry : chosen.emplace_back(choose(terms, sets[set], range, reading.views))) {
+        if (lacks(*entry, terms, range, arrived_at)) lacking.emplace_back(set, entry);
+      }
+    }
+    must_wait = std::ranges::any_of(lacking, [](const auto& one) { return one.second->is_updating; });
+    if (must_wait) co_await updated_.wait();
+  }
+  if (std::ranges::any_of(lacking,
+                          [&](const auto& one) { return one.second->panes.is_ahead_of(reading.views); }))
+    co_return std::nullopt;
+
+  // Sets that have much to read go apart, so that the others are soon free for a seal.
+  std::vector<Job> quick;
+  std::vector<Job> slow;
+  for (const auto& [set, entry] : lacking) {
+    LocalPanes& panes = entry->panes;
+    const TimeRange range = request.sets[set].range;
+    if (range.begin > panes.sealed_through()) panes.forget_before(range.begin);
+    entry->is_updating = true;
+    if (terms.purpose == Purpose::kSeal) {
+      quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
+    } else {
+      std::vector<Job>& jobs = panes.knows_all() && !panes.is_large() ? quick : slow;
+      jobs.push_back(
+          {entry, panes.plan_refresh(LocalPanes::Refresh::kAnswer, reading.views, event_time(terms.table)),
+           reading.asked_at});
+    }
+  }
+  // A reader wants one set, at once. A round of revisions is worth a scan for all.
+  if (!quick.empty() && terms.age_max > 0us) add_companions(terms.table, reading.views, quick);
+  // They go on if the caller gives up, since it will ask again.
+  std::vector<Future<Result<>>> running;
+  for (std::vector<Job>* jobs : {&quick, &slow}) {
+    if (jobs->empty()) continue;
+    tasks_.spawn(run(terms.table, std::move(*jobs), reading.views, terms.priority,
+                     running.emplace_back(context_.runtime)));
+  }
+  for (const Future<Result<>>& done : running) or_throw(co_await done);
+
+  std::vector<PanesFound> all(sets.size());
+  for (size_t set = 0; set < sets.size(); ++set) {
+    const PanesWanted& wanted = request.sets[set];
+    for (const SharedEntry& entry : chosen[set]) {
+      const LocalPanes& panes = entry->panes;
+      const bool is_seal = terms.purpose == Purpose::kSeal;
+      const bool has_range = is_seal ? panes.sealed_through() >= wanted.range.end : panes.knows_all();
+      if (!panes.can_serve(wanted.range) ||
+          (!has_range && !is_seal && entry->state != Entry::State::kCrowded))
+        co_return std::nullopt;
+      all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
+    }
+  }
+  co_return all;
+}
+
+// Other sets that can share the scans of `jobs`.
+void PaneCache::add_companions(partition::TableId table, std::span<const partition::View> views,
+                               std::vector<Job>& jobs) {
+  const std::vector<PartitionId> served = partitions_of(views);
+  for (auto next = entries_.lower_bound({table}); next != entries_.end() && next->first.table == table;
+       ++next) {
+    for (const SharedEntry& entry : next->second) {
+      LocalPanes& panes = entry->panes;
+      if (entry->state != Entry::State::kFilling || entry->is_updating || panes.is_large() ||
+          !std::ranges::includes(served, panes.partitions()) || panes.is_ahead_of(views))
+        continue;
+      entry->is_updating = true;
+      jobs.push_back({entry, panes.plan_refresh(LocalPanes::Refresh::kFill, views, event_time(table))});
+    }
+  }
+}
+
+Timestamp PaneCache::event_time(partition::TableId table) const {
+  return context_.partitions.clock(table)->reading().event_time.value_or(kBeginningOfTime);
+}
+
+Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
+                      Priority priority, Future<Result<>> done) {
+  std::vector<Pass*> passes;
+  for (Job& job : jobs) {
+    for (Pass& pass : job.update.passes) passes.push_back(&pass);
+  }
+  try {
+    Turns::Turn turn;
+    if (priority == Priority::kScan) turn = co_await long_scans_.take();
+    co_await run_passes(context_, table, std::move(passes), views, priority);
+    std::vector<Task<>> takings;
+    for (auto& [entry, update, as_of] : jobs) {
+      if (update.filler) {
+        takings.push_back(take_panes(context_.runtime, priority, update.filler, entry->panes.shard_count(),
+                                     update.emptied_through, update.emptied));
+      }
+    }
+    co_await when_all(context_.runtime, std::move(takings));
+    for (Job& job : jobs) finish(std::move(job));
+    done.set({});
+  } catch (const Error& error) {
+    for (const Job& job : jobs) {
+      job.entry->panes.forget_open();
+      job.entry->is_updating = false;
+    }
+    done.set(std::unexpected(for_caller(error)));
+  }
+  updated_.notify();
+}
+
+void PaneCache::finish(Job job) {
+  const Instant now = context_.runtime.now();
+  Entry& entry = *job.entry;
+  const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
+  if (!is_empty(job.update.read_again)) ++context_.runtime.metrics()["window_panes_read_again_total"];
+  entry.is_updating = false;
+  if (!entry.panes.finish(std::move(job.update))) {
+    if (!is_seal) entry.enter(Entry::State::kCrowded, now);
+  } else if (is_seal) {
+    entry.seals.emplace_back(now, entry.panes.sealed_through());
+  } else {
+    entry.filled_at = now;
+    entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);
+  }
+  entry.charge.set(entry.panes.memory_bytes());
+}
+
+Task<> PaneCache::tend() {
+  while (true) {
+    co_await sleep(context_.runtime, kFillEvery / 2);
+    trim();
+    // Large sets go alone, so that no other's seal waits for them.
+    std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
+             std::vector<SharedEntry>>
+        due;
+    for (const auto& [key, entries] : entries_) {
+      for (const SharedEntry& entry : entries) {
+        if (entry->state == Entry::State::kResting || entry->is_updating) continue;
+        const LocalPanes& panes = entry->panes;
+        due[{key.table, panes.partitions(), panes.is_large() ? std::optional(key.set) : std::nullopt}]
+            .push_back(entry);
+      }
+    }
+    const auto is_fresh = [&](const SharedEntry& entry) {
+      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
+    };
+    for (auto& [alike, entries] : due) {
+      if (!std::ranges::all_of(entries, is_fresh)) tasks_.spawn(fill(std::get<0>(alike), std::move(entries)));
+    }
+  }
+}
+
+Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entries) {
+  try {
+    partition::Views views = co_await context_.partitions.read(table, entries[0]->panes.partitions(), {});
+    if (!views.redirected.empty()) co_return;
+    const Timestamp reached = event_time(table);
+    std::vector<Job> jobs;
+    for (const SharedEntry& entry : entries) {
+      if (entry->is_updating || entry->panes.is_ahead_of(views.served)) continue;
+      entry->is_updating = true;
+      jobs.push_back({entry, entry->panes.plan_refresh(LocalPanes::Refresh::kFill, views.served, reached)});
+    }
+    // A seal may come to wait for this, so it is as urgent.
+    co_await run(table, std::move(jobs), std::move(views.served), Priority::kPane,
+                 Future<Result<>>(context_.runtime));
+  } catch (const Error&) {
+    co_return;  // The table has been dropped.
+  }
+}
+
+void PaneCache::trim() {
+  const Instant now = context_.runtime.now();
+  const Duration sealed_kept_for = context_.memory->is_short() ? kSealedKeptWhenShort : kSealedKeptFor;
+  for (auto& [key, entries] : entries_) {
+    std::erase_if(entries, [&](const SharedEntry& entry) {
+      const Duration kept_for = entry->state == Entry::State::kResting ? sealed_kept_for : kOpenKeptFor;
+      return !entry->is_updating && now - entry->used_at > kept_for;
+    });
+    for (const SharedEntry& entry : entries) {
+      for (auto& seals = entry->seals; !seals.empty() && now - seals.front().first > sealed_kept_for;
+           seals.pop_front())
+        entry->panes.forget_before(seals.front().second);
+      entry->charge.set(entry->panes.memory_bytes());
+      if (entry->is_updating || !entry->charge.is_excessive()) continue;
+      ++context_.runtime.metrics()["window_open_panes_dropped_total"];
+      entry->panes.shrink();
+      entry->charge.set(entry->panes.memory_bytes());
+      entry->enter(Entry::State::kCrowded, now);
+    }
+  }
+  std::erase_if(entries_, [](const auto& entries) { return entries.second.empty(); });
+}
+
+}  // namespace millrace::window

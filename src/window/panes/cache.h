@@ -1,0 +1,101 @@
+// The panes that a leader keeps of its own partitions, so that it reads each record once for all pane sets,
+// however many mergers ask and however often.
+//
+// It is only a cache. What a merger has not asked for lately is forgotten, and a new leader reads just the
+// partitions that it has gained.
+#pragma once
+
+#include "window/panes/local_panes.h"
+#include "window/turns.h"
+
+namespace millrace::window {
+
+class PaneCache {
+ public:
+  struct Known {
+    SharedPaneSet set;
+    SharedRecipe recipe;
+  };
+
+  explicit PaneCache(const Context& context);
+
+  // `sets` are the request's.
+  Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
+
+ private:
+  // What panes must agree on to stand in for each other.
+  struct Key {
+    partition::TableId table;
+    uint32_t restated;
+    uint32_t shard_count;
+    PaneSetId set;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  struct Entry {
+    enum class State : uint8_t {
+      kResting,  // It changes only when a merger asks.
+      kFilling,  // It served the last refresh, so it takes in new records unasked.
+      kCrowded,  // It has given up open panes for lack of memory, and refuses refreshes for a while.
+    };
+
+    Entry(const Context& context, LocalPanes panes);
+    void enter(State next, Instant now) { state = next, state_since = now; }
+
+    LocalPanes panes;
+    State state = State::kResting;
+    Instant state_since;
+    bool is_updating = false;
+    Instant made_at;
+    Instant used_at;
+    Instant filled_at;
+    Instant answered_as_of;  // Its parts have every record that was acknowledged before this.
+    std::deque<std::pair<Instant, Timestamp>> seals;
+    Charge charge;
+  };
+
+  using SharedEntry = std::shared_ptr<Entry>;
+  using Chosen = std::vector<std::vector<SharedEntry>>;  // For each set of a request.
+
+  struct Job {
+    SharedEntry entry;
+    LocalPanes::Update update;
+    std::optional<Instant> answers_as_of;
+  };
+
+  struct Reading {
+    Instant asked_at;
+    std::vector<partition::View> views;
+  };
+
+  static Key key_of(const PullTerms& terms, PaneSetId set);
+  Task<Reading> read(const PullPanes& request, PullPanes::Reply& reply) const;
+  Task<> answer_once(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
+                     PullPanes::Reply& reply);
+  Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
+                                                           std::span<const Known> sets,
+                                                           const Reading& reading, Instant arrived_at);
+  std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
+                                  std::span<const partition::View> views);
+  bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, Instant arrived_at) const;
+  void add_companions(partition::TableId table, std::span<const partition::View> views,
+                      std::vector<Job>& jobs);
+  Timestamp event_time(partition::TableId table) const;
+  Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
+             Priority priority, Future<Result<>> done);
+  Task<Turns::Turn> take_long_turn();
+  void finish(Job job);
+
+  Task<> tend();
+  void trim();
+  Task<> fill(partition::TableId table, std::vector<SharedEntry> entries);
+
+  const Context& context_;
+  std::map<Key, std::vector<SharedEntry>> entries_;
+  Turns long_scans_;
+  Signal updated_;
+  TaskScope tasks_;
+};
+
+}  // namespace millrace::window
