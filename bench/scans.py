@@ -130,7 +130,7 @@ def print_sizes(options: argparse.Namespace, records: int) -> None:
     sizes = {"Millrace": sum(path.stat().st_size for path in components) // 3,
              "DuckDB": database.stat().st_size}
     if options.clickhouse:
-        sizes["ClickHouse"] = scans_load.clickhouse_bytes(options.duckdb, database, options.base_port + 100)
+        sizes["ClickHouse"] = scans_load.clickhouse_bytes(options.duckdb, database)
     print(f"{records:,} records, {len(components) // 3:,} components a node. Bytes a record:",
           ", ".join(f"{name} {size / records:.2f}" for name, size in sizes.items()))
 

@@ -4,14 +4,13 @@ import queue
 import shutil
 import subprocess
 import tempfile
-import time
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import datetime, timedelta
 from pathlib import Path
 
-from peers import clickhouse
+from peers import chdb, clickhouse
 
 Command = list[str | Path]
 
@@ -24,7 +23,6 @@ DISTRICTS = """CREATE TABLE districts (district_id int PRIMARY KEY, region text,
     INSERT INTO districts SELECT n, 'region ' || n % 7, 0.20 + n * 0.01 FROM generate_series(0, 59) t(n);"""
 DUCKDB_SETUP = """SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
     SET default_null_order = 'nulls_last_on_asc_first_on_desc';"""
-ZSTANDARD = "<compression><case><method>zstd</method><level>9</level></case></compression>"
 
 
 def table_sql(millrace: Path) -> str:
@@ -99,20 +97,16 @@ def load(millrace: Path, cluster: str, duckdb: Path, database: Path, meters: int
     shutil.rmtree(parts)
 
 
-def clickhouse_bytes(duckdb: Path, database: Path, base_port: int) -> int:
+def clickhouse_bytes(duckdb: Path, database: Path) -> int:
     """Of DuckDB's records in one merged part, as the narrowest integers, under Zstandard."""
-    export = """COPY (SELECT * REPLACE (epoch_ms(ts) AS ts, (load_kw * 1000)::int AS load_kw,
-        round(voltage * 10)::int AS voltage, ord(tariff) + length(tariff) - 64 AS tariff,
-        ord(status) + length(status) - 64 AS status) FROM readings)
-        TO '/dev/stdout' (DELIMITER '\t', NULL '\\N', HEADER false)"""
-    with (tempfile.TemporaryDirectory(dir=database.parent) as folder,
-          clickhouse.running(Path(folder), base_port, 1, ZSTANDARD) as server,
-          subprocess.Popen([duckdb, "-readonly", database, "-c", export], stdout=subprocess.PIPE) as rows):
-        assert rows.stdout
-        server.sql(f"CREATE TABLE readings ({clickhouse.SCHEMA}) ENGINE = MergeTree ORDER BY (meter_id, ts)")
-        while lines := rows.stdout.readlines(200_000_000):
-            server.sql("INSERT INTO readings FORMAT TSV", data=b"".join(lines))
-        while server.sql("SELECT count() FROM system.parts WHERE active") != "1":
-            server.sql("OPTIMIZE TABLE readings FINAL")
-            time.sleep(1)
-        return int(server.sql("SELECT sum(bytes_on_disk) FROM system.parts WHERE active"))
+    columns = clickhouse.SCHEMA.replace(",", " CODEC(ZSTD(9)),") + " CODEC(ZSTD(9))"
+    with tempfile.TemporaryDirectory(dir=database.parent) as folder, chdb.database(Path(folder)) as sql:
+        rows = Path(folder).resolve() / "rows.tsv.gz"
+        export = f"""COPY (SELECT * REPLACE (epoch_ms(ts) AS ts, (load_kw * 1000)::int AS load_kw,
+            round(voltage * 10)::int AS voltage, ord(tariff) + length(tariff) - 64 AS tariff,
+            ord(status) + length(status) - 64 AS status) FROM readings)
+            TO '{rows}' (DELIMITER '\t', NULL '\\N', HEADER false)"""
+        subprocess.run([duckdb, "-readonly", database, "-c", export], check=True)
+        sql(f"CREATE TABLE readings ({columns}) ENGINE = MergeTree ORDER BY (meter_id, ts)")
+        sql(f"INSERT INTO readings SELECT * FROM file('{rows}', TSV, '{clickhouse.SCHEMA}')")
+        return clickhouse.merged_bytes(sql)
