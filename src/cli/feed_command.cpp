@@ -142,10 +142,7 @@ class Feeder {
   }
 
   Task<> open_feed() {
-    const auto feeds = co_await partition::list_feeds(table_.router(), read_under_->id);
-    const bool was_open = std::ranges::any_of(feeds, [&](const partition::FeedStatus& feed) {
-      return feed.feed == options_.name && feed.state == "open";
-    });
+    const bool was_open = co_await partition::is_feed_open(table_.router(), read_under_->id, options_.name);
     // A try that failed may have opened it all the same.
     if (feed_ == Feed::kUntouched) feed_ = was_open ? Feed::kTakenOver : Feed::kOpened;
     co_await partition::open_feed(table_.router(), read_under_->id, options_.name);

@@ -29,6 +29,11 @@ Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
   co_return (co_await command(router, table, ClockCommand::Read{})).feeds;
 }
 
+Task<bool> is_feed_open(Router& router, TableId table, std::string feed) {
+  const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
+  co_return std::ranges::any_of(answer.feeds, [&](const FeedStatus& status) { return status.feed == feed && status.state == "open"; });
+}
+
 Task<> open_feed(Router& router, TableId table, std::string feed) {
   check_feed_name(feed);
   if (feed.empty()) throw Error(sqlstate::kInvalidParameter, "a feed's name cannot be empty");

@@ -12,6 +12,8 @@ namespace millrace::partition {
 // A reading that includes all progress reported before the call.
 Task<ClockReading> read_clock(Router& router, TableId table);
 Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table);
+// It needs only the right to write.
+Task<bool> is_feed_open(Router& router, TableId table, std::string feed);
 
 // Throws unless `feed` may name a feed.
 void check_feed_name(std::string_view feed);

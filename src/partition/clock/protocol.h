@@ -91,7 +91,9 @@ struct FollowHead {
 };
 
 struct ClockCommand {
-  struct Read {};
+  struct Read {
+    Right right;  // kWrite for a sender that asks after its own feed. Anything else stands for kRead.
+  };
   struct OpenFeed {
     std::string feed;
   };
@@ -131,7 +133,8 @@ struct ClockCommand {
   Action action;
 
   Permission permission() const {
-    if (std::holds_alternative<Read>(action)) return {Right::kRead, table};
+    if (const auto* read = std::get_if<Read>(&action))
+      return {read->right == Right::kWrite ? Right::kWrite : Right::kRead, table};
     const bool of_a_feed =
         std::holds_alternative<OpenFeed>(action) || std::holds_alternative<CloseFeed>(action);
     return {of_a_feed ? Right::kWrite : Right::kAdmin, table};
