@@ -9,6 +9,15 @@ constexpr size_t kPointsPerWriteMax = 256;
 constexpr size_t kPointsMax = 2048;
 constexpr size_t kPointsShrunk = 31;  // Odd, so that the middle one is the median.
 
+double records_in(std::span<const TimeSample::Point> points) {
+  double records = 0;
+  for (const TimeSample::Point& point : points) records += point.records;
+  return records;
+}
+
+// The tolerance keeps rounding from tipping an even split to the upper median.
+bool reaches(double passed, double wanted) { return passed * (1 + 1e-9) >= wanted; }
+
 // `count` points of equal weight, each from the middle of its share of the records.
 std::vector<TimeSample::Point> quantiles(std::vector<TimeSample::Point>& points, double records,
                                          size_t count) {
@@ -18,9 +27,7 @@ std::vector<TimeSample::Point> quantiles(std::vector<TimeSample::Point>& points,
   double passed = 0;
   for (const TimeSample::Point& point : points) {
     passed += point.records;
-    // The tolerance keeps rounding from tipping an even split to the upper median.
-    while (chosen.size() < count &&
-           passed * (1 + 1e-9) >= share * (static_cast<double>(chosen.size()) + 0.5)) {
+    while (chosen.size() < count && reaches(passed, share * (static_cast<double>(chosen.size()) + 0.5))) {
       chosen.push_back({point.time, share});
     }
   }
@@ -29,11 +36,7 @@ std::vector<TimeSample::Point> quantiles(std::vector<TimeSample::Point>& points,
 
 }  // namespace
 
-double TimeSample::records() const {
-  double records = 0;
-  for (const Point& point : points) records += point.records;
-  return records;
-}
+double TimeSample::records() const { return records_in(points); }
 
 void TimeSample::add(std::span<const int64_t> micros) {
   TimeSample later;
@@ -59,6 +62,23 @@ void TimeSample::shrink() {
   if (points.size() > kPointsShrunk) points = quantiles(points, records(), kPointsShrunk);
 }
 
-Timestamp TimeSample::median() { return quantiles(points, records(), 1).front().time; }
+// As quantiles() would have it, without the sort: the clock takes every feed's several times a second.
+Timestamp TimeSample::median() {
+  const double half = records() / 2;
+  double passed = 0;
+  std::span<Point> rest = points;
+  while (rest.size() > 1) {
+    const std::span<Point> lower = rest.first(rest.size() / 2);
+    std::ranges::nth_element(rest, rest.begin() + std::ssize(lower), {}, &Point::time);
+    const double through_lower = passed + records_in(lower);
+    if (reaches(through_lower, half)) {
+      rest = lower;
+    } else {
+      rest = rest.subspan(lower.size());
+      passed = through_lower;
+    }
+  }
+  return rest.front().time;
+}
 
 }  // namespace millrace::partition
