@@ -18,6 +18,11 @@ constexpr Duration kSnapshotRetry = 200ms;
 
 }  // namespace
 
+bool Replica::outruns_disk() const {
+  if (known_durable_ < log_.base().last_command) known_durable_ = machine_.durable_index();
+  return known_durable_ < log_.base().last_command;
+}
+
 LogIndex Replica::burdensome_command() const {
   if (!machine_.short_of_memory() || !has_state()) return 0;
   const LogIndex command = log_.last_command_through(std::min(applied_, log_.last_index()));
@@ -104,6 +109,7 @@ Task<> Replica::restore_machine() {
       installing_ = true;
       co_await machine_.install(std::move(snapshot));
       applied_ = index;
+      known_durable_ = 0;
       break;
     } catch (const Error& error) {
       snapshot_failure_ = error.message();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 
 #include "consensus/protocol.h"
 #include "consensus/replica.h"
@@ -14,6 +15,10 @@ namespace {
 // log.
 constexpr Duration kSegmentPatience = 60s;
 
+constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other out of the cache.
+// A tick comes this much early if the replicas are at work anyway, which saves a wake-up with a cold cache.
+constexpr Duration kTickSlack = Peers::kTickInterval / 5;
+
 // Kept free for votes and for the catalog, since a node whose log cannot be written stops.
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
@@ -24,8 +29,8 @@ class Host::Impl {
   Impl(Rpc& rpc, HostOptions options)
       : runtime(rpc.runtime()),
         options(options),
-        log(runtime, options.segment_bytes, [this](GroupId id) { wake(id); }),
-        peers_(rpc, {std::bind_front(&Impl::on_message, this), std::bind_front(&Impl::on_peer_event, this)}),
+        log(runtime, options.segment_bytes, [this](GroupId id) { on_synced(id); }),
+        peers_(rpc, {std::bind_front(&Impl::on_messages, this), std::bind_front(&Impl::on_peer_event, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
                    std::bind_front(&Impl::take_snapshot, this)),
         services_{rpc, log, peers_, snapshots_, [this](GroupId id) { wake(id); }},
@@ -95,8 +100,20 @@ class Host::Impl {
     }
   }
 
-  void on_message(const Address& from, GroupId id, Message message) {
-    if (Replica* replica = find(id)) replica->on_message(from, std::move(message));
+  void prefetch(auto&& ids) const {
+    boost::container::static_vector<Replica*, kPrefetchedMax> replicas;
+    for (const GroupId id : ids) {
+      if (Replica* replica = find(id)) replicas.push_back(replica);
+      if (replicas.size() == kPrefetchedMax) break;
+    }
+    Replica::prefetch({replicas.data(), replicas.size()});
+  }
+
+  void on_messages(const Address& from, Peers::Messages messages) {
+    prefetch(std::views::keys(messages));
+    for (auto& [id, message] : messages) {
+      if (Replica* replica = find(id)) replica->on_message(from, std::move(message));
+    }
   }
 
   void on_peer_event(const Address& peer, Peers::Event event) {
@@ -118,6 +135,11 @@ class Host::Impl {
     co_return {};
   }
 
+  void on_synced(GroupId id) {
+    if (woken_.empty() && runtime.now() >= tick_due_ - kTickSlack) early_tick_.notify();
+    wake(id);
+  }
+
   void wake(GroupId id) {
     if (woken_.empty()) {
       runtime.post([this, alive = std::weak_ptr(alive_)] {
@@ -131,6 +153,7 @@ class Host::Impl {
     std::vector<GroupId> woken = std::exchange(woken_, {});
     std::ranges::sort(woken);
     woken.erase(std::ranges::unique(woken).begin(), woken.end());
+    prefetch(woken);
     for (const GroupId id : woken) {
       if (Replica* replica = find(id)) replica->flush();
     }
@@ -140,7 +163,8 @@ class Host::Impl {
 
   Task<> keep_ticking() {
     for (;;) {
-      co_await sleep(runtime, Peers::kTickInterval);
+      tick_due_ = runtime.now() + Peers::kTickInterval;
+      co_await early_tick_.wait_until(tick_due_);
       for_each_replica([](Replica& replica) { replica.tick(); });
       flush();
       peers_.tick();
@@ -191,7 +215,7 @@ class Host::Impl {
     const bool may_copy = aged || log.may_copy();
     bool may = true;
     bool awaits_machine = false;
-    for (const auto [id, last] : std::map(oldest->last_indexes)) {
+    for (const auto [id, last] : auto(oldest->last_indexes)) {
       Replica::Release release = Replica::Release::kDone;
       if (Replica* replica = find(id)) {
         release = replica->release_through(last, urged, forced);
@@ -200,6 +224,7 @@ class Host::Impl {
       }
       may &= release == Replica::Release::kDone || (release == Replica::Release::kMustCopy && may_copy);
       awaits_machine |= release == Replica::Release::kLater;
+      if (awaits_machine && !urged) break;
     }
     awaits_only_commits_ = !may && !awaits_machine;
     return may;
@@ -230,6 +255,8 @@ class Host::Impl {
   Services services_;
   boost::container::flat_map<GroupId, std::unique_ptr<Replica>> replicas_;
   std::vector<GroupId> woken_;
+  Instant tick_due_;
+  Signal early_tick_{runtime};
   Instant oldest_since_;
   bool short_of_room_ = false;
   bool awaits_only_commits_ = false;  // Before the oldest segment can go.

@@ -31,7 +31,7 @@ struct Peers::Envelope {
   };
 
   Head head;
-  std::vector<std::pair<GroupId, Message>> messages;
+  Messages messages;
   std::vector<uint32_t> data_sizes;
 
   std::vector<Bytes> detach_data() {
@@ -53,7 +53,11 @@ struct Peers::Envelope {
   }
 
   static Envelope decode(Reader& in) {
-    Envelope envelope{millrace::decode<Head>(in), millrace::decode<decltype(messages)>(in)};
+    Envelope envelope{millrace::decode<Head>(in)};
+    const size_t message_count = in.get<uint32_t>();
+    envelope.messages.reserve(std::min(message_count, in.remaining() / sizeof(GroupId)));
+    while (envelope.messages.size() < message_count)
+      envelope.messages.push_back(millrace::decode<Messages::value_type>(in));
     size_t count = 0;
     for (auto& [group, message] : envelope.messages) count += entries_of(message).size();
     Reader sizes(in.bytes(count * sizeof(uint32_t)));
@@ -132,7 +136,7 @@ void Peers::receive(const Address& from, Envelope envelope) {
   if (head.to_run != run_ || !was_heard || owes_heartbeat) send_envelope(from, peer);
   if (is_mutual && (new_run || !was_heard)) listener_.on_event(from, Event::kFound);
   if (head.to_run != run_ && head.to_run != 0) return;
-  for (auto& [group, message] : envelope.messages) listener_.on_message(from, group, std::move(message));
+  listener_.on_messages(from, std::move(envelope.messages));
 }
 
 void Peers::lose(const Address& address) {

@@ -13,8 +13,10 @@ class Peers {
  public:
   enum class Event : uint8_t { kLost, kFound, kRestarted };
 
+  using Messages = std::vector<std::pair<GroupId, Message>>;
+
   struct Listener {
-    std::function<void(const Address& from, GroupId group, Message message)> on_message;
+    std::function<void(const Address& from, Messages messages)> on_messages;
     std::function<void(const Address& peer, Event event)> on_event;
   };
 
@@ -39,7 +41,7 @@ class Peers {
     bool watched = false;  // Since the last sweep.
     Instant heard_at;
     Instant sent_at;
-    std::vector<std::pair<GroupId, Message>> queue;
+    Messages queue;
     size_t queued_bytes = 0;
   };
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
+
 namespace millrace::consensus {
 namespace {
 
@@ -107,6 +109,17 @@ Fitness Replica::fitness() const {
   if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough)
     return Fitness::kUnfit;
   return log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit ? Fitness::kBehind : Fitness::kFit;
+}
+
+// Each pass finds its addresses in what the last one asked for.
+void Replica::prefetch(std::span<Replica* const> replicas) {
+  for (const Replica* replica : replicas) prefetch_object(*replica);
+  for (const Replica* replica : replicas) {
+    prefetch_object(replica->log_);
+    prefetch_object(replica->machine_);
+    if (const Leadership* leadership = replica->raft_.leadership()) leadership->prefetch();
+  }
+  for (const Replica* replica : replicas) replica->log_.prefetch_end();
 }
 
 void Replica::on_message(const Address& from, Message message) {

@@ -57,6 +57,9 @@ class Replica final : public Group, private Surroundings {
   void tick();
   void flush();
 
+  // Asks for the memory that those calls touch, in all the replicas at once.
+  static void prefetch(std::span<Replica* const> replicas);
+
   bool diverged() const { return raft_.diverged(); }
   bool needs_floor() const;
   void set_holders(std::vector<Address> holders) { raft_.set_holders(std::move(holders)); }
@@ -118,7 +121,7 @@ class Replica final : public Group, private Surroundings {
   bool needs_snapshot() const { return !damage_.empty() || applied_ < log_.base().last_command; }
   // After a rebase that skipped no command, what the machine has applied may be neither on disk nor in the
   // log.
-  bool outruns_disk() const { return machine_.durable_index() < log_.base().last_command; }
+  bool outruns_disk() const;
   // Zero unless the machine is short of memory, and persisting this would free some.
   LogIndex burdensome_command() const;
   void apply_committed();
@@ -135,6 +138,8 @@ class Replica final : public Group, private Surroundings {
   GroupLog& log_;
 
   LogIndex applied_;
+  mutable LogIndex known_durable_ =
+      0;  // The machine has at least this. Asking it costs several cache misses.
   bool loading_ = false;
   bool restoring_ = false;
   bool installing_ = false;

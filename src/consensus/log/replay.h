@@ -1,6 +1,7 @@
 // Reads the shared log back when a node starts.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 
 #include "base/time.h"
@@ -13,8 +14,8 @@ struct Segment {
   std::shared_ptr<File> file;
   uint64_t first_sequence = 0;
   uint64_t bytes = 0;
-  Instant started_at;                        // Or checked by the replay.
-  std::map<GroupId, LogIndex> last_indexes;  // No entry here has a higher index.
+  Instant started_at;                                          // Or checked by the replay.
+  boost::container::flat_map<GroupId, LogIndex> last_indexes;  // No entry here has a higher index.
 };
 
 struct LogContents {

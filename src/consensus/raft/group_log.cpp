@@ -1,6 +1,7 @@
 #include "consensus/raft/group_log.h"
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace millrace::consensus {
 namespace {
@@ -38,7 +39,12 @@ void GroupLog::set_lapse(uint64_t lapse) {
 
 const GroupLog::Slot& GroupLog::slot(LogIndex index) const {
   invariant(index > base_.last.index && index <= last_index(), "the log holds the entry");
-  return slots_[index - base_.last.index - 1];
+  // From the end, near which most are sought: that spares a look at the table of blocks.
+  return *(slots_.end() - static_cast<ptrdiff_t>(last_index() - index + 1));
+}
+
+void GroupLog::prefetch_end() const {
+  if (slots_.size() >= 2) prefetch_bytes(&slots_.end()[-2], 3 * sizeof(Slot));
 }
 
 EntryId GroupLog::id_at(LogIndex index) const {

@@ -2,6 +2,7 @@
 // log writes the changes behind it.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <map>
 
@@ -75,6 +76,9 @@ class GroupLog {
   const Membership& members_at(LogIndex index) const;
   LogIndex last_membership_index() const;
 
+  // Asks for the last two entries, and the room for the next.
+  void prefetch_end() const;
+
   LogIndex commit() const { return commit_; }
   void commit_through(LogIndex index) { commit_ = std::max(commit_, index); }
 
@@ -120,7 +124,8 @@ class GroupLog {
   Ballot ballot_;
   Base base_;
   uint64_t base_bytes_ = 0;
-  std::deque<Slot> slots_;
+  boost::container::deque<Slot, void, boost::container::deque_options_t<boost::container::block_size<32>>>
+      slots_;
   std::map<LogIndex, Membership> memberships_;
   LogIndex commit_ = 0;
   LogIndex first_in_memory_ = 1;

@@ -1,6 +1,7 @@
 #include "consensus/raft/leadership.h"
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace millrace::consensus {
 namespace {
@@ -11,13 +12,17 @@ constexpr uint64_t kWindowBytes = 2 << 20;
 // A follower that owes an answer and has been silent this long is asked again.
 constexpr Duration kResendInterval = 200ms;
 // Under load, commits ride on the next entries well within this.
-constexpr Duration kCommitNoticeDelay = 30ms;
+constexpr Duration kCommitNoticeDelay = 40ms;
 
 }  // namespace
 
 Leadership::Leadership(Surroundings& world, GroupLog& log, const Membership& members, Lineage lineage)
     : world_(world), log_(log), first_index_(log.last_index() + 1), lineage_(lineage) {
   change_members(members);
+}
+
+void Leadership::prefetch() const {
+  for (const auto& follower : followers_) prefetch_object(follower);
 }
 
 void Leadership::change_members(const Membership& members) {

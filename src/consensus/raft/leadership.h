@@ -15,6 +15,8 @@ class Leadership {
   // Logs `members` as the term's first entry. `lineage` is the leader's own.
   Leadership(Surroundings& world, GroupLog& log, const Membership& members, Lineage lineage);
 
+  void prefetch() const;
+
   LogIndex first_index() const { return first_index_; }
   void change_members(const Membership& members);
 

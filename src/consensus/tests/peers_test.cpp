@@ -32,7 +32,7 @@ class Node {
 
   Address other_;
   Rpc rpc_;
-  Peers peers_{rpc_, {[](const Address&, GroupId, const Message&) {}, [](const Address&, Peers::Event) {}}};
+  Peers peers_{rpc_, {[](const Address&, const Peers::Messages&) {}, [](const Address&, Peers::Event) {}}};
   std::shared_ptr<void> serving_ = rpc_.serve<SlowCall>([this](Caller, SlowCall) -> Task<bool> {
     co_await sleep(rpc_.runtime(), 25s);
     co_return true;

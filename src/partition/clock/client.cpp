@@ -31,7 +31,8 @@ Task<std::vector<FeedStatus>> list_feeds(Router& router, TableId table) {
 
 Task<bool> is_feed_open(Router& router, TableId table, std::string feed) {
   const ClockCommand::Answer answer = co_await command(router, table, ClockCommand::Read{Right::kWrite});
-  co_return std::ranges::any_of(answer.feeds, [&](const FeedStatus& status) { return status.feed == feed && status.state == "open"; });
+  co_return std::ranges::any_of(
+      answer.feeds, [&](const FeedStatus& status) { return status.feed == feed && status.state == "open"; });
 }
 
 Task<> open_feed(Router& router, TableId table, std::string feed) {
