@@ -46,6 +46,7 @@ void TimerQueue::arm_soon() {
 void TimerQueue::arm() {
   arming_ = false;
   if (entries_.empty() || entries_.begin()->first >= armed_for_) return;
+  if (entries_.begin()->first <= std::chrono::steady_clock::now()) return posts_.add([this] { fire(); });
   armed_for_ = entries_.begin()->first;
   alarm_.expires_at(armed_for_);
   alarm_.async_wait([this](boost::system::error_code cancelled) {
