@@ -43,7 +43,11 @@ class Layout {
       add(sets.emplace_back(std::move(members)));
     }
     while (groups_.size() + sets.size() <= groups) {
-      for (const Members& members : sets) add(members);
+      for (Members& members : sets) {
+        // The second takes over if the first fails, so a leader's followers take turns at that.
+        std::reverse(members.begin() + 1, members.end());
+        add(members);
+      }
     }
     const auto burden = [&](const Members& set) {
       return std::pair(nodes_[set[0]].leads, nodes_[set[0]].holds);

@@ -14,6 +14,7 @@ namespace {
 
 // Per group and turn of the loop, so that a long replay delays no heartbeat.
 constexpr uint64_t kApplyBytesMax = 512 << 10;
+constexpr uint64_t kRereadBytesMax = 2 << 20;
 constexpr Duration kSnapshotRetry = 200ms;
 
 }  // namespace
@@ -63,6 +64,26 @@ Task<> Replica::load_and_apply() {
   }
   if (loaded.damaged) on_unreadable(first + loaded.entries.size());
   wake();
+}
+
+Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> Replica::reread(LogIndex first, LogIndex last) {
+  if (first <= log_.base().last.index || first > log_.commit())
+    co_return fail(sqlstate::kDamaged, "entry {} is no longer in its log", first);
+  last = log_.batch_end(first, std::min(last, log_.commit()), kRereadBytesMax);
+  SharedLog::Loaded loaded;
+  if (first < log_.first_in_memory()) {
+    loaded = co_await services_.log.load(id_, first, std::min(last, log_.first_in_memory() - 1));
+  } else {
+    for (LogIndex index = first; index <= last; ++index) loaded.entries.push_back(log_.at(index));
+  }
+  if (loaded.damaged && loaded.entries.empty())
+    co_return fail(sqlstate::kDamaged, "entry {} is damaged in its log", first);
+  std::vector<std::pair<LogIndex, Bytes>> commands;
+  for (LogIndex index = first; Entry& entry : loaded.entries) {
+    if (entry.kind == Entry::Kind::kCommand) commands.emplace_back(index, std::move(entry.data));
+    ++index;
+  }
+  co_return commands;
 }
 
 void Replica::rebuild(std::string why) {

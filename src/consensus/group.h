@@ -63,6 +63,11 @@ class Group {
   // The last entry applied, whether a command or one of the group's own.
   virtual LogIndex applied() const = 0;
 
+  // Reads back the first megabyte or two of the applied commands from `first` through `last`, which lie after
+  // the machine's durable_index(). It may give none, and can then be asked again. Fails if the log has lost
+  // `first`.
+  virtual Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> reread(LogIndex first, LogIndex last) = 0;
+
   // Confirms with a majority that this replica still leads. When it returns an index, that has been applied,
   // and so has everything committed before the call. Fails with kUnavailable if it is not leading(), or
   // stops.

@@ -39,6 +39,7 @@ class Replica final : public Group, private Surroundings {
   LogIndex propose(Bytes command) override;
   bool has_room() const override;
   LogIndex applied() const override { return applied_; }
+  Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> reread(LogIndex first, LogIndex last) override;
   Task<Result<LogIndex>> read_index() override;
   Signal& changed() override { return changed_; }
   GroupStatus status() const override;

@@ -6,7 +6,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kReplayStepBytes = 1 << 20;
-constexpr size_t kDeferredOverheadBytes = 400;
+constexpr size_t kDeferredOverheadBytes = 160;
 
 // Those rows of an entry that the checkpoint does not hold.
 Rows unsaved_rows(const Checkpoint& checkpoint, Position position, std::span<const int64_t> times,
@@ -64,10 +64,24 @@ void Contents::defer(Commit commit, std::string_view rows) {
     deferred_.back().commit = std::move(commit);
     return;
   }
-  // A copy, since the bytes may share a whole message or segment of the log.
-  deferred_.push_back({std::move(commit), row_count == 0 ? Bytes() : arena_.copy_of(rows), row_count});
-  deferred_rows_ += rows_beyond_checkpoint(deferred_.back());
-  if (row_count > 0) deferred_bytes_ += rows.size() + kDeferredOverheadBytes;
+  Deferred& entry = deferred_.emplace_back(std::move(commit), Bytes(), row_count);
+  deferred_rows_ += rows_beyond_checkpoint(entry);
+  if (row_count == 0) return;
+  deferred_bytes_ += kDeferredOverheadBytes;
+  if (!reread_ || (expects_to_lead_ && scheduler_.has_memory_to_spare())) hold_rows(entry, rows);
+  account_memory();
+}
+
+// A copy, since the bytes may share a whole message or segment of the log.
+void Contents::hold_rows(Deferred& entry, std::string_view rows) {
+  entry.rows = arena_.copy_of(rows);
+  deferred_bytes_ += rows.size();
+}
+
+void Contents::leave_rows_to_log() {
+  if (!reread_ || deferred_bytes_ <= deferred_.size() * kDeferredOverheadBytes) return;
+  for (Deferred& entry : deferred_) deferred_bytes_ -= std::exchange(entry.rows, {}).size();
+  arena_ = {};
   account_memory();
 }
 
@@ -84,12 +98,31 @@ Contents::Deferred Contents::take_deferred() {
   return entry;
 }
 
+void Contents::replay(Deferred entry) {
+  if (entry.row_count > 0) append(entry.commit.position, decode_logged(entry.rows));
+  commit(std::move(entry.commit));
+}
+
 void Contents::replay_some() {
-  for (const size_t before = deferred_bytes_;
-       !deferred_.empty() && before - deferred_bytes_ < kReplayStepBytes;) {
-    Deferred entry = take_deferred();
-    if (entry.row_count > 0) append(entry.commit.position, decode_logged(entry.rows));
-    commit(std::move(entry.commit));
+  for (const size_t before = deferred_bytes_; !deferred_.empty() && !deferred_.front().is_left_to_log() &&
+                                              before - deferred_bytes_ < kReplayStepBytes;) {
+    replay(take_deferred());
+  }
+  account_memory();
+}
+
+Task<> Contents::fetch_and_replay_some() {
+  if (deferred_.empty() || !deferred_.front().is_left_to_log()) co_return replay_some();
+  const auto fetched = co_await reread_(deferred_.front().commit.position, latest().position);
+  scheduler_.storage()->runtime.metrics()["lsm_entries_reread_total"] += std::ssize(fetched);
+  // Another task may have got on meanwhile.
+  for (const auto& [position, rows] : fetched) {
+    while (!deferred_.empty() && deferred_.front().commit.position <= position) {
+      Deferred& entry = deferred_.front();
+      if (entry.is_left_to_log() && entry.commit.position < position) co_return;
+      if (entry.is_left_to_log()) hold_rows(entry, rows.view());
+      replay(take_deferred());
+    }
   }
   account_memory();
 }

@@ -34,8 +34,16 @@ class Contents {
   void defer(Commit commit, std::string_view rows);
   void drop_before(Timestamp cutoff) { cutoff_ = std::max(cutoff_, cutoff); }
 
-  // Applies some deferred entries, in a few milliseconds.
+  // As in Tree.
+  void set_log(Tree::Reread reread) { reread_ = std::move(reread); }
+  void expect_to_lead(bool expected) { expects_to_lead_ = expected; }
+  // Frees the rows of deferred entries that the log can give again.
+  void leave_rows_to_log();
+
+  // Applies some deferred entries, in a few milliseconds. It stops at one whose rows were left to the log.
   void replay_some();
+  // Likewise, after reading those back. Throws kDamaged if that fails.
+  Task<> fetch_and_replay_some();
   // Makes memory what the store's checkpoint says. The deferred entries after that are kept.
   void rebase();
   // Likewise, but they are not: the log will be replayed.
@@ -48,9 +56,13 @@ class Contents {
     Commit commit;
     Bytes rows;
     size_t row_count = 0;
+
+    bool is_left_to_log() const { return row_count > 0 && rows.empty(); }
   };
 
   size_t rows_beyond_checkpoint(const Deferred& entry) const;
+  void hold_rows(Deferred& entry, std::string_view rows);
+  void replay(Deferred entry);
   Deferred take_deferred();
 
   Scheduler& scheduler_;
@@ -59,6 +71,8 @@ class Contents {
   Commit applied_;
   Position positions_known_after_ = 0;
   Timestamp cutoff_ = kBeginningOfTime;
+  Tree::Reread reread_;
+  bool expects_to_lead_ = true;
   std::deque<Deferred> deferred_;
   Arena arena_;  // Of their rows.
   size_t deferred_bytes_ = 0;

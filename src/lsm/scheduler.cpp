@@ -39,6 +39,10 @@ bool Scheduler::overflows() const {
   return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 4 * 5;
 }
 
+bool Scheduler::has_memory_to_spare() const {
+  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() / 4 * 3;
+}
+
 bool Scheduler::short_of_memory() const {
   return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 8 * 7;
 }
@@ -103,6 +107,9 @@ void Scheduler::start_flushes() {
   for (size_t asked = 0; asked < members_.size() && flushes_running_ < routine_max; ++asked) {
     Member& member = *members_[next_member_++ % members_.size()];
     if (member.flush_due()) member.flush(take_turn(flushes_running_), false);
+  }
+  for (Member* member : members_) {
+    if (short_of_memory()) member->free_spare_memory();
   }
   while (flushes_running_ < flushes_max && short_of_memory() && !members_.empty()) {
     Member& largest = **std::ranges::max_element(members_, {}, &Member::flushable_bytes);

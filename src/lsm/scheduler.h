@@ -43,6 +43,8 @@ class Scheduler {
 
     // Work that is due starts in the same turn of the loop as these are asked.
     virtual bool flush_due() = 0;
+    // Frees what it holds only to save time.
+    virtual void free_spare_memory() = 0;
     // What flushing could free. Zero while it cannot start.
     virtual size_t flushable_bytes() const = 0;
     virtual void flush(Turn turn, bool to_free_memory) = 0;
@@ -53,6 +55,8 @@ class Scheduler {
     virtual void merge(Turn turn) = 0;
   };
 
+  // Whether a member may hold what only saves time.
+  bool has_memory_to_spare() const;
   const std::shared_ptr<Storage>& storage() const { return storage_; }
   Scrubber& scrubber() { return scrubber_; }
   // For the next step of a merge.

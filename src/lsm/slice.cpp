@@ -102,7 +102,7 @@ SliceView Slice::view() const {
 }
 
 void Slice::build_identity(const Shape& shape, const Slice& strays) {
-  identity_ = std::make_unique<IdentitySet>(time_, std::max(expected_rows_, size()));
+  identity_.emplace(time_, std::max(expected_rows_, size()));
   const Rows key_columns = consecutive(shape.key.size());
   const size_t time_in_key = std::ranges::find(shape.key, shape.time) - shape.key.begin();
   const auto enter = [&](const Batch& keys, auto row_at) {

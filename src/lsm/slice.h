@@ -62,7 +62,7 @@ class Slice {
   void add_column(Type type) { rows_.add_column(type); }
 
   // Null until it is built. It then holds every row.
-  IdentitySet* identity() const { return identity_.get(); }
+  IdentitySet* identity() { return identity_ ? &*identity_ : nullptr; }
 
   // These need every row to have been filled in.
   void build_identity(const Shape& shape, const Slice& strays);
@@ -85,7 +85,7 @@ class Slice {
   Buffer marks_;
   size_t committed_marks_ = 0;
   Rows awaited_;
-  std::unique_ptr<IdentitySet> identity_;
+  std::optional<IdentitySet> identity_;
   size_t expected_rows_;
   PackedRows rows_;
   Commit preceding_;

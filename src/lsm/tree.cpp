@@ -79,7 +79,12 @@ class Tree::Impl {
   // For a call that needs every row in memory.
   Contents& caught_up() {
     stop_following();
-    while (contents.has_deferred()) contents.replay_some();
+    while (contents.has_deferred()) {
+      const Position applied = contents.applied().position;
+      contents.replay_some();
+      invariant(contents.applied().position > applied,
+                "rows that were left to the log are caught up with first");
+    }
     return contents;
   }
 
@@ -236,10 +241,14 @@ void Tree::defer(Position position, std::string_view rows, Bytes note) {
   if (impl_->mirror) impl_->mirror->keep_following();
 }
 
+void Tree::set_log(Reread reread) { impl_->contents.set_log(std::move(reread)); }
+
+void Tree::expect_to_lead(bool expected) { impl_->contents.expect_to_lead(expected); }
+
 Task<> Tree::catch_up() {
   for (;;) {
     impl_->stop_following();
-    impl_->contents.replay_some();
+    co_await impl_->contents.fetch_and_replay_some();
     if (!impl_->contents.has_deferred()) co_return;
     co_await sleep(impl_->runtime, 0us);
   }

@@ -41,6 +41,10 @@ class Tree {
   // The node that leads the partition, if that is known and is not this one.
   using Source = std::function<std::optional<Address>()>;
 
+  // Reads the rows of some entries back from the log, from the first position on and at most through the
+  // second. It may give none, and is then asked again. Throws kDamaged.
+  using Reread = std::function<Task<std::vector<std::pair<Position, Bytes>>>(Position, Position)>;
+
   // Opens the tree in `directory`, or starts an empty one, which touches the disk only when it first flushes.
   // Reads just the manifest. If that is damaged, the tree is empty and damaged(). Throws kUnsupported for a
   // newer format.
@@ -84,7 +88,12 @@ class Tree {
   void mirror(Courier& courier, Source source);
   // Like append() and commit(). `rows` is as logged, or empty. Nothing may be staged.
   void defer(Position position, std::string_view rows, Bytes note = {});
+  // From now on, the rows of deferred entries are held in memory only while this replica expects to lead
+  // next, and there is memory to spare. So catch_up() must precede any call that needs them.
+  void set_log(Reread reread);
+  void expect_to_lead(bool expected);
   // Decodes what was deferred, in short steps. Otherwise the first call that needs it does so all at once.
+  // Throws as the log does.
   Task<> catch_up();
 
   // The last position committed, and its note. After opening or install() it is durable_position().

@@ -152,7 +152,7 @@ Task<ComponentPtr> Upkeep::write(RowSource rows, const Shape& shape, Position la
 
 Task<> Upkeep::run_flush(bool to_free_memory) {
   for (const Position latest = contents_.latest().position; contents_.applied().position < latest;) {
-    contents_.replay_some();
+    co_await contents_.fetch_and_replay_some();
     co_await sleep(runtime_, 0us);
   }
   leader_merges_ = false;

@@ -28,6 +28,7 @@ class Upkeep final : public Scheduler::Member {
   uint64_t merge_backlog_bytes();
 
   bool flush_due() override;
+  void free_spare_memory() override { contents_.leave_rows_to_log(); }
   size_t flushable_bytes() const override;
   void flush(Scheduler::Turn turn, bool to_free_memory) override;
   size_t merges_due() override;

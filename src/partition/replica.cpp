@@ -21,6 +21,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
     const std::optional<Address> leader = group_->leader();
     return leader == self ? std::nullopt : leader;
   });
+  store_.records().set_log(std::bind_front(&Replica::reread, this));
   if (store_.damaged()) group_->rebuild("its manifest is damaged");
   follow_table();
 }
@@ -37,6 +38,7 @@ void Replica::destroy() {
 }
 
 void Replica::follow_table() {
+  store_.records().expect_to_lead(is_heir());
   if (!installing_) store_.widen(*context_.table);
   if (leader_) leader_->follow_table();
   group_->set_voters(context_.table->replicas(partition_));
@@ -51,7 +53,27 @@ void Replica::follow_clock() {
   }
 }
 
+// Voters stand for election in their order, so the others are unlikely to need their entries' rows.
+bool Replica::is_heir() const {
+  const std::optional<Address> leader = group_->leader();
+  Rpc& rpc = context_.router.rpc();
+  const Replicas& replicas = context_.table->replicas(partition_);
+  const auto heir = std::ranges::find_if(replicas, [&](const Address& node) {
+    return node == rpc.self() || (node != leader.value_or(replicas.front()) && rpc.can_reach(node));
+  });
+  return heir != replicas.end() && *heir == rpc.self();
+}
+
+Task<std::vector<std::pair<lsm::Position, Bytes>>> Replica::reread(lsm::Position first, lsm::Position last) {
+  auto commands = co_await group_->reread(first, last);
+  if (!commands) group_->rebuild(commands.error().message());
+  std::vector<std::pair<lsm::Position, Bytes>> entries = or_throw(std::move(commands));
+  for (auto& [position, bytes] : entries) bytes = from_bytes<Entry>(std::move(bytes)).records;
+  co_return entries;
+}
+
 void Replica::follow_settling() {
+  store_.records().expect_to_lead(is_heir());
   if (!installing_) store_.records().flush_before(context_.settled_before);
 }
 
@@ -94,7 +116,11 @@ void Replica::on_leading(bool leading) {
 }
 
 Task<> Replica::take_over() {
-  co_await store_.catch_up();
+  try {
+    co_await store_.catch_up();
+  } catch (const Error&) {
+    co_return;  // The replica is being rebuilt, and another will lead.
+  }
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   changed_.notify();

@@ -39,6 +39,8 @@ class Replica : private consensus::StateMachine {
   bool holds(const std::string& file) const override { return store_.holds(file); }
   Task<> install(consensus::ReceivedSnapshot snapshot) override;
 
+  bool is_heir() const;
+  Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
   Task<> take_over();
   Task<> catch_up_with_epoch();
   Task<> restate(uint32_t number, TimeRange period);

@@ -12,6 +12,7 @@ class Trial {
   explicit Trial(uint64_t seed)
       : world_(seed),
         random_(seed),
+        rereads_(seed % 3 != 0),
         options_{.memory_bytes = seed % 4 == 0 ? size_t{40} << 10 : size_t{64} << 20},
         first_(world_, "a:1", Tuning::tiny(), options_),
         second_(world_, "b:1", Tuning::tiny(), options_) {
@@ -205,6 +206,8 @@ class Trial {
 
   void feed_follower() {
     Tree& tree = *follower().tree;
+    if (rereads_) tree.set_log(std::bind_front(&Trial::reread, this, std::ref(follower().machine.runtime())));
+    tree.expect_to_lead(below(2) == 0);
     for (Position position = tree.position() + 1; position <= log_.size(); ++position) {
       tree.defer(position, to_bytes(log_[position - 1].rows).view(), note_at(position));
       tree.drop_before(log_[position - 1].cutoff);
@@ -212,6 +215,14 @@ class Trial {
     EXPECT_EQ(tree.note(), note_at(log_.size()));
     EXPECT_LE(tree.durable_position(), log_.size());
     if (next_cutoff_ == kBeginningOfTime) EXPECT_EQ(tree.stats().records, this->tree().stats().records);
+  }
+
+  Task<std::vector<std::pair<Position, Bytes>>> reread(Runtime& runtime, Position first, Position last) {
+    co_await sleep(runtime, 1ms);
+    std::vector<std::pair<Position, Bytes>> entries;
+    for (size_t left = below(5); first <= last && left > 0; --left, ++first)
+      entries.emplace_back(first, to_bytes(log_[first - 1].rows));
+    co_return entries;
   }
 
   void calm_disks() {
@@ -235,7 +246,7 @@ class Trial {
     replica_->source = follower().machine.address();
     replica_ = &follower();
     replica_->source.reset();
-    if (below(2) == 0) world_.run(tree().catch_up());
+    if (rereads_ || below(2) == 0) world_.run(tree().catch_up());
     durable_seen_ = 0;
     check_scan();
   }
@@ -280,6 +291,7 @@ class Trial {
 
   sim::World world_;
   std::mt19937_64 random_;
+  bool rereads_;
   sim::MachineOptions options_;
   Replica first_;
   Replica second_;
@@ -306,7 +318,7 @@ TEST(Tree, AgreesWithAMapThroughCrashes) {
   for (const char* path :
        {"absent from disk", "found on disk", "scan after a position", "lsm_merges_total",
         "lsm_adoptions_total", "lsm_copied_bytes_total", "lsm_installs_total", "lsm_pressure_flushes_total",
-        "lsm_failed_writes_total", "lsm_expired_components_total"}) {
+        "lsm_failed_writes_total", "lsm_entries_reread_total", "lsm_expired_components_total"}) {
     EXPECT_GT(reached[path], 0) << path;
   }
 }
