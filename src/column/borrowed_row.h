@@ -30,6 +30,7 @@ struct BorrowedRow {
   void start(size_t columns) {
     cells.resize(columns);
     batch.columns.clear();
+    batch.columns.reserve(columns);
     batch.rows = 1;
     row = 0;
   }

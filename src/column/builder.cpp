@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/simd.h"
+#include "column/dense_rows.h"
 
 namespace millrace {
 namespace {
@@ -51,11 +52,16 @@ void copy_selected(const T* from, RowSpan rows, T* __restrict to) {
   for (size_t i = 0; i < rows.size(); ++i) to[i] = from[rows[i]];
 }
 
+template <class T>
+void copy_selected(const T* from, const DenseRows& rows, T* to) {
+  rows.copy(from, sizeof(T), to);
+}
+
 template <class Selection>
 bool any_null(const Column& column, Selection rows) {
   if (column.nulls.empty()) return false;
   char any = 0;
-  for (size_t i = 0; i < rows.size(); ++i) any |= column.nulls.data()[rows[i]];
+  for (size_t i = 0; i < rows.size() && any == 0; ++i) any = column.nulls.data()[rows[i]];
   return any != 0;
 }
 
@@ -290,6 +296,8 @@ void ColumnBuilder::append(const Column& from, size_t begin, size_t end) {
 }
 
 void ColumnBuilder::append(const Column& from, RowSpan rows) { append_selected(from, rows); }
+
+void ColumnBuilder::append(const Column& from, const DenseRows& rows) { append_selected(from, rows); }
 
 void ColumnBuilder::truncate(size_t rows) {
   size_ = rows;

@@ -7,6 +7,8 @@
 
 namespace millrace {
 
+class DenseRows;
+
 // An append-only column. What view() returned stays valid, on any thread, while more is appended.
 class ColumnBuilder {
  public:
@@ -40,6 +42,7 @@ class ColumnBuilder {
 
   void append(const Column& from, size_t begin, size_t end);
   void append(const Column& from, RowSpan rows);
+  void append(const Column& from, const DenseRows& rows);
 
   // Drops the rows from `rows` on, which nobody may still be reading.
   void truncate(size_t rows);

@@ -7,7 +7,6 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kPrefetchRows = 48;
 constexpr size_t kSuspectsPerStep = 16;
 constexpr uint32_t kNoRow = UINT32_MAX;
 
@@ -15,35 +14,23 @@ constexpr uint32_t kNoRow = UINT32_MAX;
 class Admission {
  public:
   Admission(Offered& offered, const Shape& shape, Slice& strays, const WaitingFrames& waiting)
-      : offered_(offered), shape_(shape), strays_(strays), waiting_(waiting) {}
-
-  void prepare(const Route& route) const {
-    const IdentitySet& set = *route.slice->identity();
-    for (const uint32_t row : RowSpan(route.rows).first(std::min(kPrefetchRows, route.rows.size())))
-      set.at(offered_.times[row]).prefetch(offered_.hashes[row]);
+      : offered_(offered), shape_(shape), strays_(strays), waiting_(waiting) {
+    alike_.reserve(kSuspectsPerStep);
+    suspects_.reserve(kSuspectsPerStep);
   }
 
-  void enter_new_rows(Route& route) {
-    route.slice->identity()->warm_for(offered_.times, route.rows);
-    route.rows.resize(vectorized([this, &route, &set = *route.slice->identity(), rows = std::span(route.rows),
-                                  size = route.slice->size(), times = offered_.times.data(),
-                                  hashes = offered_.hashes.data(), verdicts = offered_.verdicts.data()] {
-      size_t entered = 0;
-      for (size_t i = 0; i < rows.size(); ++i) {
-        const uint32_t ahead = rows[std::min(i + kPrefetchRows, rows.size() - 1)];
-        set.at(times[ahead]).prefetch(hashes[ahead]);
-        const uint32_t row = rows[i];
-        uint32_t alike = kNoRow;
-        const auto suspect = [&alike](uint32_t held) { return alike = held, true; };
-        if (verdicts[row] == Verdict::kInserted &&
-            set.to_enter(times[row]).insert(hashes[row], size + entered, suspect)) [[likely]] {
-          rows[entered++] = row;
-        } else {
-          add_suspect({&route, row, alike});
-        }
-      }
-      return entered;
-    }));
+  void prepare(Route& route) const { route.slice->identity()->prefetch(keys_of(route)); }
+
+  void enter_new_rows(Route& route, bool all_insertable) {
+    if (!all_insertable) {
+      std::erase_if(route.rows, [&](uint32_t row) {
+        return offered_.verdicts[row] != Verdict::kInserted &&
+               (suspects_.push_back({&route, row, kNoRow}), true);
+      });
+    }
+    alike_.clear();
+    route.rows.resize(route.slice->identity()->enter_new(keys_of(route), route.slice->size(), alike_));
+    for (const auto [row, held] : alike_) suspects_.push_back({&route, row, held});
   }
 
   // Of the offered rows with one key, only the first can have been entered, and the others come in order.
@@ -66,7 +53,9 @@ class Admission {
     uint32_t alike;  // A row of the slice that it probably repeats.
   };
 
-  [[gnu::noinline]] void add_suspect(Suspect suspect) { suspects_.push_back(suspect); }
+  IdentitySet::Keys keys_of(Route& route) const {
+    return {offered_.times.data(), offered_.hashes.data(), route.rows};
+  }
 
   void prefetch(const Slice& slice, size_t held, int depth) const {
     const size_t filled = slice.rows().size();
@@ -85,16 +74,14 @@ class Admission {
       return held < strays_.size() && compare(row, strays_, held);
     };
     const auto in_slice = [&](uint32_t held) {
-      if (held == Slice::kAmongStrays) return strays_.identity()->at(time).find(hash, in_strays);
+      if (held == IdentitySet::kElsewhere) return strays_.identity()->find(time, hash, in_strays);
       if (held < slice.size()) return compare(row, slice, held);
       offered_.load(route.rows[held - slice.size()], shape_.types, held_);
       return compare_with_held(row);
     };
-    if (offered_.verdicts[row] != Verdict::kInserted) {
-      slice.identity()->at(time).find(hash, in_slice);
-    } else if (slice.identity()->to_enter(time).insert(hash, slice.size() + route.rows.size(), in_slice)) {
-      route.rows.push_back(row);
-    }
+    if (slice.identity()->find(time, hash, in_slice) || offered_.verdicts[row] != Verdict::kInserted) return;
+    slice.identity()->add(time, hash, slice.size() + route.rows.size());
+    route.rows.push_back(row);
   }
 
   // If `row` has the key of the other row, gives it its verdict.
@@ -122,6 +109,7 @@ class Admission {
   const Shape& shape_;
   Slice& strays_;
   const WaitingFrames& waiting_;
+  std::vector<IdentitySet::Alike> alike_;
   std::vector<Suspect> suspects_;
   BorrowedRow suspect_;
   BorrowedRow held_;
@@ -132,8 +120,9 @@ class Admission {
 void check_identity(Offered& offered, const Shape& shape, std::span<Route> routes, Slice& strays,
                     const WaitingFrames& waiting) {
   Admission admission(offered, shape, strays, waiting);
-  for (const Route& route : routes) admission.prepare(route);
-  for (Route& route : routes) admission.enter_new_rows(route);
+  for (Route& route : routes) admission.prepare(route);
+  const bool all_insertable = count_inserted(offered.verdicts) == offered.size();
+  for (Route& route : routes) admission.enter_new_rows(route, all_insertable);
   admission.judge_suspects();
 }
 

@@ -37,9 +37,17 @@ Bytes identity_hashes(const Batch& keys, std::span<const uint32_t> columns) {
   const std::vector<uint64_t> whole = hash_rows(keys, columns);
   Buffer hashes;
   vectorized([from = whole.data(), to = hashes.extend<uint32_t>(keys.rows), rows = keys.rows] {
-    for (size_t row = 0; row < rows; ++row) to[row] = static_cast<uint32_t>(from[row]) | 1;
+    for (size_t row = 0; row < rows; ++row) to[row] = static_cast<uint32_t>(from[row]);
   });
   return hashes.share();
+}
+
+size_t count_inserted(std::span<const Verdict> verdicts) {
+  return vectorized([verdicts] {
+    uint32_t count = 0;
+    for (const Verdict verdict : verdicts) count += verdict == Verdict::kInserted ? 1 : 0;
+    return count;
+  });
 }
 
 Offered::Offered(std::span<const Offer> offers) : offers(offers) {

@@ -54,6 +54,8 @@ struct Offer {
   uint32_t row_in_frame(size_t i) const { return rows[i] - arrival->first_row(frame); }
 };
 
+size_t count_inserted(std::span<const Verdict> verdicts);
+
 // The rows of several offers, numbered through all of them.
 struct Offered {
   explicit Offered(std::span<const Offer> offers);

@@ -1,58 +1,100 @@
 #include "lsm/identity_set.h"
 
-#include <algorithm>
-
 #include "base/simd.h"
-#include "column/prefetch.h"
 
 namespace millrace::lsm {
+namespace {
 
-void IdentityTable::grow(size_t likely_rows) {
-  // A few rows, such as those of clocks that are a little ahead, say nothing of how many will follow.
-  constexpr uint32_t kFirstGroups = 2;
-  const size_t likely_groups = size_ >= likely_rows / 64 ? likely_rows * 4 / 3 / kGroupSlots : 0;
-  IdentityTable grown;
-  grown.group_count_ = std::max<size_t>({kFirstGroups, size_t{group_count_} * 3 / 2, likely_groups});
-  grown.groups_ = std::make_unique<Group[]>(grown.group_count_);
-  vectorized([&] {
-    for (const Group& group : std::span(groups_.get(), group_count_)) {
-      for (size_t slot = 0; slot < kGroupSlots && group.hashes[slot] != 0; ++slot)
-        grown.insert(group.hashes[slot], group.rows[slot], [](uint32_t /*held*/) { return false; });
+constexpr size_t kBandRows = 512;
+constexpr size_t kPrefetchRows = 32;
+constexpr size_t kStepRows = 1024;
+
+uint64_t key_apart(uint32_t hash, uint32_t earlier) { return uint64_t{earlier} << 32 | hash; }
+
+}  // namespace
+
+IdentitySet::IdentitySet(size_t rows, TimeRange time) : rows_max_(rows + rows / 4) {
+  row_bits_ = std::bit_width(rows_max_ + 1);
+  row_mask_ = (Slot{1} << row_bits_) - 1;
+  size_t bands = 1;
+  if (time != TimeRange{}) {
+    bands = rows / kBandRows + 1;
+    begin_ = micros(time.begin);
+    bands_per_micro_ = (uint64_t{bands} << 32) / (time.end - time.begin).count();
+  }
+  band_groups_ = (rows + rows / 2) / kGroupSlots / bands + 1;
+  groups_.resize(bands * band_groups_);
+}
+
+size_t IdentitySet::memory_bytes() const {
+  return groups_.size() * sizeof(Group) + apart_.bucket_count() * sizeof(decltype(apart_)::value_type);
+}
+
+std::vector<uint32_t> IdentitySet::apart_with(uint32_t hash) const {
+  std::vector<uint32_t> rows;
+  for (auto found = apart_.find(key_apart(hash, 0)); found != apart_.end();
+       found = apart_.find(key_apart(hash, rows.size())))
+    rows.push_back(found->second);
+  return rows;
+}
+
+void IdentitySet::add_apart(uint32_t hash, uint32_t row) {
+  apart_.emplace(key_apart(hash, apart_with(hash).size()), row);
+}
+
+void IdentitySet::add_all(std::span<const int64_t> times, std::span<const uint32_t> hashes, uint32_t first) {
+  vectorized([=, this] {
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      const size_t ahead = std::min(i + kPrefetchRows, hashes.size() - 1);
+      __builtin_prefetch(&groups_[place_of(times[ahead], hashes[ahead])], 1);
+      add(times[i], hashes[i], first + i);
     }
   });
-  *this = std::move(grown);
 }
 
-// A line that is read in order costs a quarter of one that is not.
-void IdentityTable::warm_for(size_t probes) const {
-  if (4 * probes >= group_count_) warm(groups_.get(), memory_bytes());
+void IdentitySet::prefetch(const Keys& keys) const {
+  for (const uint32_t row : keys.rows.first(std::min(kPrefetchRows, keys.rows.size())))
+    __builtin_prefetch(&groups_[place_of(keys.times[row], keys.hashes[row])], 1);
 }
 
-IdentitySet::IdentitySet(TimeRange time, size_t likely_rows) {
-  constexpr size_t kTableRows = 1024;
-  const bool bounded = time != TimeRange{};
-  tables_.resize(bounded ? std::clamp<size_t>(likely_rows / kTableRows, 1, kTablesMax) : 1);
-  likely_rows_ = likely_rows / tables_.size();
-  memory_bytes_ = tables_.size() * sizeof(IdentityTable);
-  if (!bounded) return;
-  begin_ = micros(time.begin);
-  scale_ = (uint64_t{tables_.size()} << 32) / (time.end - time.begin).count();
-}
-
-void IdentitySet::warm_for(std::span<const int64_t> times, std::span<const uint32_t> rows) const {
-  constexpr size_t kSampleEvery = 8;
-  if (rows.size() < 8 * kSampleEvery) return;
-  std::array<uint32_t, kTablesMax> probes{};
-  for (size_t i = 0; i < rows.size(); i += kSampleEvery) probes[place_of(times[rows[i]])] += kSampleEvery;
-  for (size_t place = 0; place < tables_.size(); ++place) {
-    if (probes[place] > kSampleEvery) tables_[place].warm_for(probes[place]);
+size_t IdentitySet::enter_new(const Keys& keys, uint32_t first, std::vector<Alike>& others) {
+  size_t entered = 0;
+  // Returns whether the row was entered after all.
+  const auto enter_unusual = [&] [[gnu::noinline]] (const Group& group, unsigned alike, uint32_t row,
+                                                    uint32_t number) {
+    if (alike != 0) return others.push_back({row, row_in(group.slots[std::countr_zero(alike)])}), false;
+    const auto [found, is_new] = apart_.try_emplace(key_apart(keys.hashes[row], 0), number);
+    if (!is_new) others.push_back({row, found->second});
+    return is_new;
+  };
+  for (size_t begin = 0; begin < keys.rows.size(); begin += kStepRows) {
+    const std::span<uint32_t> step = keys.rows.subspan(begin, std::min(kStepRows, keys.rows.size() - begin));
+    entered = vectorized([this, &enter_unusual, step, first, count = entered, rows = keys.rows.data(),
+                          times = keys.times, hashes = keys.hashes, groups = groups_.data(),
+                          row_mask = row_mask_]() mutable {
+      std::array<uint32_t, kStepRows + kPrefetchRows> places;
+      std::array<Slot, kStepRows> tags;
+      for (size_t i = 0; i < step.size(); ++i) {
+        places[i] = place_of(times[step[i]], hashes[step[i]]);
+        tags[i] = tag_of(hashes[step[i]]);
+      }
+      std::fill_n(&places[step.size()], kPrefetchRows, places[0]);
+      for (size_t i = 0; i < step.size(); ++i) {
+        __builtin_prefetch(&groups[places[i + kPrefetchRows]], 1);
+        Group& group = groups[places[i]];
+        const unsigned alike = group.holding(tags[i], row_mask);
+        const unsigned free = group.free();
+        if (alike == 0 && free != 0) [[likely]] {
+          group.slots[std::countr_zero(free)] = tags[i] | (first + count + 1);
+        } else if (!enter_unusual(group, alike, step[i], first + count)) {
+          continue;
+        }
+        rows[count++] = step[i];
+      }
+      return count;
+    });
   }
-}
-
-void IdentitySet::grow(IdentityTable& table) {
-  memory_bytes_ -= table.memory_bytes();
-  table.grow(likely_rows_);
-  memory_bytes_ += table.memory_bytes();
+  return entered;
 }
 
 }  // namespace millrace::lsm

@@ -18,14 +18,6 @@ struct Heading {
 
 bool is_framed(std::string_view logged) { return Batch::encoded_rows(logged) == kFramedMark; }
 
-size_t count_inserted(std::span<const Verdict> verdicts) {
-  return vectorized([verdicts] {
-    uint32_t count = 0;
-    for (const Verdict verdict : verdicts) count += verdict == Verdict::kInserted ? 1 : 0;
-    return count;
-  });
-}
-
 // Lays the offers' frames end to end.
 class Framer {
  public:

@@ -118,18 +118,18 @@ std::vector<Route> MemoryTable::route(Position position, std::span<const int64_t
   return routes;
 }
 
-void MemoryTable::ensure_identity(Slice& slice) {
-  if (slice.identity() != nullptr) return;
+void MemoryTable::ensure_identity(Slice& slice, size_t more) {
+  if (slice.has_identity_for(more)) return;
   fill_slices();
-  slice.build_identity(shape_, strays_);
+  slice.build_identity(shape_, strays_, more);
 }
 
 Bytes MemoryTable::admit(Position position, Offered& offered, Instant now) {
   invariant(!shape_.key.empty(), "only records with a key are admitted");
   std::vector<Route> routes = route(position, offered.times, consecutive(offered.size()), offered.verdicts);
   std::erase_if(routes, [](const Route& route) { return route.rows.empty(); });
-  ensure_identity(strays_);
-  for (const Route& route : routes) ensure_identity(*route.slice);
+  ensure_identity(strays_, 0);
+  for (const Route& route : routes) ensure_identity(*route.slice, route.rows.size());
   check_identity(offered, shape_, routes, strays_, waiting_);
 
   const FramedRows entry = frame_inserted(offered, shape_.types);

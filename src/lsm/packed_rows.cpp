@@ -1,5 +1,6 @@
 #include "lsm/packed_rows.h"
 
+#include "column/dense_rows.h"
 #include "column/integers.h"
 #include "column/prefetch.h"
 #include "lsm/keys.h"
@@ -115,11 +116,13 @@ void PackedRows::append(const Batch& batch, RowSpan rows, size_t settled) {
   while (const size_t count = next_chunk_rows(std::min(settled, size_) - packed_rows_)) {
     const Batch tail = tail_.borrow();
     const RowSpan added = rows.first(count - tail.rows);
+    std::vector<uint64_t> masks;
+    const DenseRows dense(added, masks);
     add_chunk(count, [&](size_t i) {
       ColumnBuilder column(types_[i]);
       column.reserve(count);
       column.append(tail.columns[i], 0, tail.rows);
-      i < batch.columns.size() ? column.append(batch.columns[i], added) : column.add_nulls(added.size());
+      i < batch.columns.size() ? column.append(batch.columns[i], dense) : column.add_nulls(added.size());
       return column.view();
     });
     if (tail.rows > 0) tail_ = BatchBuilder(types_);

@@ -101,29 +101,34 @@ SliceView Slice::view() const {
           rows_.memory_bytes()};
 }
 
-void Slice::build_identity(const Shape& shape, const Slice& strays) {
-  identity_.emplace(time_, std::max(expected_rows_, size()));
+void Slice::build_identity(const Shape& shape, const Slice& strays, size_t more) {
   const Rows key_columns = consecutive(shape.key.size());
   const size_t time_in_key = std::ranges::find(shape.key, shape.time) - shape.key.begin();
-  const auto enter = [&](const Batch& keys, auto row_at) {
-    constexpr size_t kPrefetchRows = 32;
-    const Bytes hashed = identity_hashes(keys, key_columns);
-    vectorized([&, hashes = hashed.as<uint32_t>(), times = keys.columns[time_in_key].as<int64_t>()] {
-      for (size_t i = 0; i < hashes.size(); ++i) {
-        const size_t ahead = std::min(i + kPrefetchRows, hashes.size() - 1);
-        identity_->at(times[ahead]).prefetch(hashes[ahead]);
-        identity_->add(times[i], hashes[i], row_at(i));
-      }
-    });
-  };
-  const PackedRows::View own = rows_.view(size());
-  for (size_t begin = 0; begin < size(); begin = own.chunk_end(begin))
-    enter(own.read(shape.key, begin, own.chunk_end(begin)), [begin](size_t i) { return begin + i; });
-  if (&strays == this || strays.size() == 0) return;
-
   // No stray joins a period that has a slice, so these are all.
-  const Batch keys = strays.rows().view(strays.size()).read(shape.key, 0, strays.size());
-  enter(keys.take(rows_within(keys.columns[time_in_key], time_)), [](size_t /*i*/) { return kAmongStrays; });
+  Batch among_strays;
+  if (&strays != this && strays.size() > 0) {
+    among_strays = strays.rows().view(strays.size()).read(shape.key, 0, strays.size());
+    among_strays = among_strays.take(rows_within(among_strays.columns[time_in_key], time_));
+  }
+
+  const size_t rows = size() + among_strays.rows + more;
+  const bool as_expected = rows >= expected_rows_ / 256 && rows <= expected_rows_ + expected_rows_ / 8;
+  const bool by_time = as_expected && !(identity_ && identity_->is_crowded());
+  // A set that is built for rows which are there already, as by a new leader, needs little more room.
+  const size_t likely_rows = as_expected ? expected_rows_ : identity_ ? 2 * rows : rows;
+  IdentitySet& set = identity_.emplace(likely_rows, by_time ? time_ : TimeRange{});
+
+  const PackedRows::View own = rows_.view(size());
+  for (size_t begin = 0; begin < size(); begin = own.chunk_end(begin)) {
+    const Batch keys = own.read(shape.key, begin, own.chunk_end(begin));
+    const Bytes hashes = identity_hashes(keys, key_columns);
+    set.add_all(keys.columns[time_in_key].as<int64_t>(), hashes.as<uint32_t>(), begin);
+  }
+  if (among_strays.rows == 0) return;
+  const Bytes hashes = identity_hashes(among_strays, key_columns);
+  for (size_t i = 0; i < among_strays.rows; ++i)
+    set.add(among_strays.columns[time_in_key].as<int64_t>()[i], hashes.as<uint32_t>()[i],
+            IdentitySet::kElsewhere);
 }
 
 }  // namespace millrace::lsm

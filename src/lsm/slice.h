@@ -30,9 +30,6 @@ struct SliceView {
 // Rows are first announced, which is cheap, and their values are filled in later, many at a time.
 class Slice {
  public:
-  // In an identity set, stands for a row of the slice's period that is among the strays.
-  static constexpr uint32_t kAmongStrays = UINT32_MAX - 1;
-
   // `expected_rows` sizes the identity set, once the slice looks like reaching it.
   Slice(TimeRange time, std::span<const Type> types, size_t chunk_rows, size_t expected_rows)
       : time_(time), expected_rows_(expected_rows), rows_(types, chunk_rows) {}
@@ -61,11 +58,14 @@ class Slice {
   void pack() { rows_.settle(std::min(committed_, rows_.size())); }
   void add_column(Type type) { rows_.add_column(type); }
 
-  // Null until it is built. It then holds every row.
+  // Null until it is built. It then holds every row, and as kElsewhere the strays of the slice's period.
   IdentitySet* identity() { return identity_ ? &*identity_ : nullptr; }
+  bool has_identity_for(size_t more) const {
+    return identity_ && identity_->has_room_for(size_ + more) && !identity_->is_crowded();
+  }
 
   // These need every row to have been filled in.
-  void build_identity(const Shape& shape, const Slice& strays);
+  void build_identity(const Shape& shape, const Slice& strays, size_t more);
   void discard_staged();
   // Keeps `rows`, which ascend and lie before `rest`, and everything from `rest` on.
   void retain(Rows rows, size_t rest, const Commit& preceding);
