@@ -29,6 +29,7 @@ Recipe::Recipe(PaneSetDef def_in)
   for (const Expr& term : def.filter) note(term);
   for (const Dimension& dimension : def.classes.dimensions) note(dimension.operand);
   for (const expr::State& state : def.states) {
+    is_light &= window::is_light(state) && state.type().layout() != Layout::kString;
     if (state.filter) note(*state.filter);
     for (const Expr& input : state.inputs) note(input);
   }
@@ -87,6 +88,7 @@ void Filler::distribute(std::span<const int64_t> times, std::vector<Filling*>& t
 void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes) {
   const Batch& batch = records.batch();
   if (!range_.contains(pane.range.begin)) return;
+  const size_t groups_before = pane.groups.size();
   try {
     std::optional<Rows> passed;
     if (recipe_->can_fail) {
@@ -105,16 +107,25 @@ void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection row
     ++pane.records;
     if (!pane.error) pane.error = error;
   }
+  if (pane.groups.size() != groups_before || !recipe_->is_light) weigh(pane);
+}
+
+void Filler::weigh(Filling& pane) {
+  const size_t bytes = kPaneOverheadBytes + pane.groups.memory_bytes() + pane.states.memory_bytes();
+  memory_bytes_ += bytes - std::exchange(pane.memory_bytes, bytes);
 }
 
 Filler::Filling& Filler::pane_at(Timestamp time) {
   const auto next = panes_.upper_bound(time);
   if (next != panes_.end() && next->second.range.contains(time)) return next->second;
   const TimeRange range = cuts_(time);
-  return panes_
-      .emplace_hint(next, range.end,
-                    Filling{range, expr::GroupTable(recipe_->key_types), recipe_->empty_states})
-      ->second;
+  Filling& pane =
+      panes_
+          .emplace_hint(next, range.end,
+                        Filling{range, expr::GroupTable(recipe_->key_types), recipe_->empty_states})
+          ->second;
+  weigh(pane);
+  return pane;
 }
 
 std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp through) {
@@ -122,6 +133,7 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
   recent_.clear();
   for (; !panes_.empty() && panes_.begin()->first <= through; panes_.erase(panes_.begin())) {
     Filling& pane = panes_.begin()->second;
+    memory_bytes_ -= pane.memory_bytes;
     if (pane.error) {
       taken.emplace_back(shard_count, PackedPane{pane.range, pane.records, pane.error});
     } else if (pane.records > 0) {
@@ -130,13 +142,6 @@ std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp throug
     }
   }
   return taken;
-}
-
-size_t Filler::memory_bytes() const {
-  size_t bytes = 0;
-  for (const auto& [end, pane] : panes_)
-    bytes += kPaneOverheadBytes + pane.groups.memory_bytes() + pane.states.memory_bytes();
-  return bytes;
 }
 
 }  // namespace millrace::window

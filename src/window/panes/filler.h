@@ -16,6 +16,7 @@ struct Recipe {
   PaneSetDef def;
   std::set<uint32_t> columns;
   bool can_fail = false;
+  bool is_light = true;  // Its states grow only as groups are added.
   Selector selector;
   std::vector<expr::Formula> keys;
   std::vector<Type> key_types;
@@ -46,7 +47,7 @@ class Filler {
   // How many values it has tested or aggregated so far.
   uint64_t work() const { return work_; }
   size_t pane_count() const { return panes_.size(); }
-  size_t memory_bytes() const;
+  size_t memory_bytes() const { return memory_bytes_; }
 
  private:
   struct Filling {
@@ -55,11 +56,13 @@ class Filler {
     expr::Tally states;
     uint64_t records = 0;
     std::optional<Error> error;
+    size_t memory_bytes = 0;
     Rows rows;  // Among those selected from the batch in hand.
   };
 
   void distribute(std::span<const int64_t> times, std::vector<Filling*>& touched);
   void add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes);
+  void weigh(Filling& pane);
   Filling& pane_at(Timestamp time);
 
   SharedRecipe recipe_;
@@ -71,6 +74,7 @@ class Filler {
   int recent_shift_ = 0;
   Rows cells_;  // Of the rows in hand.
   uint64_t work_ = 0;
+  size_t memory_bytes_ = 0;
 };
 
 }  // namespace millrace::window
