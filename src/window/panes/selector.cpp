@@ -6,9 +6,11 @@
 namespace millrace::window {
 namespace {
 
+// Finding a record's place in one dimension takes about as long as this many tests of a range.
+constexpr size_t kTestsPerDimension = 40;
+
 std::optional<Classifier> classifier_for(const Classes& classes) {
-  if (classes.dimensions.empty() || !classes.filters.empty()) return {};
-  return Classifier(classes);
+  return classes.dimensions.empty() ? std::nullopt : std::optional<Classifier>(classes);
 }
 
 Terms screened(Terms filter, const std::optional<Classifier>& classifier) {
@@ -25,12 +27,14 @@ std::optional<Rows> listed(const Bitmap& rows, const Batch& batch) {
 Selector::Selector(const Terms& filter, const Classes& classes)
     : class_count_(classes.count),
       classifier_(classifier_for(classes)),
+      classifier_cost_(kTestsPerDimension * classes.dimensions.size()),
       terms_(screened(filter, classifier_)),
       condition_(terms_),
       evaluator_(expr::conjunction(terms_)) {
   std::vector<ClassMask> accepted;
   for (const Terms& terms : classes.filters) {
     choices_.emplace_back(terms);
+    choices_cost_ += 1 + terms.size();
     accepted.push_back(accepted_classes(classes, terms).value());
   }
   for (uint32_t id = 0; id < classes.count && !choices_.empty(); ++id)
@@ -56,7 +60,8 @@ Selector::Selected Selector::select(expr::Worksheet& sheet) const {
   Bitmap wanted;
   wanted.assign_all(sheet.batch().rows);
   sheet.narrow(condition_, wanted);
-  if (!choices_.empty()) return select_by_choices(sheet, std::move(wanted));
+  if (!choices_.empty() && choices_cost_ * sheet.batch().rows < classifier_cost_ * wanted.count())
+    return select_by_choices(sheet, std::move(wanted));
   Selected selected{listed(wanted, sheet.batch())};
   if (classifier_ && !(selected.rows && selected.rows->empty()))
     selected.classes = classifier_->classify(sheet, selected.rows);

@@ -34,9 +34,12 @@ class Selector {
   Selected select_by_choices(expr::Worksheet& sheet, Bitmap wanted) const;
 
   uint32_t class_count_;
-  // A set that has classes uses one of these two.
+  // The choices are tested on the whole batch, and the classifier on what the terms leave. Costs are for a
+  // record.
   std::vector<expr::Condition> choices_;  // What is left of the views' filters.
+  size_t choices_cost_ = 0;
   std::optional<Classifier> classifier_;
+  size_t classifier_cost_;
   std::vector<Signature> signatures_;  // By class, if there are choices.
   Terms terms_;
   expr::Condition condition_;
