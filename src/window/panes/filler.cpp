@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "column/flags.h"
+#include "expr/columns.h"
 #include "expr/rewrite.h"
 
 namespace millrace::window {
@@ -21,10 +22,7 @@ Recipe::Recipe(PaneSetDef def_in)
       keys(def.keys.begin(), def.keys.end()),
       key_types(def.key_types()),
       empty_states(def.states) {
-  const auto note = [&](const Expr& input) {
-    expr::add_columns_used(input, columns);
-    can_fail |= expr::can_fail(input);
-  };
+  const auto note = [&](const Expr& input) { expr::add_columns_used(input, columns); };
   for (const Expr& key : def.keys) note(key);
   for (const Expr& term : def.filter) note(term);
   for (const Dimension& dimension : def.classes.dimensions) note(dimension.operand);
@@ -42,24 +40,50 @@ void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time
   const Batch& batch = records.batch();
   work_ += batch.rows * (1 + recipe_->def.classes.dimensions.size());
   if (!extent.overlaps(range_)) return;
-  // What can fail is left to each pane, so that the error stays with the record's own windows. Views that can
-  // fail share only with those that have the same filter, so there are then no classes.
-  const auto [rows, classes] = recipe_->can_fail ? Selector::Selected() : recipe_->selector.select(records);
-  if (rows && rows->empty()) return;
+  Selector::Selected selected;
+  try {
+    selected = recipe_->selector.select(records);
+  } catch (const Error&) {
+    // The error must stay with its record's own windows. Views that can fail share only with those that have
+    // the same filter, so with classes no one record is to blame.
+    if (!recipe_->def.classes.dimensions.empty()) throw;
+    return for_each_pane(batch, extent, event_time, {},
+                         [&](Filling& pane, expr::Selection rows, const Column& classes) {
+                           add_to(pane, records, recipe_->selector.filter(batch, rows), classes);
+                         });
+  }
+  for_each_pane(batch, extent, event_time, selected,
+                [&](Filling& pane, expr::Selection rows, const Column& classes) {
+                  add_to(pane, records, rows, classes);
+                });
+}
 
+// Calls `visit(pane, rows, classes)` for the selected records of each pane, which keeps the error if that
+// throws.
+template <class Visit>
+void Filler::for_each_pane(const Batch& batch, TimeRange extent, uint32_t event_time,
+                           const Selector::Selected& selected, Visit visit) {
+  const auto visit_pane = [&](Filling& pane, expr::Selection rows, const Column& classes) {
+    if (!range_.contains(pane.range.begin)) return;
+    try {
+      visit(pane, rows, classes);
+    } catch (const Error& error) {
+      ++pane.records;
+      if (!pane.error) pane.error = error;
+    }
+  };
+  const auto& [rows, classes] = selected;
+  if (rows && rows->empty()) return;
   Filling& first = pane_at(extent.begin);
-  if (extent.end <= first.range.end) return add_to(first, records, rows, classes);
+  if (extent.end <= first.range.end) return visit_pane(first, rows, classes);
   const Column times = rows ? batch.columns[event_time].take(*rows) : batch.columns[event_time];
   std::vector<Filling*> touched;
   distribute(times.as<int64_t>(), touched);
   for (Filling* pane : touched) {
-    Rows some = std::exchange(pane->rows, {});
-    if (touched.size() == 1) return add_to(*pane, records, rows, classes);
-    const Column their_classes = recipe_->def.has_class_key() ? classes.take(some) : Column();
-    if (rows) {
-      for (uint32_t& row : some) row = (*rows)[row];
-    }
-    add_to(*pane, records, some, their_classes);
+    const Rows some = std::exchange(pane->rows, {});
+    if (touched.size() == 1) return visit_pane(*pane, rows, classes);
+    visit_pane(*pane, rows ? expr::gather(*rows, some) : some,
+               recipe_->def.has_class_key() ? classes.take(some) : Column());
   }
 }
 
@@ -85,28 +109,17 @@ void Filler::distribute(std::span<const int64_t> times, std::vector<Filling*>& t
   }
 }
 
-void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes) {
-  const Batch& batch = records.batch();
-  if (!range_.contains(pane.range.begin)) return;
+void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, const Column& classes) {
+  const size_t count = rows ? rows->size() : records.batch().rows;
+  pane.records += count;
+  if (pane.error || count == 0) return;
+  Batch keys = records.evaluate(recipe_->keys, rows);
+  if (recipe_->def.has_class_key()) keys.columns.push_back(classes);
+  work_ += count * (2 * keys.columns.size() + recipe_->def.states.size());
   const size_t groups_before = pane.groups.size();
-  try {
-    std::optional<Rows> passed;
-    if (recipe_->can_fail) {
-      passed = rows ? recipe_->selector.filter(batch, *rows) : recipe_->selector.select(records).rows;
-      rows = passed;
-    }
-    pane.records += rows ? rows->size() : batch.rows;
-    if (pane.error || (rows && rows->empty())) return;
-    Batch keys = records.evaluate(recipe_->keys, rows);
-    if (recipe_->def.has_class_key()) keys.columns.push_back(std::move(classes));
-    work_ += keys.rows * (2 * keys.columns.size() + recipe_->def.states.size());
-    const std::optional<Runs> runs = pane.groups.assign_by_runs(keys, cells_);
-    pane.states.grow(pane.groups.size());
-    runs ? pane.states.update_runs(records, *runs, rows) : pane.states.update(records, cells_, rows);
-  } catch (const Error& error) {
-    ++pane.records;
-    if (!pane.error) pane.error = error;
-  }
+  const std::optional<Runs> runs = pane.groups.assign_by_runs(keys, cells_);
+  pane.states.grow(pane.groups.size());
+  runs ? pane.states.update_runs(records, *runs, rows) : pane.states.update(records, cells_, rows);
   if (pane.groups.size() != groups_before || !recipe_->is_light) weigh(pane);
 }
 
@@ -116,8 +129,9 @@ void Filler::weigh(Filling& pane) {
 }
 
 Filler::Filling& Filler::pane_at(Timestamp time) {
+  if (last_ != nullptr && last_->range.contains(time)) return *last_;
   const auto next = panes_.upper_bound(time);
-  if (next != panes_.end() && next->second.range.contains(time)) return next->second;
+  if (next != panes_.end() && next->second.range.contains(time)) return *(last_ = &next->second);
   const TimeRange range = cuts_(time);
   Filling& pane =
       panes_
@@ -131,6 +145,7 @@ Filler::Filling& Filler::pane_at(Timestamp time) {
 std::vector<SplitPane> Filler::take_panes(uint32_t shard_count, Timestamp through) {
   std::vector<SplitPane> taken;
   recent_.clear();
+  last_ = nullptr;
   for (; !panes_.empty() && panes_.begin()->first <= through; panes_.erase(panes_.begin())) {
     Filling& pane = panes_.begin()->second;
     memory_bytes_ -= pane.memory_bytes;

@@ -15,7 +15,6 @@ struct Recipe {
 
   PaneSetDef def;
   std::set<uint32_t> columns;
-  bool can_fail = false;
   bool is_light = true;  // Its states grow only as groups are added.
   Selector selector;
   std::vector<expr::Formula> keys;
@@ -60,8 +59,11 @@ class Filler {
     Rows rows;  // Among those selected from the batch in hand.
   };
 
+  template <class Visit>
+  void for_each_pane(const Batch& batch, TimeRange extent, uint32_t event_time,
+                     const Selector::Selected& selected, Visit visit);
   void distribute(std::span<const int64_t> times, std::vector<Filling*>& touched);
-  void add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, Column classes);
+  void add_to(Filling& pane, expr::Worksheet& records, expr::Selection rows, const Column& classes);
   void weigh(Filling& pane);
   Filling& pane_at(Timestamp time);
 
@@ -69,6 +71,7 @@ class Filler {
   TimeRange range_;
   Cuts cuts_;
   std::map<Timestamp, Filling> panes_;  // By end.
+  Filling* last_ = nullptr;             // That pane_at() found.
   // Recent panes by a few middle bits of the time, since a key's records run through every pane in turn.
   std::vector<Filling*> recent_;
   int recent_shift_ = 0;

@@ -20,8 +20,8 @@ class Selector {
 
   // Throws what the filter throws.
   Selected select(expr::Worksheet& sheet) const;
-  // Likewise among a few rows. Only for a set without classes.
-  Rows filter(const Batch& batch, RowSpan rows) const { return evaluator_.filter(batch, rows); }
+  // Likewise among some rows, sharing nothing. Only for a set without classes.
+  Rows filter(const Batch& batch, expr::Selection rows) const { return evaluator_.filter(batch, rows); }
 
  private:
   // How to tell one class from the others: its records pass these choices, and fail those.
