@@ -36,8 +36,10 @@ def test_everything_comes_back_in_a_cluster_of_another_size(
     send(old, "".join(f"{row},2024-01-01T00:{row % 20:02}:00Z,{row % 7 or ''}\n" for row in range(200_000)))
     old.sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
     send(old, "-1,2024-01-01T00:01:00Z,late\n15,2024-01-01T00:15:00Z,conflict\nnonsense,,\n")
+    old.sql("CREATE VIEW z AS SELECT * FROM v, colours; CREATE VIEW a AS SELECT sum(n), max(name) FROM z; "
+            "ALTER VIEW z RENAME TO y; ALTER TABLE colours ADD COLUMN n int")
     old.sql("CREATE USER root PASSWORD 'his'")
-    old.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON v TO ann", **ROOT)
+    old.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON v, a TO ann", **ROOT)
     (tmp_path / "password").write_text("his")
     cluster[2].kill()
     assert "--user" in cluster.run("backup", tmp_path / "backup", check=False).stderr
@@ -54,6 +56,7 @@ def test_everything_comes_back_in_a_cluster_of_another_size(
                   "SELECT watermark FROM millrace.tables WHERE table_name = 't'"]:
         assert new.sql(query, **ROOT) == old.sql(query, **ROOT), query
     assert new.sql("SELECT count(*) FROM v WHERE window_status = 'final'", **ANN) == [(10,)]
+    assert new.sql("SELECT * FROM a", **ANN) == [(400_000, "red")]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         new.sql("SELECT count(*) FROM t", **ANN)
 

@@ -178,7 +178,24 @@ std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
   for (const auto& [name, def] : state.tables) ids[name] = def->id;
   for (const auto& [name, def] : state.reference_tables) ids[name] = def->id;
   for (const auto& [name, def] : state.views) ids[name] = def->id;
+  for (const auto& [name, def] : state.plain_views) ids[name] = def->id;
   return ids;
+}
+
+Task<> restore_plain_views(const Target& target, const catalog::State& original) {
+  // A view has more relations under it than any that it reads.
+  std::map<size_t, std::vector<catalog::PlainView>> in_order;
+  for (const auto& [name, view] : original.plain_views)
+    in_order[original.relations_under(view->id).size()].push_back(*view);
+  for (auto& [count, views] : in_order) {
+    const auto ids = ids_in(co_await target.state());
+    for (catalog::PlainView& view : views) {
+      view.id = 0;
+      for (catalog::PlainView::Source& source : view.sources)
+        source.id = ids.at(original.name_of(source.id).value());
+      co_await target.change({catalog::PutPlainView{std::move(view)}});
+    }
+  }
 }
 
 // Each gets a consumer group of its own, and reads its topics from their beginning. The original's group is
@@ -242,10 +259,12 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
   }
   for (const auto& [name, table] : original.reference_tables)
     co_await target.change({catalog::CreateReferenceTable{*table}});
+  co_await restore_plain_views(target, original);
   if (with_subscriptions) co_await restore_sources(target, original);
   co_await restore_users(target, original);
   report(fmt::format("Restored {} tables and {} views",
-                     original.tables.size() + original.reference_tables.size(), original.views.size()));
+                     original.tables.size() + original.reference_tables.size(),
+                     original.views.size() + original.plain_views.size()));
 }
 
 }  // namespace millrace::backup

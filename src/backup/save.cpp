@@ -98,8 +98,8 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
   }
   write_document(disk, kManifestPath, kFormatVersion, to_stored(manifest).view());
   report(fmt::format("Saved {} tables, {} views and {} users",
-                     state.tables.size() + state.reference_tables.size(), state.views.size(),
-                     state.users.size()));
+                     state.tables.size() + state.reference_tables.size(),
+                     state.views.size() + state.plain_views.size(), state.users.size()));
 }
 
 }  // namespace millrace::backup

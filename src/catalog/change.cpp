@@ -37,11 +37,13 @@ void check_same(std::string_view name, uint32_t found, uint32_t expected) {
   throw Error(sqlstate::kChangedMeanwhile, "\"{}\" was replaced by another statement", name);
 }
 
+void check_free(const State& state, std::string_view name) {
+  if (state.has_relation(name)) throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+}
+
 template <class Def>
 void add_relation(State& state, ByName<Def>& defs, Def def) {
-  if (state.has_relation(def.name)) {
-    throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", def.name);
-  }
+  check_free(state, def.name);
   const std::string aside = def.name + std::string(kAsideSuffix);
   if (std::is_same_v<Def, partition::TableDef> && state.has_relation(aside)) {
     throw Error(sqlstate::kDuplicateObject,
@@ -85,17 +87,29 @@ void apply_change(State& state, ReplaceReferenceTable replace) {
   put(state.reference_tables, std::move(replace.table));
 }
 
-template <class Def>
-void drop_dependents(State& state, ByName<Def>& defs, uint32_t table, const DropTable& drop) {
-  std::erase_if(defs, [&](const auto& entry) {
-    if (entry.second->table != table) return false;
-    if (!drop.cascade) {
-      throw Error(sqlstate::kHasDependents, "cannot drop table {} because {} depends on it; use CASCADE",
-                  drop.name, entry.first);
-    }
-    forget_grants(state, entry.second->id);
-    return true;
-  });
+bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
+bool depends_on(const PlainView& view, uint32_t relation) {
+  return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
+}
+
+// Forgets all that refers to a relation which is gone. `dropped` is what the statement named.
+void drop_dependents(State& state, uint32_t relation, std::string_view dropped, bool cascade) {
+  for (std::vector<uint32_t> gone{relation}; !gone.empty();) {
+    const uint32_t id = gone.back();
+    gone.pop_back();
+    forget_grants(state, id);
+    const auto goes_too = [&](const auto& entry) {
+      if (!depends_on(*entry.second, id)) return false;
+      if (!cascade) {
+        throw Error(sqlstate::kHasDependents, "cannot drop {} because {} depends on it; use CASCADE", dropped, entry.first);
+      }
+      gone.push_back(entry.second->id);
+      return true;
+    };
+    std::erase_if(state.views, goes_too);
+    std::erase_if(state.sources, goes_too);
+    std::erase_if(state.plain_views, goes_too);
+  }
 }
 
 void apply_change(State& state, const DropTable& drop) {
@@ -104,9 +118,7 @@ void apply_change(State& state, const DropTable& drop) {
   if (!stream && !reference) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", drop.name);
   const uint32_t id = stream ? stream.mapped()->id : reference.mapped()->id;
   check_same(drop.name, id, drop.id);
-  drop_dependents(state, state.views, id, drop);
-  drop_dependents(state, state.sources, id, drop);
-  forget_grants(state, id);
+  drop_dependents(state, id, "table " + drop.name, drop.cascade);
 }
 
 void check_table(const State& state, uint32_t id) {
@@ -118,11 +130,53 @@ void apply_change(State& state, CreateView create) {
   add_relation(state, state.views, std::move(create.view));
 }
 
+void check_replacement(const State& state, const PlainView& old, const PlainView& view) {
+  const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type.id == b.type.id; };
+  if (std::ranges::mismatch(old.columns, view.columns, same).in1 != old.columns.end()) {
+    throw Error(sqlstate::kInvalidView, "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
+                view.name);
+  }
+  for (const PlainView::Source& source : view.sources) {
+    if (source.id == view.id || state.relations_under(source.id).contains(view.id))
+      throw Error(sqlstate::kInvalidView, "view \"{}\" would read itself", view.name);
+  }
+}
+
+void apply_change(State& state, PutPlainView given) {
+  PlainView& view = given.view;
+  for (const PlainView::Source& source : view.sources) {
+    if (!state.name_of(source.id)) throw Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", source.name);
+  }
+  if (view.id == 0) return add_relation(state, state.plain_views, std::move(view));
+  const auto old = find(state.plain_views, view.name);
+  check_same(view.name, old ? old->id : 0, view.id);
+  check_replacement(state, *old, view);
+  put(state.plain_views, std::move(view));
+}
+
+template <class Def>
+bool rename_in(ByName<Def>& defs, const RenameView& rename) {
+  const auto found = find(defs, rename.id);
+  if (!found) return false;
+  Def renamed = *found;
+  defs.erase(std::exchange(renamed.name, rename.name));
+  put(defs, std::move(renamed));
+  return true;
+}
+
+void apply_change(State& state, const RenameView& rename) {
+  check_free(state, rename.name);
+  if (!rename_in(state.views, rename) && !rename_in(state.plain_views, rename))
+    throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+}
+
 void apply_change(State& state, const DropView& drop) {
-  const auto view = state.views.extract(drop.name);
-  if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", drop.name);
-  check_same(drop.name, view.mapped()->id, drop.id);
-  forget_grants(state, view.mapped()->id);
+  const auto materialized = state.views.extract(drop.name);
+  const auto plain = state.plain_views.extract(drop.name);
+  if (!materialized && !plain) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", drop.name);
+  const uint32_t id = plain ? plain.mapped()->id : materialized.mapped()->id;
+  check_same(drop.name, id, drop.id);
+  drop_dependents(state, id, "view " + drop.name, drop.cascade);
 }
 
 void apply_change(State& state, CreateSource create) {
@@ -286,6 +340,11 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
   if (auto* grant = std::get_if<Grant>(&step)) visit(grant->relation);
+  if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
+  if (auto* given = std::get_if<PutPlainView>(&step)) {
+    visit(given->view.id);
+    for (PlainView::Source& source : given->view.sources) visit(source.id);
+  }
 }
 
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change) {

@@ -11,6 +11,7 @@ namespace millrace::sqlstate {
 inline constexpr std::string_view kDuplicateTable = "42P07";
 inline constexpr std::string_view kDuplicateObject = "42710";
 inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kInvalidView = "42P16";
 inline constexpr std::string_view kHasDependents = "2BP01";
 inline constexpr std::string_view kChangedMeanwhile = "40001";  // Read the state again, and repeat.
 }  // namespace millrace::sqlstate
@@ -49,10 +50,23 @@ struct CreateView {
   ViewDef view;
 };
 
+// Creates it; or if it has an id, replaces that view, whose columns it must begin with.
+struct PutPlainView {
+  PlainView view;
+};
+
+// Of either kind.
+struct RenameView {
+  uint32_t id = 0;
+  std::string name;
+};
+
+// Of either kind.
 struct DropView {
   std::string name;
   Since<2> since_2;
   uint32_t id = 0;  // As in DropTable.
+  bool cascade = false;
 };
 
 struct CreateSource {
@@ -137,7 +151,7 @@ struct AddUsers {
 // What a transaction can do. Stored by position: add new kinds at the end.
 using Step =
     std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant>;
+                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView, RenameView>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -159,7 +173,7 @@ struct Together {
 using Change =
     std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
                  DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
-                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards>;
+                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView>;
 
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);

@@ -91,7 +91,7 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource>
+               CreateSource, PutPlainView>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }

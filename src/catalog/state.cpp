@@ -3,6 +3,51 @@
 #include <algorithm>
 
 namespace millrace::catalog {
+namespace {
+
+bool has_directly(const State& state, const User& user, Right right, uint32_t relation) {
+  if (user.has(right, relation)) return true;
+  const auto view = find(state.views, relation);
+  return view && user.has(right, relation, view->table);
+}
+
+// Who may read what, through plain views. It remembers its answers, since views can share their sources.
+class Readers {
+ public:
+  explicit Readers(const State& state) : state_(state) {}
+
+  bool may_read(const User& user, uint32_t relation) {
+    const auto view = find(state_.plain_views, relation);
+    if (!view) return has_directly(state_, user, Right::kRead, relation);
+    if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
+    const bool may = may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
+    return known_[{&user, relation}] = may;
+  }
+
+ private:
+  bool may_read_sources(const User& user, const PlainView& view) {
+    return std::ranges::all_of(view.sources, [&](const PlainView::Source& source) { return may_read(user, source.id); });
+  }
+
+  // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
+  bool owners_may_read(const PlainView& view) {
+    std::set<uint32_t> views = state_.relations_under(view.id);
+    views.insert(view.id);
+    for (const uint32_t id : views) {
+      const auto each = find(state_.plain_views, id);
+      const auto falls_short = [&](const auto& user) {
+        return (user.second->granted(id) & bit(Right::kOwn)) != 0 && !may_read_sources(*user.second, *each);
+      };
+      if (each && std::ranges::any_of(state_.users, falls_short)) return false;
+    }
+    return true;
+  }
+
+  const State& state_;
+  std::map<std::pair<const User*, uint32_t>, bool> known_;
+};
+
+}  // namespace
 
 std::string_view name_of(NodeState state) {
   constexpr std::array kNames = {"active", "draining", "lost"};
@@ -28,6 +73,7 @@ std::optional<uint32_t> State::id_of(std::string_view relation) const {
   if (const auto table = find(tables, relation)) return table->id;
   if (const auto table = find(reference_tables, relation)) return table->id;
   if (const auto view = find(views, relation)) return view->id;
+  if (const auto view = find(plain_views, relation)) return view->id;
   return std::nullopt;
 }
 
@@ -35,7 +81,20 @@ std::optional<std::string> State::name_of(uint32_t relation) const {
   if (const auto table = find(tables, relation)) return table->name;
   if (const auto table = find(reference_tables, relation)) return table->name;
   if (const auto view = find(views, relation)) return view->name;
+  if (const auto view = find(plain_views, relation)) return view->name;
   return std::nullopt;
+}
+
+std::set<uint32_t> State::relations_under(uint32_t relation) const {
+  std::set<uint32_t> found;
+  for (std::vector<uint32_t> open{relation}; !open.empty();) {
+    const auto view = find(plain_views, open.back());
+    open.pop_back();
+    for (const PlainView::Source& source : view ? std::span(view->sources) : std::span<const PlainView::Source>()) {
+      if (found.insert(source.id).second) open.push_back(source.id);
+    }
+  }
+  return found;
 }
 
 partition::TablePtr State::table_of_aside(std::string_view name) const {
@@ -60,9 +119,8 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   if (!requires_login()) return true;
   const auto found = find(users, user);
   if (!found) return false;
-  if (found->has(right, relation)) return true;
-  const auto view = find(views, relation);
-  return view && found->has(right, relation, view->table);
+  if (found->has(right, kEveryRelation)) return true;
+  return right == Right::kRead ? Readers(*this).may_read(*found, relation) : has_directly(*this, *found, right, relation);
 }
 
 }  // namespace millrace::catalog

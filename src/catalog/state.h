@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,24 @@ struct ViewDef {
   std::string sql;
   Schema columns;
   Bytes plan;  // An encoded window::ViewPlan.
+};
+
+// A query with a name, which runs whenever it is read.
+struct PlainView {
+  // A relation as the query knew it. It may have been renamed since, or have gained columns.
+  struct Source {
+    uint32_t id = 0;
+    std::string name;
+    uint32_t columns = 0;
+  };
+
+  uint32_t id = 0;
+  std::string name;
+  std::string sql;  // The whole CREATE VIEW.
+  Schema columns;
+  std::vector<Source> sources;
+  std::string zone;
+  std::string date_style;
 };
 
 // A small table without event time, held whole by every node.
@@ -108,6 +127,7 @@ struct State {
   ByName<User> users;
   Since<2> since_2;
   consensus::Lineages first_lineages;  // Of the nodes, when the cluster was formed. Empty before 0.3.0.
+  ByName<PlainView> plain_views;
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.
@@ -116,6 +136,8 @@ struct State {
   // Records set aside have no id of their own.
   std::optional<uint32_t> id_of(std::string_view relation) const;
   std::optional<std::string> name_of(uint32_t relation) const;
+  // All that a plain view reads, also through others. Empty for any other relation.
+  std::set<uint32_t> relations_under(uint32_t relation) const;
   // The stream table whose records set aside have this name, if any.
   partition::TablePtr table_of_aside(std::string_view name) const;
 
@@ -127,7 +149,7 @@ struct State {
   // Otherwise everybody may do everything.
   bool requires_login() const { return secured || !users.empty(); }
   // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
-  // cluster. A right on a table covers its views.
+  // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read it.
   bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
 };
 

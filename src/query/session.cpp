@@ -8,7 +8,7 @@
 namespace millrace::query {
 namespace {
 
-// Longer statements, and those that an array may make so, are bound on a worker.
+// Longer statements, and those that an array or a view may make so, are bound on a worker.
 constexpr size_t kShortStatementBytes = 8192;
 // How often a statement that commits by itself is run again, after another changed the same thing.
 constexpr int kRetriesMax = 50;
@@ -42,7 +42,8 @@ Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment giv
   const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
   const Environment& environment = bound->binder.environment;
   const size_t runs = std::max<size_t>(1, environment.parameter_sets.size());
-  if (bound->statement.text().size() * runs > kShortStatementBytes || !environment.array_parameters.empty()) {
+  if (bound->statement.text().size() * runs > kShortStatementBytes || !environment.array_parameters.empty() ||
+      !environment.catalog->plain_views.empty()) {
     co_await offload(session.engine.runtime(), Priority::kIntake, work);
   } else {
     work();

@@ -11,8 +11,7 @@
 namespace millrace::query {
 namespace {
 
-// The parser recurses over its tree without looking at the stack, as do the planner and the evaluator.
-constexpr size_t kDepthMax = 600;
+constexpr size_t kDepthMax = Statement::kDepthMax;
 
 template <class T, auto kFree>
 using Unpacked = std::unique_ptr<T, decltype([](T* message) { kFree(message, nullptr); })>;
@@ -33,6 +32,8 @@ ProtobufCAllocator counting_into(size_t& bytes) {
 // An upper bound on the depth of a statement's tree, from its tokens alone.
 class DepthGauge {
  public:
+  size_t deepest() const { return deepest_; }
+
   void feed(int token) {
     Level& level = levels_.back();
     // Any keyword can be a name there, as in t.or.
@@ -79,7 +80,8 @@ class DepthGauge {
         level.in_between |= token == PG_QUERY__TOKEN__BETWEEN;
         ++level.operators;
     }
-    if (levels_.size() + levels_.back().depth() > kDepthMax) {
+    deepest_ = std::max(deepest_, levels_.size() + levels_.back().depth());
+    if (deepest_ > kDepthMax) {
       throw Error(code::kTooComplex, "statement is nested more than {} levels deep", kDepthMax);
     }
   }
@@ -109,19 +111,18 @@ class DepthGauge {
 
   std::vector<Level> levels_{1};
   int previous_ = 0;
+  size_t deepest_ = 0;
 };
 
 // The text for the parser: of a depth that it can bear, and without comments, which it does not allow between
 // some keywords, as in NOT /* c */ IN. Places in it are those in `sql`.
-std::string checked(std::string sql) {
-  if (sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*")) return sql;
+std::string checked(std::string sql, DepthGauge& gauge) {
   const PgQueryScanResult scan = pg_query_scan(sql.c_str());
   const std::string problem = scan.error ? scan.error->message : "statement could not be parsed";
   const Unpacked<PgQuery__ScanResult, pg_query__scan_result__free_unpacked> scanned(
       scan.error ? nullptr : pg_query__scan_result__unpack(nullptr, scan.pbuf.len, bytes_of(scan.pbuf)));
   pg_query_free_scan_result(scan);
   if (!scanned) throw Error(code::kSyntax, "{}", problem);
-  DepthGauge gauge;
   for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens)) {
     if (token->token == PG_QUERY__TOKEN__SQL_COMMENT || token->token == PG_QUERY__TOKEN__C_COMMENT) {
       std::fill(sql.begin() + token->start, sql.begin() + token->end, ' ');
@@ -147,7 +148,9 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   }
   if (sql.contains('\0')) throw Error(code::kSyntax, "SQL text contains a zero byte");
   const auto script = std::make_shared<Script>(std::string(sql));
-  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(checked(script->text).c_str());
+  const bool is_harmless = sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*");
+  DepthGauge gauge;
+  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf((is_harmless ? script->text : checked(script->text, gauge)).c_str());
   const std::string problem = parsed.error ? parsed.error->message : "statement could not be parsed";
   if (!parsed.error) {
     ProtobufCAllocator allocator = counting_into(script->tree_bytes);
@@ -176,6 +179,12 @@ Statement Statement::part(const PgQuery__Node& tree) const {
 }
 
 std::string_view Statement::source() const { return script_->text; }
+
+size_t Statement::depth() const {
+  DepthGauge gauge;
+  checked(std::string(text_), gauge);
+  return gauge.deepest();
+}
 
 size_t Statement::memory_bytes() const { return script_ ? script_->text.size() + script_->tree_bytes : 0; }
 

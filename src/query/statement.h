@@ -14,6 +14,9 @@ class Statement {
  public:
   static constexpr size_t kTextBytesMax = size_t{8} << 20;
 
+  // The parser recurses over its tree without looking at the stack, as do the planner and the evaluator.
+  static constexpr size_t kDepthMax = 600;
+
   // The statements of `sql`, in order; none if it is blank. Throws on a syntax error anywhere in it, and
   // kLimitExceeded if it is too long or nested too deeply. Any thread may call it: parse long texts on a
   // worker.
@@ -26,6 +29,8 @@ class Statement {
   Statement part(const PgQuery__Node& tree) const;
   // The whole text that was parsed, which the tree's locations refer to.
   std::string_view source() const;
+  // An upper bound on the depth of its tree, which takes time to find.
+  size_t depth() const;
   // What it keeps alive: that text and its tree.
   size_t memory_bytes() const;
 

@@ -16,6 +16,8 @@ inline constexpr uint32_t kParametersMax = 65535;
 // All that the meaning of a statement depends on.
 struct Environment {
   std::shared_ptr<const catalog::State> catalog;  // With the changes of the session's transaction.
+  // Inside a plain view, `catalog` has only what that view reads, and this is the session's.
+  std::shared_ptr<const catalog::State> catalog_outside_view;
   const std::vector<VirtualTable>* virtual_tables = nullptr;
   std::string user;
   Settings settings;
@@ -30,6 +32,7 @@ struct Environment {
   // The relations that require() has let the user read or administer.
   mutable catalog::Relations relations_used;
 
+  auto whole_catalog() const { return catalog_outside_view ? catalog_outside_view : catalog; }
   // Each has one row.
   void set_parameters(const std::vector<Column>& given);
   // Throws unless the user has `right` on a relation, or on the whole cluster.
@@ -51,6 +54,7 @@ struct Binder {
   uint32_t next_internal_parameter = kParametersMax;
   uint32_t next_shared_query = 0;
   size_t copied_nodes = 0;
+  size_t depth_in_views = 0;
   bool reads_records = false;
   bool subscribes = false;
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.

@@ -1,13 +1,109 @@
 #include "query/bind/stored_query.h"
 
 #include "query/bind/level.h"
+#include "query/errors.h"
 
 namespace millrace::query {
+namespace {
+
+using catalog::PlainView;
+
+// It is parsed whenever it is read.
+constexpr size_t kViewBytesMax = size_t{256} << 10;
+constexpr size_t kDepthPerView = 4;
+
+uint32_t width_of(const catalog::State& state, uint32_t id) {
+  if (const auto table = catalog::find(state.tables, id)) return table->schema.size();
+  if (const auto table = catalog::find(state.reference_tables, id)) return table->columns.size();
+  if (const auto view = catalog::find(state.plain_views, id)) return view->columns.size();
+  return 0;  // A materialized view never changes.
+}
+
+// Puts `source` into `known`, if it is among `defs`, without its newer columns.
+template <class Def>
+void add_source(const PlainView::Source& source, const catalog::ByName<Def>& defs, Schema Def::* columns,
+                catalog::ByName<Def>& known) {
+  std::shared_ptr<const Def> def = catalog::find(defs, source.id);
+  if (def && columns && ((*def).*columns).size() > source.columns) {
+    const auto narrowed = std::make_shared<Def>(*def);
+    ((*narrowed).*columns).resize(source.columns);
+    def = narrowed;
+  }
+  if (def) known[source.name] = def;
+}
+
+// The relations that a view reads, as its text means them. There are no users, so all may be read.
+std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, const catalog::State& whole) {
+  const auto known = std::make_shared<catalog::State>();
+  for (const PlainView::Source& source : view.sources) {
+    add_source(source, whole.tables, &partition::TableDef::schema, known->tables);
+    add_source(source, whole.reference_tables, &catalog::ReferenceTable::columns, known->reference_tables);
+    add_source(source, whole.plain_views, &PlainView::columns, known->plain_views);
+    add_source<catalog::ViewDef>(source, whole.views, nullptr, known->views);
+  }
+  return known;
+}
+
+// Binds a stored query under another environment, which leaves no trace in the statement's.
+Plan bind_within(Binder& binder, Environment inner, const Statement& create, const Node& query) {
+  binder.note_copy(create.text().size());
+  const size_t depth = std::exchange(binder.depth_in_views, binder.depth_in_views + create.depth() + kDepthPerView);
+  if (binder.depth_in_views > Statement::kDepthMax)
+    throw Error(code::kTooComplex, "views are nested more than {} levels of SQL deep", Statement::kDepthMax);
+  std::swap(binder.environment, inner);
+  Plan rows = bind_select(binder, nullptr, *query.select_stmt).close().plan;
+  std::swap(binder.environment, inner);
+  binder.depth_in_views = depth;
+  return rows;
+}
+
+}  // namespace
+
+PlainView define_plain_view(Binder& binder, const Statement& create) {
+  const PgQuery__ViewStmt& tree = *create.tree().view_stmt;
+  refuse_if(std::string_view(tree.view->relpersistence) != "p", "a TEMPORARY view");
+  refuse_if(tree.n_options > 0 || tree.with_check_option > PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,
+            "an option on a view that is not materialized");
+  if (create.text().size() > kViewBytesMax)
+    throw Error(sqlstate::kLimitExceeded, "a view can have at most {} KiB of SQL", kViewBytesMax >> 10);
+  Environment& environment = binder.environment;
+  environment.parameters.emplace();
+  // What cannot be read is not created.
+  binder.note_copy(create.text().size());
+  binder.depth_in_views = create.depth() + kDepthPerView;
+  Query query = bind_query(binder, *tree.query);
+  refuse_if(binder.subscribes, "subscribe() in a view");
+  rename_columns(query.names, MILLRACE_LIST(tree, aliases));
+  listed_columns(query.columns(), query.names);  // Refuses a name that is repeated.
+  PlainView view{.name = relation_name(*tree.view),
+                 .sql = std::string(create.text()),
+                 .columns = query.columns(),
+                 .zone = environment.context.zone,
+                 .date_style = environment.settings.show("DateStyle")};
+  for (const auto& [id, name] : environment.relations_used)
+    view.sources.push_back({id, name, width_of(*environment.catalog, id)});
+  return view;
+}
+
+Plan bind_plain_view(Binder& binder, const PlainView& view) {
+  binder.needs_confirmed_catalog = true;  // It may have been replaced.
+  Environment inner = binder.environment;
+  inner.catalog_outside_view = inner.whole_catalog();
+  inner.catalog = catalog_within(view, *inner.catalog_outside_view);
+  inner.context = {view.zone, inner.context.now, date_order_in(view.date_style)};
+  const Statement create = Statement::parse(view.sql).at(0);
+  Plan rows = bind_within(binder, std::move(inner), create, *create.tree().view_stmt->query);
+  Project known{rows.columns()};
+  known.values.resize(view.columns.size());
+  rows.add(std::move(known));
+  return rows;
+}
 
 Plan bind_uncommitted_view(Binder& binder, const catalog::ViewDef& view, Schema columns) {
   const Statement create = Statement::parse(view.sql).at(0);
-  Plan rows =
-      bind_select(binder, nullptr, *create.tree().create_table_as_stmt->query->select_stmt).close().plan;
+  Environment inner = binder.environment;
+  inner.catalog = inner.whole_catalog();
+  Plan rows = bind_within(binder, std::move(inner), create, *create.tree().create_table_as_stmt->query);
   Project shown{rows.columns()};
   shown.values.push_back(expr::text("provisional"));
   shown.values.push_back(expr::null(expr::kText));

@@ -76,6 +76,10 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     mark_key(rows.scope, table->key);
     return rows;
   }
+  if (const auto view = catalog::find(state.plain_views, name)) {
+    binder.environment.require(Right::kRead, view->id, name);
+    return name_relation(bind_plain_view(binder, *view), name, names_of(view->columns), alias);
+  }
   const partition::TablePtr table = state.table_of_aside(name);
   return table ? std::optional(scan(binder, table, true, alias)) : std::nullopt;
 }
@@ -84,7 +88,7 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
                                      const std::string& name, const PgQuery__Alias* alias) {
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
-    const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.catalog}](Run&) {
+    const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.whole_catalog()}](Run&) {
       return open_rows([rows, viewer] { return rows(viewer); });
     };
     return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);

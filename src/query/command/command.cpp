@@ -11,6 +11,11 @@ constexpr size_t kWarningsMax = 64;
 
 Task<ExecutionPtr> complete(Task<std::string> tag) { co_return completed(co_await tag); }
 
+Task<ExecutionPtr> complete(Task<> work, std::string tag) {
+  co_await work;
+  co_return completed(std::move(tag));
+}
+
 template <class Tree>
 Command definition(Binder& binder, const Tree& tree,
                    Task<std::string> (*run)(SessionState&, Binder&, const Tree&)) {
@@ -44,6 +49,12 @@ void SessionState::notice_skipping(const Error& cause) {
 std::optional<Instant> SessionState::deadline() const {
   const std::optional<Duration> timeout = settings.statement_timeout();
   return timeout ? std::optional(engine.runtime().now() + *timeout) : std::nullopt;
+}
+
+Command changing(const Environment& environment, std::vector<catalog::Step> steps, std::string tag) {
+  return {{}, [&environment, steps = std::move(steps), tag = std::move(tag)](SessionState& session) mutable {
+            return complete(change_catalog(session, environment, std::move(steps)), tag);
+          }};
 }
 
 Command bind_command(Binder& binder, const Statement& statement) {
@@ -90,7 +101,9 @@ Command bind_command(Binder& binder, const Statement& statement) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return definition(binder, *node.grant_role_stmt, grant_everywhere);
     case PG_QUERY__NODE__NODE_RENAME_STMT:
-      unsupported("RENAME");
+      return definition(binder, *node.rename_stmt, rename_view);
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return create_plain_view_command(binder, statement);
     default:
       unsupported(first_words(statement));
   }

@@ -97,6 +97,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert);
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update);
 Command delete_command(Binder& binder, const PgQuery__DeleteStmt& removal);
 Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate);
+Command create_plain_view_command(Binder& binder, const Statement& statement);
 Command call_command(Binder& binder, const PgQuery__CallStmt& call);
 
 Command transaction_command(const PgQuery__TransactionStmt& statement);
@@ -108,6 +109,7 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const PgQu
 Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter);
 Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement);
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop);
+Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename);
 Task<std::string> create_source(SessionState& session, Binder& binder,
                                 const PgQuery__CreateSubscriptionStmt& create);
 Task<std::string> drop_source(SessionState& session, Binder& binder,
@@ -123,6 +125,9 @@ Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
 // becomes a notice.
 Task<> change_catalog(SessionState& session, const Environment& environment, std::vector<catalog::Step> steps,
                       std::string_view tolerated = "");
+
+// A command that only does that.
+Command changing(const Environment& environment, std::vector<catalog::Step> steps, std::string tag);
 
 // The view that a CREATE MATERIALIZED VIEW defines.
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create);

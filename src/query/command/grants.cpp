@@ -49,6 +49,7 @@ class RightsChange {
     if (grants_) {
       for (const auto& [name, table] : state_.tables) add(table->id);
       for (const auto& [name, table] : state_.reference_tables) add(table->id);
+      for (const auto& [name, view] : state_.plain_views) add(view->id);
     }
     for (const std::string& name : users_) {
       // This step also finds out whether the user exists. It leaves an administrator one.

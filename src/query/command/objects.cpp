@@ -1,71 +1,76 @@
-// Creating views and Kafka subscriptions, and dropping things.
+// Creating Kafka subscriptions, and dropping and renaming things.
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include "query/command/command.h"
 #include "query/errors.h"
 
 namespace millrace::query {
+namespace {
 
-catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
-  refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
-  refuse_if(create.into->skip_data, "WITH NO DATA");
-  std::optional<Duration> revise_every;
-  for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
-    if (option.name != "revise_every") {
-      throw Error(sqlstate::kInvalidParameter, "unrecognized view option \"{}\"; there is only revise_every",
-                  option.name);
-    }
-    revise_every = duration_of(option);
+std::string kind_name(PgQuery__ObjectType kind) {
+  if (kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return "table";
+  return kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? "view" : "materialized view";
+}
+
+// VIEW serves for both kinds.
+bool is_of_kind(const catalog::State& state, const std::string& name, PgQuery__ObjectType kind) {
+  if (state.plain_views.contains(name)) return kind == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW;
+  return state.views.contains(name) != (kind == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE);
+}
+
+// The id of a relation that the user may drop or rename. Nothing if it may be missing, and is.
+std::optional<uint32_t> owned_relation(SessionState& session, const Environment& environment, const std::string& name,
+                                       PgQuery__ObjectType kind, bool missing_ok) {
+  const catalog::State& state = *environment.catalog;
+  const std::optional<uint32_t> id = state.id_of(name);
+  if (!id && state.has_relation(name))
+    throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", name);
+  if (!id) {
+    if (!missing_ok) throw undefined_relation(name);
+    session.notice_skipping(undefined_relation(name));
+    return std::nullopt;
   }
-  catalog::ViewDef view =
-      bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
-  view.name = relation_name(*create.into->rel);
-  return view;
+  if (!is_of_kind(state, name, kind)) throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind_name(kind));
+  environment.require(Right::kOwn, *id, name);
+  return id;
 }
 
-Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement) {
-  const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
-  const catalog::State& state = *binder.environment.catalog;
-  catalog::ViewDef view = define_view(binder, create);
-  view.sql = statement.text();
-  // A view changes its table, by making records late.
-  binder.environment.require(Right::kAdmin, view.table, catalog::find(state.tables, view.table)->name);
-  co_await change_catalog(session, binder.environment, {catalog::CreateView{std::move(view)}},
-                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
-  co_return "CREATE MATERIALIZED VIEW";
-}
+}  // namespace
 
 Task<std::string> drop_relations(SessionState& session, Binder& binder, const PgQuery__DropStmt& drop) {
   const bool tables = drop.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE;
   refuse_if(!tables && drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
                 drop.remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
-            "DROP of anything but a table, materialized view, subscription or user");
+            "DROP of anything but a table, view, subscription or user");
   const catalog::State& state = *binder.environment.catalog;
-  std::set<uint32_t> listed;
-  std::vector<catalog::Step> steps;
+  // A view goes before those that it reads, which have fewer relations under them.
+  std::map<std::pair<size_t, uint32_t>, std::string, std::greater<>> listed;
   for (const Node* object : MILLRACE_LIST(drop, objects)) {
     const std::vector<std::string> parts = strings_of(items_of(*object));
     const std::string name = relation_name(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
-    const std::optional<uint32_t> id = state.id_of(name);
-    if (!id && state.has_relation(name)) {
-      throw Error(code::kWrongObjectType, "\"{}\" is part of its table, and is dropped with it", name);
-    }
-    if (!id && !drop.missing_ok) throw undefined_relation(name);
-    if (!id) {
-      session.notice_skipping(undefined_relation(name));
-      continue;
-    }
-    if (tables == state.views.contains(name)) {
-      throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, tables ? "table" : "materialized view");
-    }
-    binder.environment.require(Right::kAdmin, *id, name);
-    const bool cascade = drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
-    if (!listed.insert(*id).second) continue;
-    steps.push_back(tables ? catalog::Step(catalog::DropTable{.name = name, .cascade = cascade, .id = *id})
-                           : catalog::DropView{.name = name, .id = *id});
+    if (const auto id = owned_relation(session, binder.environment, name, drop.remove_type, drop.missing_ok))
+      listed[{state.relations_under(*id).size(), *id}] = name;
+  }
+  const bool cascade = drop.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+  std::vector<catalog::Step> steps;
+  steps.reserve(listed.size());
+  for (const auto& [key, name] : listed) {
+    steps.push_back(tables ? catalog::Step(catalog::DropTable{.name = name, .cascade = cascade, .id = key.second})
+                           : catalog::DropView{.name = name, .id = key.second, .cascade = cascade});
   }
   co_await change_catalog(session, binder.environment, std::move(steps));
-  co_return tables ? "DROP TABLE" : "DROP MATERIALIZED VIEW";
+  co_return "DROP " + absl::AsciiStrToUpper(kind_name(drop.remove_type));
+}
+
+Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQuery__RenameStmt& rename) {
+  refuse_if(rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW &&
+                rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
+            "RENAME of anything but a view");
+  const std::string name = relation_name(*rename.relation);
+  if (const auto id = owned_relation(session, binder.environment, name, rename.rename_type, rename.missing_ok))
+    co_await change_catalog(session, binder.environment, {catalog::RenameView{*id, rename.newname}});
+  co_return "ALTER " + absl::AsciiStrToUpper(kind_name(rename.rename_type));
 }
 
 Task<std::string> create_source(SessionState& session, Binder& binder,

@@ -115,12 +115,6 @@ Command change_command(Binder& binder, const PgQuery__RangeVar& table, Nodes ass
           }};
 }
 
-Task<ExecutionPtr> empty_tables(SessionState& session, const Environment& environment,
-                                std::vector<catalog::Step> steps) {
-  co_await change_catalog(session, environment, std::move(steps));
-  co_return completed("TRUNCATE TABLE");
-}
-
 struct Procedure {
   std::string_view name;
   std::string_view signature;
@@ -254,9 +248,7 @@ Command truncate_command(Binder& binder, const PgQuery__TruncateStmt& truncate) 
     table.rows = BatchBuilder(types_of(table.columns)).view();
     if (listed.insert(table.id).second) steps.emplace_back(catalog::ReplaceReferenceTable{std::move(table)});
   }
-  return {{}, [&binder, steps](SessionState& session) {
-            return empty_tables(session, binder.environment, steps);
-          }};
+  return changing(binder.environment, std::move(steps), "TRUNCATE TABLE");
 }
 
 Command call_command(Binder& binder, const PgQuery__CallStmt& call) {

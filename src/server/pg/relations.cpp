@@ -69,8 +69,11 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
   const auto viewer = catalog::find(state.users, user);
   // `table` is the one that a view is over.
   const auto add = [&](Relation relation, uint32_t id, uint32_t table = kEveryRelation) {
-    const auto has = [&](Right right) { return viewer && viewer->has(right, id, table); };
-    if (state.requires_login() && !has(Right::kRead) && !has(Right::kWrite)) return;
+    const bool has_any =
+        viewer && (viewer->granted(kEveryRelation) | viewer->granted(id) | viewer->granted(table)) != 0;
+    if (state.requires_login() && !has_any &&
+        !(relation.kind == kView && state.allows(user, Right::kRead, id)))
+      return;
     relation.privileges = privileges_of(state, id, table);
     all.push_back(std::move(relation));
   };
@@ -89,6 +92,8 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
     add({oid_of(view->id), "public", name, kMaterializedView, std::move(columns), {}, "", view->sql},
         view->id, view->table);
   }
+  for (const auto& [name, view] : state.plain_views)
+    add({oid_of(view->id), "public", name, kView, view->columns, {}, "", view->sql}, view->id);
   for (int64_t oid = kFirstSystemOid; const query::VirtualTable& table : system) {
     all.push_back({oid++, table.schema, table.name, kView, table.columns});
   }

@@ -171,3 +171,45 @@ CREATE MATERIALIZED VIEW solar_daily AS
 > CREATE MATERIALIZED VIEW
 COMMIT;
 > COMMIT
+
+-- A plain view over records is optimized with the query that reads it.
+CREATE VIEW recent AS SELECT * FROM c WHERE kw > 0;
+> CREATE VIEW
+CREATE VIEW hours AS SELECT * FROM cv;
+> CREATE VIEW
+CREATE VIEW aside AS SELECT * FROM c_aside;
+> CREATE VIEW
+ALTER TABLE c ADD COLUMN volts int;
+> ALTER TABLE
+ALTER MATERIALIZED VIEW cv RENAME TO counts;
+> ALTER MATERIALIZED VIEW
+EXPLAIN SELECT sum(kw) FROM recent WHERE k = 1;
+> On the leaders of 1 of 2 partitions:
+>   Scan c (k, kw)
+>   Filter: ((kw > 0) AND (k = 1))
+>   Partial aggregate: count(kw), sum(kw)
+> Merge aggregates: count(kw), sum(kw)
+> Project: CASE WHEN (count(kw) > 0) THEN sum(kw) END
+SELECT * FROM recent ORDER BY k LIMIT 1;
+> 1 | 2025-12-31 22:00:00+00 | 7
+SELECT k, kw, aside_reason, aside_raw FROM aside;
+> 3 | 1 | late | NULL
+SELECT * FROM hours ORDER BY 1;
+> 2025-12-31 23:00:00+00 | 1 | final
+> 2026-01-01 00:00:00+00 | 3 | provisional
+SELECT window_start, count(*) FROM TUMBLE(recent, ts, '1 day') GROUP BY 1;
+> 2025-12-31 00:00:00+00 | 4
+CREATE MATERIALIZED VIEW m AS SELECT window_end FROM TUMBLE(recent, ts, '1 day') GROUP BY 1;
+> ERROR 0A000: a materialized view that is not directly over HOP or TUMBLE of a stream table is not supported
+CREATE OR REPLACE VIEW hours AS SELECT * FROM hours;
+> ERROR 42P16: view "hours" would read itself
+CREATE VIEW news AS SELECT * FROM subscribe('counts');
+> ERROR 0A000: subscribe() in a view is not supported
+INSERT INTO recent VALUES (1);
+> ERROR 42809: "recent" is not a stream table
+DROP MATERIALIZED VIEW counts;
+> ERROR 2BP01: cannot drop view counts because hours depends on it; use CASCADE
+DROP MATERIALIZED VIEW counts CASCADE;
+> DROP MATERIALIZED VIEW
+SELECT * FROM hours;
+> ERROR 42P01: relation "hours" does not exist

@@ -35,7 +35,7 @@ COPY t FROM 'readings.csv';
 CREATE INDEX ON t (id);
 > ERROR 0A000: CREATE INDEX is not supported
 CREATE VIEW v AS SELECT 1;
-> ERROR 0A000: CREATE VIEW is not supported
+> CREATE VIEW
 TRUNCATE t;
 > ERROR 0A000: TRUNCATE on a stream table, which is append-only, is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;

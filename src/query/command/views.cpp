@@ -1,0 +1,75 @@
+// Creating views. Whoever may read what a view reads may create it, and then owns it.
+#include "query/bind/stored_query.h"
+#include "query/command/command.h"
+#include "query/errors.h"
+
+namespace millrace::query {
+namespace {
+
+// An administrator's views are the cluster's.
+std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
+  std::vector<catalog::Step> steps{std::move(create)};
+  if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
+    steps.emplace_back(catalog::Grant{environment.user, catalog::next_draft_id(*environment.catalog), catalog::bit(Right::kOwn)});
+  }
+  return steps;
+}
+
+// Records are kept until their windows are final.
+void check_retention(const Environment& environment, const catalog::ViewDef& view) {
+  const partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
+  const Duration size = from_bytes<window::ViewPlan>(view.plan).window.size;
+  if (size <= table->options.retention.value_or(size) || environment.catalog->allows(environment.user, Right::kAdmin, table->id))
+    return;
+  throw Error(sqlstate::kNotAllowed, "permission denied: a window that is longer than the retention of \"{}\" needs admin on it",
+              table->name);
+}
+
+}  // namespace
+
+catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
+  refuse_if(create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW, "CREATE TABLE AS");
+  refuse_if(create.into->skip_data, "WITH NO DATA");
+  std::optional<Duration> revise_every;
+  for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
+    if (option.name != "revise_every") {
+      throw Error(sqlstate::kInvalidParameter, "unrecognized view option \"{}\"; there is only revise_every",
+                  option.name);
+    }
+    revise_every = duration_of(option);
+  }
+  catalog::ViewDef view =
+      bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
+  view.name = relation_name(*create.into->rel);
+  return view;
+}
+
+Task<std::string> create_view(SessionState& session, Binder& binder, const Statement& statement) {
+  const PgQuery__CreateTableAsStmt& create = *statement.tree().create_table_as_stmt;
+  catalog::ViewDef view = define_view(binder, create);
+  view.sql = statement.text();
+  check_retention(binder.environment, view);
+  co_await change_catalog(session, binder.environment, with_owner(binder.environment, catalog::CreateView{std::move(view)}),
+                          create.if_not_exists ? sqlstate::kDuplicateTable : "");
+  co_return "CREATE MATERIALIZED VIEW";
+}
+
+Command create_plain_view_command(Binder& binder, const Statement& statement) {
+  binder.needs_confirmed_catalog = true;
+  const Environment& environment = binder.environment;
+  catalog::PlainView view = define_plain_view(binder, statement);
+  if (view.sources.empty()) environment.require(Right::kAdmin);
+  std::vector<catalog::Step> steps;
+  if (statement.tree().view_stmt->replace && environment.catalog->has_relation(view.name)) {
+    const auto old = catalog::find(environment.catalog->plain_views, view.name);
+    if (!old) throw Error(code::kWrongObjectType, "\"{}\" is not a view", view.name);
+    environment.require(Right::kOwn, old->id, old->name);
+    view.id = old->id;
+    steps.emplace_back(catalog::PutPlainView{std::move(view)});
+  } else {
+    steps = with_owner(environment, catalog::PutPlainView{std::move(view)});
+  }
+  return changing(environment, std::move(steps), "CREATE VIEW");
+}
+
+}  // namespace millrace::query
