@@ -1,5 +1,6 @@
 #include "query/service.h"
 
+#include "query/activity.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/delivery.h"
@@ -73,6 +74,7 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
     : engine_(std::make_unique<Engine>(rpc, catalog, partitions, feeds, windows)) {
   serve_queries(*engine_);
   add_system_views(*engine_);
+  serve_activity(*engine_);
   engine_->tasks.spawn(close_spill_files(rpc.runtime(), engine_->pool->spill));
 }
 

@@ -30,7 +30,7 @@ Environment environment_of(const SessionState& session) {
   const Timestamp now = session.block ? session.block->began : session.engine.runtime().wall_time();
   return {
       .virtual_tables = &session.engine.virtual_tables,
-      .user = session.login.user,
+      .user = session.login.user, .pid = session.activity.pid,
       .settings = session.settings,
       .context = {session.settings.show("TimeZone"), now, date_order_in(session.settings.show("DateStyle"))}};
 }
@@ -199,6 +199,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
 
 Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
   Runtime& runtime = session.engine.runtime();
+  session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
   return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)));
 }
@@ -206,11 +207,26 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
 }  // namespace
 
 Session::Session(Service& service, catalog::Login login)
-    : state_(std::make_unique<State>(*service.engine_, std::move(login))) {}
+    : state_(std::make_unique<State>(*service.engine_, std::move(login))) {
+  Runtime& runtime = state_->engine.runtime();
+  Activity& activity = state_->activity;
+  activity.connected_at = activity.changed_at = runtime.wall_time();
+  do {
+    activity.pid = static_cast<int32_t>(1 + runtime.random() % INT32_MAX);
+  } while (!state_->engine.sessions.emplace(activity.pid, state_.get()).second);
+}
 
 Session::Session(Service& service, std::string user) : Session(service, catalog::Login{std::move(user)}) {}
 
-Session::~Session() = default;
+Session::~Session() { state_->engine.sessions.erase(pid()); }
+
+int32_t Session::pid() const { return state_->activity.pid; }
+
+void Session::note_idle() {
+  if (std::exchange(state_->activity.active, false)) state_->activity.changed_at = state_->engine.runtime().wall_time();
+}
+
+void Session::on_interrupt(std::function<void(Interrupt)> handler) { state_->interrupt = std::move(handler); }
 
 Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_types, ArrayParameters arrays) {
   return describe(*state_, std::move(statement), std::move(parameter_types), std::move(arrays));

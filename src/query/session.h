@@ -1,6 +1,7 @@
 // One client's conversation in SQL: the API that every wire protocol calls.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -37,6 +38,8 @@ class Session {
  public:
   // The protocol's status letters.
   enum class Transaction : char { kIdle = 'I', kOpen = 'T', kAborted = 'E' };
+
+  enum class Interrupt : uint8_t { kCancel, kTerminate };
 
   Session(Service& service, catalog::Login login);
   // On a cluster without users, any name has every right.
@@ -76,6 +79,13 @@ class Session {
   // Throws if the user has been dropped, as far as this node knows.
   void check_login() const;
   Transaction transaction() const;
+
+  // Names the session in pg_stat_activity, on every node.
+  int32_t pid() const;
+  // The client has had all its answers.
+  void note_idle();
+  // `handler` should end the running statement, or the session, but not from within the call.
+  void on_interrupt(std::function<void(Interrupt)> handler);
 
   // As SET and SHOW; names ignore case. `as_default` is for a startup packet: RESET returns to that value.
   void set(std::string_view name, std::string_view value, bool as_default = false);

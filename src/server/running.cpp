@@ -6,6 +6,13 @@
 
 namespace millrace::server {
 
+Task<> unless_stopped(Signal& stop, Task<> task) {
+  Running running(std::move(task), stop);
+  if (!running.done()) co_await stop.wait();
+  if (!running.done()) throw Disconnected();
+  running.take();
+}
+
 Error current_error() {
   try {
     throw;

@@ -20,6 +20,7 @@ struct Environment {
   std::shared_ptr<const catalog::State> catalog_outside_view;
   const std::vector<VirtualTable>* virtual_tables = nullptr;
   std::string user;
+  int32_t pid = 0;
   Settings settings;
   expr::Context context;
   // The values of $1 and so on; or none, while the statement is only being described.

@@ -1,6 +1,7 @@
 // Statements, between being bound and being run.
 #pragma once
 
+#include "query/activity.h"
 #include "query/bind/binder.h"
 #include "query/command/draft.h"
 #include "query/exec/stream.h"
@@ -69,6 +70,8 @@ struct Session::State {
   std::map<std::string, Prepared> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
   std::vector<Error> warnings;
+  Activity activity;
+  std::function<void(Interrupt)> interrupt = [](Interrupt) {};
 };
 
 using SessionState = Session::State;
@@ -90,6 +93,7 @@ Command bind_command(Binder& binder, const Statement& statement);
 
 // The same, for each kind of statement.
 Command select_command(Binder& binder, const Node& select);
+std::optional<Command> interrupt_command(Binder& binder, const Node& select);
 Command explain_command(Binder& binder, const PgQuery__ExplainStmt& explain);
 Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declare);
 Command copy_command(Binder& binder, const PgQuery__CopyStmt& copy);

@@ -102,6 +102,7 @@ Task<ExecutionPtr> fetch_rows(SessionState& session, const PgQuery__FetchStmt& f
 }  // namespace
 
 Command select_command(Binder& binder, const Node& select) {
+  if (std::optional<Command> interrupt = interrupt_command(binder, select)) return std::move(*interrupt);
   Query query = bind_query(binder, select);
   return rows_command(std::move(query), PlanTraits(binder), "SELECT");
 }

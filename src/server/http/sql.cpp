@@ -50,6 +50,15 @@ class SqlCall {
       : call_(call), session_(call.services.queries, call.login), body_(call.connection, {}) {}
 
   Task<> run() {
+    session_.on_interrupt([this](query::Session::Interrupt how) {
+      cancelled_ = true;
+      (how == query::Session::Interrupt::kCancel ? wake_ : terminated_).notify();
+    });
+    return unless_stopped(terminated_, respond());
+  }
+
+ private:
+  Task<> respond() {
     const std::optional<Error> error = co_await failure_of(answer());
     if (!error) co_return co_await body_.finish();
     const std::string members = fmt::format(R"("error":{},"completed":[{}])", to_json(*error), completed_);
@@ -62,7 +71,6 @@ class SqlCall {
     co_await body_.send();
   }
 
- private:
   Task<> answer() {
     std::string sql = co_await read_sql(call_.connection, charge_);
     std::unique_ptr<Execution> execution =
@@ -72,13 +80,13 @@ class SqlCall {
     co_await write_result(*execution);
   }
 
-  // Gives up on `task` if the client does.
+  // Gives up on `task` if the client does, or it is cancelled.
   template <class T>
   Task<T> watched(Task<T> task) {
-    Signal wake(call_.services.runtime);
-    Running running(std::move(task), wake);
+    Running running(std::move(task), wake_);
     while (!running.done()) {
-      if (!co_await wake.wait_for(1s) && call_.connection.socket().hung_up()) throw Disconnected();
+      if (cancelled_) throw query::cancelled_by_user();
+      if (!co_await wake_.wait_for(1s) && call_.connection.socket().hung_up()) throw Disconnected();
     }
     co_return running.take();
   }
@@ -155,6 +163,9 @@ class SqlCall {
   InputCharge charge_{call_.services.runtime};
   query::Session session_;
   BodyWriter body_;
+  bool cancelled_ = false;
+  Signal wake_{call_.services.runtime};
+  Signal terminated_{call_.services.runtime};
   uint64_t rows_max_ = rows_max_of(call_.request);
   bool has_more_ = false;
   std::string completed_;  // The tags of the statements that have ended, as JSON strings.

@@ -60,6 +60,12 @@ Conversation::Conversation(const Services& services, Wire& wire, catalog::Login 
       runner_(services.runtime, wire, session_) {}
 
 Task<> Conversation::run() {
+  using Interrupt = query::Session::Interrupt;
+  session_.on_interrupt([this](Interrupt how) { how == Interrupt::kCancel ? cancel() : terminated_.notify(); });
+  return unless_stopped(terminated_, converse());
+}
+
+Task<> Conversation::converse() {
   using namespace from_client;
   report_ready();
   co_await wire_.flush();
@@ -283,6 +289,7 @@ void Conversation::close(Message& message) {
 
 void Conversation::report_ready() {
   parsed_.set(0);
+  session_.note_idle();
   if (session_.transaction() == query::Session::Transaction::kIdle) portals_.clear();
   for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
   wire_.send('Z').number(static_cast<char>(session_.transaction()));

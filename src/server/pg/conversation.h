@@ -21,6 +21,7 @@ class Conversation {
  private:
   static constexpr size_t kPortalsMax = 10'000;
 
+  Task<> converse();
   Task<Message> next_message();
   Task<> handle(Message message);
   Task<std::vector<query::Statement>> statements_of(std::string_view sql);
@@ -41,6 +42,7 @@ class Conversation {
   InputCharge parsed_{runtime_};
   query::Session session_;
   Runner runner_;
+  Signal terminated_{runtime_};
   InsertBatch inserts_{wire_, session_, runner_};
   std::optional<query::Prepared> unnamed_;
   std::map<std::string, Portal> portals_;

@@ -131,8 +131,7 @@ Task<> Port::converse(Wire& wire) {
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
 
-  // The upper half poses as a process id, which clients expect to be positive.
-  const uint64_t cancel_key = format::load_big_endian<uint64_t>(random_bytes(8).data()) >> 1;
+  const uint64_t cancel_key = static_cast<uint64_t>(conversation.session().pid()) << 32 | format::load_big_endian<uint32_t>(random_bytes(4).data());
   by_cancel_key_[cancel_key] = &conversation;
   const absl::Cleanup forget = [&] { by_cancel_key_.erase(cancel_key); };
   wire.send('K').number(cancel_key);

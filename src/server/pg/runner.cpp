@@ -1,6 +1,7 @@
 #include "server/pg/runner.h"
 
 #include "query/settings.h"
+#include "query/errors.h"
 #include "server/encode_rows.h"
 #include "server/record_stream.h"
 
@@ -23,7 +24,7 @@ void Runner::cancel() {
 }
 
 void Runner::throw_if_cancelled() const {
-  if (cancelled_) throw Error(sqlstate::kCancelled, "canceling statement due to user request");
+  if (cancelled_) throw query::cancelled_by_user();
 }
 
 void Runner::send_warnings() {

@@ -1,0 +1,31 @@
+// What the sessions of all nodes are doing: pg_stat_activity, and stopping them.
+#pragma once
+
+#include <set>
+
+#include "base/rpc.h"
+#include "query/session.h"
+
+namespace millrace::query {
+
+struct Engine;
+
+// Of one session.
+struct Activity {
+  // Random, so that it says nothing of the node, and no other node need be asked for one.
+  int32_t pid = 0;
+  Timestamp connected_at;
+  bool active = false;
+  Timestamp changed_at;  // When `active` last did.
+  std::optional<Timestamp> query_started_at;
+  std::string query;  // The start of the latest, without its secrets.
+
+  void start(const Statement& statement, Timestamp now);
+};
+
+void serve_activity(Engine& engine);
+
+// Returns those of `pids` that were found. Throws if one is another user's, unless `asker` is an administrator.
+Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids, Session::Interrupt how);
+
+}  // namespace millrace::query
