@@ -38,7 +38,8 @@ void check_same(std::string_view name, uint32_t found, uint32_t expected) {
 }
 
 void check_free(const State& state, std::string_view name) {
-  if (state.has_relation(name)) throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+  if (state.has_relation(name))
+    throw Error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
 }
 
 template <class Def>
@@ -101,7 +102,8 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
     const auto goes_too = [&](const auto& entry) {
       if (!depends_on(*entry.second, id)) return false;
       if (!cascade) {
-        throw Error(sqlstate::kHasDependents, "cannot drop {} because {} depends on it; use CASCADE", dropped, entry.first);
+        throw Error(sqlstate::kHasDependents, "cannot drop {} because {} depends on it; use CASCADE", dropped,
+                    entry.first);
       }
       gone.push_back(entry.second->id);
       return true;
@@ -133,8 +135,10 @@ void apply_change(State& state, CreateView create) {
 void check_replacement(const State& state, const PlainView& old, const PlainView& view) {
   const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type.id == b.type.id; };
   if (std::ranges::mismatch(old.columns, view.columns, same).in1 != old.columns.end()) {
-    throw Error(sqlstate::kInvalidView, "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
-                view.name);
+    throw Error(
+        sqlstate::kInvalidView,
+        "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
+        view.name);
   }
   for (const PlainView::Source& source : view.sources) {
     if (source.id == view.id || state.relations_under(source.id).contains(view.id))
@@ -145,7 +149,8 @@ void check_replacement(const State& state, const PlainView& old, const PlainView
 void apply_change(State& state, PutPlainView given) {
   PlainView& view = given.view;
   for (const PlainView::Source& source : view.sources) {
-    if (!state.name_of(source.id)) throw Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", source.name);
+    if (!state.name_of(source.id))
+      throw Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", source.name);
   }
   if (view.id == 0) return add_relation(state, state.plain_views, std::move(view));
   const auto old = find(state.plain_views, view.name);
@@ -173,7 +178,8 @@ void apply_change(State& state, const RenameView& rename) {
 void apply_change(State& state, const DropView& drop) {
   const auto materialized = state.views.extract(drop.name);
   const auto plain = state.plain_views.extract(drop.name);
-  if (!materialized && !plain) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", drop.name);
+  if (!materialized && !plain)
+    throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", drop.name);
   const uint32_t id = plain ? plain.mapped()->id : materialized.mapped()->id;
   check_same(drop.name, id, drop.id);
   drop_dependents(state, id, "view " + drop.name, drop.cascade);

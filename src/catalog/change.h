@@ -149,9 +149,9 @@ struct AddUsers {
 };
 
 // What a transaction can do. Stored by position: add new kinds at the end.
-using Step =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutPlainView, RenameView>;
+using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                          CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                          Grant, PutPlainView, RenameView>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.

@@ -20,13 +20,15 @@ class Readers {
     const auto view = find(state_.plain_views, relation);
     if (!view) return has_directly(state_, user, Right::kRead, relation);
     if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
-    const bool may = may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
+    const bool may =
+        may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
     return known_[{&user, relation}] = may;
   }
 
  private:
   bool may_read_sources(const User& user, const PlainView& view) {
-    return std::ranges::all_of(view.sources, [&](const PlainView::Source& source) { return may_read(user, source.id); });
+    return std::ranges::all_of(view.sources,
+                               [&](const PlainView::Source& source) { return may_read(user, source.id); });
   }
 
   // As in PostgreSQL, a grant passes on no more than those who can change the view, or one under it, have.
@@ -90,7 +92,8 @@ std::set<uint32_t> State::relations_under(uint32_t relation) const {
   for (std::vector<uint32_t> open{relation}; !open.empty();) {
     const auto view = find(plain_views, open.back());
     open.pop_back();
-    for (const PlainView::Source& source : view ? std::span(view->sources) : std::span<const PlainView::Source>()) {
+    for (const PlainView::Source& source :
+         view ? std::span(view->sources) : std::span<const PlainView::Source>()) {
       if (found.insert(source.id).second) open.push_back(source.id);
     }
   }
@@ -120,7 +123,8 @@ bool State::allows(std::string_view user, Right right, uint32_t relation) const 
   const auto found = find(users, user);
   if (!found) return false;
   if (found->has(right, kEveryRelation)) return true;
-  return right == Right::kRead ? Readers(*this).may_read(*found, relation) : has_directly(*this, *found, right, relation);
+  return right == Right::kRead ? Readers(*this).may_read(*found, relation)
+                               : has_directly(*this, *found, right, relation);
 }
 
 }  // namespace millrace::catalog

@@ -149,7 +149,8 @@ struct State {
   // Otherwise everybody may do everything.
   bool requires_login() const { return secured || !users.empty(); }
   // Whether `user` has `right` on a table, reference table or view, or with kEveryRelation on the whole
-  // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read it.
+  // cluster. A right on a table covers its views, and whoever may read all that a plain view reads may read
+  // it.
   bool allows(std::string_view user, Right right, uint32_t relation = kEveryRelation) const;
 };
 

@@ -45,13 +45,16 @@ Asker asker_of(const catalog::State& state, const std::string& user) {
 std::string user_of(const SessionState& session) {
   const catalog::State& state = *session.engine.catalog.state();
   const auto user = catalog::find(state.users, session.login.user);
-  return !state.requires_login() || (user && user->incarnation == session.login.incarnation) ? session.login.user : "";
+  return !state.requires_login() || (user && user->incarnation == session.login.incarnation)
+             ? session.login.user
+             : "";
 }
 
 std::string state_of(const SessionState& session) {
   if (session.activity.active) return "active";
   if (!session.block) return "idle";
-  return session.block->health == SessionState::Block::Health::kAborted ? "idle in transaction (aborted)" : "idle in transaction";
+  return session.block->health == SessionState::Block::Health::kAborted ? "idle in transaction (aborted)"
+                                                                        : "idle in transaction";
 }
 
 Task<ListSessions::Reply> answer(Engine& engine, ListSessions request) {
@@ -59,7 +62,8 @@ Task<ListSessions::Reply> answer(Engine& engine, ListSessions request) {
   for (const auto& [pid, session] : engine.sessions) {
     std::string user = user_of(*session);
     if (request.asker && request.asker != user) continue;
-    rows.push_back({session->activity, std::move(user), session->settings.show("application_name"), state_of(*session),
+    rows.push_back({session->activity, std::move(user), session->settings.show("application_name"),
+                    state_of(*session),
                     session->block ? std::optional(session->block->began) : std::nullopt});
   }
   co_return rows;
@@ -90,10 +94,18 @@ Task<std::map<Address, Result<typename Request::Reply>>> ask_all(Engine& engine,
 
 const Schema& columns() {
   using namespace expr;
-  static const Schema kColumns{{"datname", kText},          {"pid", kInteger},          {"usename", kText},
-                               {"application_name", kText}, {"backend_start", kTimestamp}, {"xact_start", kTimestamp},
-                               {"query_start", kTimestamp}, {"state_change", kTimestamp}, {"state", kText},
-                               {"query", kText},            {"backend_type", kText},    {"node", kText}};
+  static const Schema kColumns{{"datname", kText},
+                               {"pid", kInteger},
+                               {"usename", kText},
+                               {"application_name", kText},
+                               {"backend_start", kTimestamp},
+                               {"xact_start", kTimestamp},
+                               {"query_start", kTimestamp},
+                               {"state_change", kTimestamp},
+                               {"state", kText},
+                               {"query", kText},
+                               {"backend_type", kText},
+                               {"node", kText}};
   return kColumns;
 }
 
@@ -102,18 +114,19 @@ void append(const Row& row, const Address& node, BatchBuilder& out) {
     return value ? expr::constant(expr::kTimestamp, micros(*value)) : expr::null(expr::kTimestamp);
   };
   const Activity& activity = row.activity;
-  const std::array values{expr::text("millrace"),
-                          expr::constant(expr::kInteger, activity.pid),
-                          row.user.empty() ? expr::null(expr::kText) : expr::text(row.user),
-                          expr::text(row.application),
-                          time(activity.connected_at),
-                          time(row.block_began_at || !activity.active ? row.block_began_at : activity.changed_at),
-                          time(activity.query_started_at),
-                          time(activity.changed_at),
-                          expr::text(row.state),
-                          expr::text(activity.query),
-                          expr::text("client backend"),
-                          expr::text(node)};
+  const std::array values{
+      expr::text("millrace"),
+      expr::constant(expr::kInteger, activity.pid),
+      row.user.empty() ? expr::null(expr::kText) : expr::text(row.user),
+      expr::text(row.application),
+      time(activity.connected_at),
+      time(row.block_began_at || !activity.active ? row.block_began_at : activity.changed_at),
+      time(activity.query_started_at),
+      time(activity.changed_at),
+      expr::text(row.state),
+      expr::text(activity.query),
+      expr::text("client backend"),
+      expr::text(node)};
   for (size_t i = 0; i < values.size(); ++i) out[i].append(expr::repeat(values[i]), 0, 1);
 }
 
@@ -158,23 +171,28 @@ void serve_activity(Engine& engine) {
   const auto serve = [&engine](const Caller&, auto request) { return answer(engine, std::move(request)); };
   engine.handlers.push_back(engine.rpc.serve<ListSessions>(serve));
   engine.handlers.push_back(engine.rpc.serve<InterruptSessions>(serve));
-  engine.virtual_tables.push_back({"pg_catalog", "pg_stat_activity", columns(), [&engine](const Viewer& viewer) {
-                                     return list_sessions(engine, asker_of(*viewer.catalog, viewer.user));
-                                   }});
+  engine.virtual_tables.push_back(
+      {"pg_catalog", "pg_stat_activity", columns(), [&engine](const Viewer& viewer) {
+         return list_sessions(engine, asker_of(*viewer.catalog, viewer.user));
+       }});
 }
 
-Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids, Session::Interrupt how) {
+Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids,
+                                           Session::Interrupt how) {
   Engine& engine = asker.engine;
-  const auto replies = co_await ask_all(engine, InterruptSessions{asker_of(*engine.catalog.state(), asker.login.user), pids, how});
+  const auto replies = co_await ask_all(
+      engine, InterruptSessions{asker_of(*engine.catalog.state(), asker.login.user), pids, how});
   std::set<int32_t> found;
   for (const auto& [node, reply] : replies) {
     for (const auto& [pid, allowed] : reply.value_or(InterruptSessions::Reply())) {
-      if (!allowed) throw Error(sqlstate::kNotAllowed, "permission denied: session {} is another user's", pid);
+      if (!allowed)
+        throw Error(sqlstate::kNotAllowed, "permission denied: session {} is another user's", pid);
       found.insert(pid);
     }
   }
   for (const int32_t pid : pids) {
-    if (!found.contains(pid)) asker.warn(Error(code::kWarning, "no node that answered has a session with PID {}", pid));
+    if (!found.contains(pid))
+      asker.warn(Error(code::kWarning, "no node that answered has a session with PID {}", pid));
   }
   co_return found;
 }

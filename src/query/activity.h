@@ -25,7 +25,9 @@ struct Activity {
 
 void serve_activity(Engine& engine);
 
-// Returns those of `pids` that were found. Throws if one is another user's, unless `asker` is an administrator.
-Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids, Session::Interrupt how);
+// Returns those of `pids` that were found. Throws if one is another user's, unless `asker` is an
+// administrator.
+Task<std::set<int32_t>> interrupt_sessions(Session::State& asker, std::set<int32_t> pids,
+                                           Session::Interrupt how);
 
 }  // namespace millrace::query

@@ -30,7 +30,8 @@ Environment environment_of(const SessionState& session) {
   const Timestamp now = session.block ? session.block->began : session.engine.runtime().wall_time();
   return {
       .virtual_tables = &session.engine.virtual_tables,
-      .user = session.login.user, .pid = session.activity.pid,
+      .user = session.login.user,
+      .pid = session.activity.pid,
       .settings = session.settings,
       .context = {session.settings.show("TimeZone"), now, date_order_in(session.settings.show("DateStyle"))}};
 }
@@ -223,7 +224,8 @@ Session::~Session() { state_->engine.sessions.erase(pid()); }
 int32_t Session::pid() const { return state_->activity.pid; }
 
 void Session::note_idle() {
-  if (std::exchange(state_->activity.active, false)) state_->activity.changed_at = state_->engine.runtime().wall_time();
+  if (std::exchange(state_->activity.active, false))
+    state_->activity.changed_at = state_->engine.runtime().wall_time();
 }
 
 void Session::on_interrupt(std::function<void(Interrupt)> handler) { state_->interrupt = std::move(handler); }

@@ -150,7 +150,8 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   const auto script = std::make_shared<Script>(std::string(sql));
   const bool is_harmless = sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*");
   DepthGauge gauge;
-  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf((is_harmless ? script->text : checked(script->text, gauge)).c_str());
+  const PgQueryProtobufParseResult parsed =
+      pg_query_parse_protobuf((is_harmless ? script->text : checked(script->text, gauge)).c_str());
   const std::string problem = parsed.error ? parsed.error->message : "statement could not be parsed";
   if (!parsed.error) {
     ProtobufCAllocator allocator = counting_into(script->tree_bytes);

@@ -119,7 +119,8 @@ Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause) {
 }
 
 Expr bind_keyword_function(const Level& level, const std::string& name) {
-  if (name == "pg_backend_pid" && level.context().now) return expr::constant(expr::kInteger, level.binder.environment.pid);
+  if (name == "pg_backend_pid" && level.context().now)
+    return expr::constant(expr::kInteger, level.binder.environment.pid);
   const std::optional<std::string> fact = session_fact(level.binder.environment, name);
   return fact ? expr::text(*fact) : level.call(name, {});
 }

@@ -47,7 +47,8 @@ std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, cons
 // Binds a stored query under another environment, which leaves no trace in the statement's.
 Plan bind_within(Binder& binder, Environment inner, const Statement& create, const Node& query) {
   binder.note_copy(create.text().size());
-  const size_t depth = std::exchange(binder.depth_in_views, binder.depth_in_views + create.depth() + kDepthPerView);
+  const size_t depth =
+      std::exchange(binder.depth_in_views, binder.depth_in_views + create.depth() + kDepthPerView);
   if (binder.depth_in_views > Statement::kDepthMax)
     throw Error(code::kTooComplex, "views are nested more than {} levels of SQL deep", Statement::kDepthMax);
   std::swap(binder.environment, inner);

@@ -1,5 +1,5 @@
-// A SELECT that calls pg_cancel_backend or pg_terminate_backend. Expressions have no effects, so the query is run
-// with the argument in place of the call, and the sessions are then stopped together.
+// A SELECT that calls pg_cancel_backend or pg_terminate_backend. Expressions have no effects, so the query is
+// run with the argument in place of the call, and the sessions are then stopped together.
 #include "column/builder.h"
 #include "query/command/rowset.h"
 #include "query/errors.h"
@@ -33,7 +33,8 @@ Query bind_pids(Binder& binder, const Node& select, size_t place) {
   if (is(target.val, PG_QUERY__NODE__NODE_PARAM_REF)) binder.constant(*target.val, expr::kInteger, name);
 
   Query query = bind_query(binder, root);
-  refuse_if(binder.subscribes || query.names.size() != targets.size(), name + " beside subscribe() or a star");
+  refuse_if(binder.subscribes || query.names.size() != targets.size(),
+            name + " beside subscribe() or a star");
   Project values{query.plan.columns()};
   values.values[place] = expr::cast(values.values[place], expr::kInteger);
   query.plan.add(std::move(values));
@@ -41,7 +42,8 @@ Query bind_pids(Binder& binder, const Node& select, size_t place) {
   return query;
 }
 
-Task<ExecutionPtr> run(SessionState& session, Plan plan, PlanTraits traits, Schema columns, size_t place, Interrupt how) {
+Task<ExecutionPtr> run(SessionState& session, Plan plan, PlanTraits traits, Schema columns, size_t place,
+                       Interrupt how) {
   Rowset result(session, std::move(plan), std::move(traits));
   Batch rows = co_await result.all();
   const Column given = rows.columns[place];
@@ -52,7 +54,8 @@ Task<ExecutionPtr> run(SessionState& session, Plan plan, PlanTraits traits, Sche
   const std::set<int32_t> found = co_await interrupt_sessions(session, std::move(pids), how);
   ColumnBuilder outcomes(expr::kBoolean);
   for (size_t row = 0; row < rows.rows; ++row)
-    given.is_null(row) ? outcomes.add_null() : outcomes.add<uint8_t>(found.contains(given.as<int32_t>()[row]));
+    given.is_null(row) ? outcomes.add_null()
+                       : outcomes.add<uint8_t>(found.contains(given.as<int32_t>()[row]));
   rows.columns[place] = outcomes.view();
 
   Query query{Plan(Opaque{"", [rows](Run&) { return open_rows(rows); }}, columns)};
@@ -70,7 +73,8 @@ std::optional<Command> interrupt_command(Binder& binder, const Node& select) {
     Query query = bind_pids(binder, select, place);
     Schema columns = query.columns();
     columns[place].type = expr::kBoolean;
-    return Command{columns, [plan = std::move(query.plan), traits = PlanTraits(binder), columns, place, how = *how](SessionState& session) mutable {
+    return Command{columns, [plan = std::move(query.plan), traits = PlanTraits(binder), columns, place,
+                             how = *how](SessionState& session) mutable {
                      return run(session, std::move(plan), traits, columns, place, how);
                    }};
   }

@@ -20,8 +20,8 @@ bool is_of_kind(const catalog::State& state, const std::string& name, PgQuery__O
 }
 
 // The id of a relation that the user may drop or rename. Nothing if it may be missing, and is.
-std::optional<uint32_t> owned_relation(SessionState& session, const Environment& environment, const std::string& name,
-                                       PgQuery__ObjectType kind, bool missing_ok) {
+std::optional<uint32_t> owned_relation(SessionState& session, const Environment& environment,
+                                       const std::string& name, PgQuery__ObjectType kind, bool missing_ok) {
   const catalog::State& state = *environment.catalog;
   const std::optional<uint32_t> id = state.id_of(name);
   if (!id && state.has_relation(name))
@@ -31,7 +31,8 @@ std::optional<uint32_t> owned_relation(SessionState& session, const Environment&
     session.notice_skipping(undefined_relation(name));
     return std::nullopt;
   }
-  if (!is_of_kind(state, name, kind)) throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind_name(kind));
+  if (!is_of_kind(state, name, kind))
+    throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind_name(kind));
   environment.require(Right::kOwn, *id, name);
   return id;
 }
@@ -56,8 +57,9 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
   std::vector<catalog::Step> steps;
   steps.reserve(listed.size());
   for (const auto& [key, name] : listed) {
-    steps.push_back(tables ? catalog::Step(catalog::DropTable{.name = name, .cascade = cascade, .id = key.second})
-                           : catalog::DropView{.name = name, .id = key.second, .cascade = cascade});
+    steps.push_back(
+        tables ? catalog::Step(catalog::DropTable{.name = name, .cascade = cascade, .id = key.second})
+               : catalog::DropView{.name = name, .id = key.second, .cascade = cascade});
   }
   co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "DROP " + absl::AsciiStrToUpper(kind_name(drop.remove_type));
@@ -68,7 +70,8 @@ Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQue
                 rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
             "RENAME of anything but a view");
   const std::string name = relation_name(*rename.relation);
-  if (const auto id = owned_relation(session, binder.environment, name, rename.rename_type, rename.missing_ok))
+  if (const auto id =
+          owned_relation(session, binder.environment, name, rename.rename_type, rename.missing_ok))
     co_await change_catalog(session, binder.environment, {catalog::RenameView{*id, rename.newname}});
   co_return "ALTER " + absl::AsciiStrToUpper(kind_name(rename.rename_type));
 }

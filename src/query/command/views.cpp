@@ -10,7 +10,8 @@ namespace {
 std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
   std::vector<catalog::Step> steps{std::move(create)};
   if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
-    steps.emplace_back(catalog::Grant{environment.user, catalog::next_draft_id(*environment.catalog), catalog::bit(Right::kOwn)});
+    steps.emplace_back(catalog::Grant{environment.user, catalog::next_draft_id(*environment.catalog),
+                                      catalog::bit(Right::kOwn)});
   }
   return steps;
 }
@@ -19,9 +20,11 @@ std::vector<catalog::Step> with_owner(const Environment& environment, catalog::S
 void check_retention(const Environment& environment, const catalog::ViewDef& view) {
   const partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
   const Duration size = from_bytes<window::ViewPlan>(view.plan).window.size;
-  if (size <= table->options.retention.value_or(size) || environment.catalog->allows(environment.user, Right::kAdmin, table->id))
+  if (size <= table->options.retention.value_or(size) ||
+      environment.catalog->allows(environment.user, Right::kAdmin, table->id))
     return;
-  throw Error(sqlstate::kNotAllowed, "permission denied: a window that is longer than the retention of \"{}\" needs admin on it",
+  throw Error(sqlstate::kNotAllowed,
+              "permission denied: a window that is longer than the retention of \"{}\" needs admin on it",
               table->name);
 }
 
@@ -49,7 +52,8 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   catalog::ViewDef view = define_view(binder, create);
   view.sql = statement.text();
   check_retention(binder.environment, view);
-  co_await change_catalog(session, binder.environment, with_owner(binder.environment, catalog::CreateView{std::move(view)}),
+  co_await change_catalog(session, binder.environment,
+                          with_owner(binder.environment, catalog::CreateView{std::move(view)}),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE MATERIALIZED VIEW";
 }

@@ -196,8 +196,9 @@ TEST_F(CatalogTest, ARenamedViewKeepsItsSubscribers) {
   run(0, {"CREATE VIEW districts AS TABLE topo"});
   follow("SELECT meter, district FROM subscribe('v', emit => 'final') JOIN districts USING (meter)");
   EXPECT_THAT(followed_after({}), ElementsAre("1 | north"));
-  EXPECT_THAT(followed_after({"ALTER MATERIALIZED VIEW v RENAME TO w", "UPDATE topo SET district = 'south'",
-                              "CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1"}),
+  EXPECT_THAT(followed_after(
+                  {"ALTER MATERIALIZED VIEW v RENAME TO w", "UPDATE topo SET district = 'south'",
+                   "CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1"}),
               ElementsAre("1 | south"));
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM w"), ElementsAre("4"));
 }
@@ -209,7 +210,8 @@ TEST_F(CatalogTest, ViewsCannotNestWithoutEnd) {
     std::string below = "topo";
     for (int level = 0; level < 200 && !outcome.starts_with("ERROR"); ++level) {
       const std::string name = fmt::format("level_{}_{}", query.size(), level);
-      outcome = cluster.sql(fmt::format("CREATE VIEW {} AS ", name) + fmt::format(fmt::runtime(query), below)).front();
+      outcome = cluster.sql(fmt::format("CREATE VIEW {} AS ", name) + fmt::format(fmt::runtime(query), below))
+                    .front();
       if (outcome == "CREATE VIEW") below = name;
     }
     EXPECT_THAT(outcome, StartsWith("ERROR 54001")) << query;

@@ -97,18 +97,20 @@ TEST_F(RightsTest, ASessionBelongsToTheUserAndNotToTheName) {
 
 TEST_F(RightsTest, AReaderOwnsTheViewsThatTheyCreate) {
   const auto create = [](std::string_view size) {
-    return fmt::format("CREATE MATERIALIZED VIEW mine AS SELECT window_end FROM TUMBLE(t, ts, '{}') GROUP BY 1", size);
+    return fmt::format(
+        "CREATE MATERIALIZED VIEW mine AS SELECT window_end FROM TUMBLE(t, ts, '{}') GROUP BY 1", size);
   };
   EXPECT_EQ(as_ann(create("1 hour")), "42501");
-  run({"GRANT SELECT ON t TO ann", "CREATE USER bob PASSWORD 'c'", "GRANT read TO bob", "ALTER TABLE t SET (retention = '1 day')"});
+  run({"GRANT SELECT ON t TO ann", "CREATE USER bob PASSWORD 'c'", "GRANT read TO bob",
+       "ALTER TABLE t SET (retention = '1 day')"});
   EXPECT_EQ(as_ann(create("2 days")), "42501");
   EXPECT_EQ(as_ann(create("1 hour")), "ok");
   EXPECT_EQ(as_ann("CREATE VIEW plain AS TABLE mine"), "ok");
   EXPECT_EQ(as_ann("DROP MATERIALIZED VIEW t_v"), "42501");
   Session bob(cluster[1].queries, cluster.login("bob"));
   EXPECT_EQ(code_of(bob, "TABLE plain"), "ok");
-  for (const char* sql : {"DROP MATERIALIZED VIEW mine CASCADE", "ALTER MATERIALIZED VIEW mine RENAME TO his", "DROP VIEW plain",
-                          "CREATE OR REPLACE VIEW plain AS TABLE mine"})
+  for (const char* sql : {"DROP MATERIALIZED VIEW mine CASCADE", "ALTER MATERIALIZED VIEW mine RENAME TO his",
+                          "DROP VIEW plain", "CREATE OR REPLACE VIEW plain AS TABLE mine"})
     EXPECT_EQ(code_of(bob, sql), "42501") << sql;
 
   run({"REVOKE SELECT ON t FROM ann"});
@@ -117,11 +119,13 @@ TEST_F(RightsTest, AReaderOwnsTheViewsThatTheyCreate) {
 }
 
 TEST_F(RightsTest, AGrantOnAPlainViewPassesOnWhatItsOwnerHas) {
-  run({"INSERT INTO pay VALUES (1), (100)", "CREATE VIEW low AS SELECT * FROM pay WHERE amount < 10", "CREATE USER bob PASSWORD 'c'"});
+  run({"INSERT INTO pay VALUES (1), (100)", "CREATE VIEW low AS SELECT * FROM pay WHERE amount < 10",
+       "CREATE USER bob PASSWORD 'c'"});
   EXPECT_EQ(as_ann("TABLE low"), "42501");
   run({"GRANT SELECT ON low TO ann"});
   EXPECT_THAT(cluster.sql(*ann, "TABLE low"), ElementsAre("1"));
-  for (const char* sql : {"SELECT * FROM low, pay", "CREATE VIEW hers AS TABLE pay"}) EXPECT_EQ(as_ann(sql), "42501") << sql;
+  for (const char* sql : {"SELECT * FROM low, pay", "CREATE VIEW hers AS TABLE pay"})
+    EXPECT_EQ(as_ann(sql), "42501") << sql;
 
   EXPECT_EQ(as_ann("CREATE VIEW hers AS TABLE low"), "ok");
   run({"CREATE VIEW above AS TABLE hers", "GRANT SELECT ON hers, above TO ann, bob"});

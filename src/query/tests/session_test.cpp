@@ -81,8 +81,7 @@ TEST_F(SessionTest, AUserMayDoOnlyWhatWasGranted) {
   for (const char* sql :
        {"INSERT INTO t VALUES (1, now())", "COPY t FROM STDIN", "CALL seal('t', now())", "DROP TABLE t",
         "ALTER TABLE t SET (retention = '1 s')", "CREATE TABLE u (a int)", "GRANT admin TO ann",
-        "ALTER USER ann SUPERUSER", "ALTER USER root PASSWORD 'c'", "DROP USER root",
-        "CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1"}) {
+        "ALTER USER ann SUPERUSER", "ALTER USER root PASSWORD 'c'", "DROP USER root"}) {
     EXPECT_THAT(cluster.sql(ann, sql), denied) << sql;
   }
   EXPECT_THAT(cluster.sql(ann, "ALTER USER ann PASSWORD 'c'"), ElementsAre("ALTER ROLE"));

@@ -8,13 +8,15 @@
 #include <span>
 #include <vector>
 
+#include "base/async.h"
 #include "format/scan.h"
+#include "query/errors.h"
 
 namespace millrace::server::pg {
 namespace {
 
-// In `from`, _1 and _2 each stand for one token, and ___ for the fewest tokens that will do. Case and spacing
-// do not count.
+// In `from`, _1 and _2 each stand for one token, __ for all up to the bracket that closes, and ___ for the
+// fewest tokens that will do, or at the end for all the rest. Case and spacing do not count.
 struct Phrase {
   std::string_view from;
   std::string_view to;
@@ -41,6 +43,38 @@ constexpr Phrase kPhrases[] = {
      "fktable_cat, "
      "'' AS fktable_schem, '' AS fktable_name, '' AS fkcolumn_name, 0 AS key_seq, 0 AS update_rule, "
      "0 AS delete_rule, '' AS fk_name, '' AS pk_name, 0 AS deferrability WHERE false"},
+
+    // SQLAlchemy. It takes a jsonb array for any other.
+    {"SELECT t.typname as \"name\", ___", "SELECT 1 WHERE false"},                 // Domains and enums.
+    {"SELECT pg_catalog.pg_type.typname AS name, ___", "SELECT 1 WHERE false"},    // Likewise.
+    {"SELECT i.relname as relname, ix.indisunique, ___", "SELECT 1 WHERE false"},  // Other indexes.
+    {"SELECT pg_catalog.pg_index.indrelid, ___", "SELECT 1 WHERE false"},          // Likewise.
+    {"SELECT cons.conname as name, ___", "SELECT 1 WHERE false"},                  // Other constraints.
+    {"(SELECT json_build_object __)", "NULL::jsonb"},
+    {"(SELECT pg_catalog.pg_get_expr __)", "NULL::text"},
+    {"(SELECT pg_catalog.pg_collation.collname __)", "NULL::text"},
+    {"(SELECT pg_catalog.pg_inherits.inhrelid __)", "(SELECT 0 AS inhrelid, NULL AS parent_table_names)"},
+    {"JOIN (SELECT unnest(ix.indkey) attnum, __) k ON a.attnum=k.attnum",
+     "JOIN (SELECT attrelid, attnum, attkeyposition AS ord FROM pg_attribute) k ON a.attrelid = k.attrelid "
+     "AND "
+     "a.attnum = k.attnum AND k.ord > 0"},
+    {"array_agg(___ ORDER BY attr.ord)", "min(attr.conkeynames)::jsonb"},
+    {"(SELECT con.conrelid ___ contype = _1 ___) AS attr",
+     "(SELECT *, NULL AS description, conkeycount AS indnkeyatts, false AS indnullsnotdistinct "
+     "FROM pg_constraint WHERE contype = _1) AS attr"},
+    {"classoid = CAST(_1 AS REGCLASS)", "classoid = 0"},
+    {"pg_catalog.pg_table_is_visible(pg_catalog.pg_class.oid)", "pg_class.relvisible"},
+    {"pg_catalog.pg_get_viewdef(pg_catalog.pg_class.oid)", "pg_class.reldefinition"},
+    {"pg_get_viewdef(c.oid) view_def", "c.reldefinition AS view_def"},
+    {"pg_catalog.format_type(pg_catalog.pg_attribute.atttypid __)", "pg_attribute.atttypname"},
+    {"pg_catalog.pg_get_constraintdef(pg_catalog.pg_constraint.oid __)", "pg_constraint.condefinition"},
+    {"pg_catalog.pg_class.reloptions", "NULL::text AS reloptions"},
+    {"pg_catalog.pg_am.amname != current_setting(__)", "false"},
+
+    // psycopg
+    {"oid::regtype::text AS regtype", "typname AS regtype"},
+    {"t.oid = to_regtype(_1)", "t.typname = _1"},
+    {"t.oid = _1::regtype", "t.typname = _1"},
 
     // psql
     {"OPERATOR(pg_catalog.~)", "~"},
@@ -100,10 +134,13 @@ constexpr Phrase kPhrases[] = {
     {"(parse_ident(_1))[_2]", "split_part(_1, '.', _2)"},
 };
 
-constexpr size_t kQueryBytesMax = 8192;
+// A query that names thousands of relations is long.
+constexpr size_t kQueryBytesMax = size_t{1} << 20;
+constexpr size_t kLoopBytesMax = 8192;
+// Real queries take a few steps for each token and phrase.
+constexpr size_t kStepsPerByteMax = 200;
 
 using Tokens = std::span<const std::string_view>;
-using Captures = std::map<std::string, std::string>;
 
 // A literal, a quoted name or a comment is one token, so no phrase is ever found inside one.
 std::vector<std::string_view> tokens_of(std::string_view sql) {
@@ -122,43 +159,83 @@ bool same_token(std::string_view a, std::string_view b) {
   return std::ranges::equal(a, b, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
-// How many tokens from the start of `text` the pattern covers, if it does.
-std::optional<size_t> match(Tokens pattern, Tokens text, Captures& captures) {
-  for (size_t at = 0; at < pattern.size(); ++at) {
-    if (at == text.size()) return std::nullopt;
-    if (pattern[at] == "___") {
-      for (size_t end = at; end < text.size(); ++end) {
-        if (const auto rest = match(pattern.subspan(at + 1), text.subspan(end), captures)) return end + *rest;
-      }
-      return std::nullopt;
-    }
-    if (pattern[at] == "_1" || pattern[at] == "_2") {
-      captures[std::string(pattern[at])] = text[at];
-    } else if (!same_token(pattern[at], text[at])) {
-      return std::nullopt;
-    }
-  }
-  return pattern.size();
+// How many tokens come before the first bracket that closes without having been opened.
+size_t until_closed(Tokens text) {
+  size_t count = 0;
+  for (int depth = 0; count < text.size() && (depth > 0 || text[count] != ")"); ++count)
+    depth += int{text[count] == "("} - int{text[count] == ")"};
+  return count;
 }
 
-// Nothing if the phrase does not occur. `tokens` are those of `sql`.
-std::optional<std::string> reword(const Phrase& phrase, std::string_view sql, Tokens tokens) {
-  const std::vector<std::string_view> pattern = tokens_of(phrase.from);
-  std::optional<std::string> result;
-  const char* copied = sql.data();
-  while (!tokens.empty()) {
-    Captures captures;
-    const std::optional<size_t> length = match(pattern, tokens, captures);
-    if (length) {
-      if (!result) result.emplace();
-      result->append(copied, tokens.front().data());
-      *result += " " + absl::StrReplaceAll(format::to_absl(phrase.to), captures) + " ";
-      copied = tokens[*length - 1].end();
+class Reworder {
+ public:
+  explicit Reworder(std::string_view sql)
+      : text_(sql), tokens_(tokens_of(text_)), steps_left_(kStepsPerByteMax * sql.size()) {}
+
+  std::string text() && { return std::move(text_); }
+
+  void reword(Tokens pattern, std::string_view replacement) {
+    std::optional<std::string> result;
+    const char* copied = text_.data();
+    for (Tokens rest = tokens_; !rest.empty();) {
+      const std::optional<size_t> length = match(pattern, rest);
+      if (length) {
+        if (!result) result.emplace();
+        result->append(copied, rest.front().data());
+        *result += " " + absl::StrReplaceAll(format::to_absl(replacement), captures_) + " ";
+        copied = rest[*length - 1].end();
+      }
+      rest = rest.subspan(length.value_or(1));
     }
-    tokens = tokens.subspan(length.value_or(1));
+    if (!result) return;
+    text_ = result->append(copied, std::string_view(text_).end());
+    tokens_ = tokens_of(text_);
   }
-  if (result) result->append(copied, sql.end());
-  return result;
+
+ private:
+  // How many tokens from the start of `text` the pattern covers, if it does.
+  std::optional<size_t> match(Tokens pattern, Tokens text) {
+    size_t at = 0;
+    for (; !pattern.empty(); pattern = pattern.subspan(1)) {
+      if (at == text.size()) return std::nullopt;
+      const std::string_view wanted = pattern.front();
+      if (wanted == "___")
+        return pattern.size() == 1 ? text.size() : match_later(pattern.subspan(1), text, at);
+      const size_t taken = wanted == "__" ? until_closed(text.subspan(at)) : 1;
+      spend(taken);
+      if (wanted == "_1" || wanted == "_2") {
+        captures_[std::string(wanted)] = text[at];
+      } else if (wanted != "__" && !same_token(wanted, text[at])) {
+        return std::nullopt;
+      }
+      at += taken;
+    }
+    return at;
+  }
+
+  std::optional<size_t> match_later(Tokens pattern, Tokens text, size_t from) {
+    for (; from < text.size(); ++from) {
+      if (const std::optional<size_t> rest = match(pattern, text.subspan(from))) return from + *rest;
+    }
+    return std::nullopt;
+  }
+
+  void spend(size_t steps) {
+    if (steps > steps_left_)
+      throw Error(query::code::kTooComplex, "this query of the catalog is too complex");
+    steps_left_ -= steps;
+  }
+
+  std::string text_;
+  std::vector<std::string_view> tokens_;  // Of text_.
+  std::map<std::string, std::string> captures_;
+  size_t steps_left_;
+};
+
+bool is_catalog_query(std::string_view sql) {
+  static const RE2 kCatalogQuery(
+      R"((?is)^\s*select\b.*\b((from|join)\s+(pg_catalog\.|information_schema\.|pg_(class|attribute|type)\b)|pg_get_viewdef))");
+  return sql.size() <= kQueryBytesMax && RE2::PartialMatch({sql.data(), sql.size()}, kCatalogQuery);
 }
 
 }  // namespace
@@ -173,19 +250,21 @@ std::optional<std::string> reword_catalog_query(std::string_view sql) {
            "attrnames, "
            "typname AS elemtype_name FROM pg_catalog.pg_type WHERE typarray = ANY($1)";
   }
-  static const RE2 kCatalogQuery(
-      R"((?is)^\s*select\b.*\b((from|join)\s+(pg_catalog|information_schema)\.|pg_get_viewdef))");
-  if (sql.size() > kQueryBytesMax || !RE2::PartialMatch({sql.data(), sql.size()}, kCatalogQuery))
-    return std::nullopt;
-  std::string text(sql);
-  std::vector<std::string_view> tokens = tokens_of(text);
-  for (const Phrase& phrase : kPhrases) {
-    if (std::optional<std::string> reworded = reword(phrase, text, tokens)) {
-      text = std::move(*reworded);
-      tokens = tokens_of(text);
-    }
-  }
-  return text;
+  if (!is_catalog_query(sql)) return std::nullopt;
+  static const auto kPatterns = [] {
+    std::vector<std::vector<std::string_view>> patterns;
+    for (const Phrase& phrase : kPhrases) patterns.push_back(tokens_of(phrase.from));
+    return patterns;
+  }();
+  Reworder reworder(sql);
+  for (size_t i = 0; i < kPatterns.size(); ++i) reworder.reword(kPatterns[i], kPhrases[i].to);
+  return std::move(reworder).text();
+}
+
+Task<std::string> reworded(Runtime& runtime, std::string sql) {
+  const bool is_long = sql.size() > kLoopBytesMax && sql.size() <= kQueryBytesMax;
+  const auto work = [sql = std::move(sql)] { return reword_catalog_query(sql).value_or(sql); };
+  co_return is_long ? co_await offload(runtime, Priority::kIntake, work) : work();
 }
 
 }  // namespace millrace::server::pg

@@ -138,6 +138,7 @@ Definition pg_attribute() {
            {{"atthasdef", kBool}, false},
            {{"attidentity", kText}, ""},
            {{"attgenerated", kText}, ""},
+           {{"attcollation", kOid}, 0},
            {{"attstorage", kText}, "p"},
            {{"attcompression", kText}, ""},
            {{"attstattarget", kInt}, -1}},
@@ -176,14 +177,24 @@ Definition pg_index() {
 }
 
 Definition pg_constraint() {
-  return {
-      "pg_catalog",
-      "pg_constraint",
-      {{"oid", kOid}, {"conname", kText}, {"conrelid", kOid}, {"conindid", kOid}, {"condefinition", kText}},
-      {{{"contype", kText}, "p"}, {{"condeferrable", kBool}, false}, {{"condeferred", kBool}, false}},
-      by_key<[](const Relation& one) -> std::vector<Value> {
-        return {one.key_oid(), one.key_name(), one.oid, one.key_oid(), "PRIMARY KEY " + one.key_columns()};
-      }>};
+  return {"pg_catalog",
+          "pg_constraint",
+          {{"oid", kOid},
+           {"conname", kText},
+           {"conrelid", kOid},
+           {"conindid", kOid},
+           {"condefinition", kText},
+           {"conkeynames", kText},
+           {"conkeycount", kSmall}},
+          {{{"contype", kText}, "p"},
+           {{"condeferrable", kBool}, false},
+           {{"condeferred", kBool}, false},
+           {{"confrelid", kOid}, 0}},
+          by_key<[](const Relation& one) -> std::vector<Value> {
+            return {
+                one.key_oid(),     one.key_name(), one.oid, one.key_oid(), "PRIMARY KEY " + one.key_columns(),
+                one.key_as_json(), one.key.size()};
+          }>};
 }
 
 Definition pg_type() {
@@ -195,6 +206,7 @@ Definition pg_type() {
            {{"typnotnull", kBool}, false},
            {{"typtypmod", kInt}, -1},
            {{"typbasetype", kOid}, 0},
+           {{"typcollation", kOid}, 0},
            {{"typelem", kOid}, 0},
            {{"typrelid", kOid}, 0},
            {{"typdelim", kText}, ","}},
@@ -332,6 +344,7 @@ std::vector<Definition> definitions() {
        {{"name", kText}, {"setting", kText}},
        {},
        [](const Sight&) { return Table{{"max_index_keys", 32}}; }},
+      {"pg_catalog", "pg_opclass", {{"oid", kOid}, {"opcname", kText}, {"opcdefault", kBool}}},
       {"pg_catalog", "pg_attrdef", {{"adrelid", kOid}, {"adnum", kSmall}}},
       {"pg_catalog",
        "pg_description",

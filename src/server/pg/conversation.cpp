@@ -61,7 +61,8 @@ Conversation::Conversation(const Services& services, Wire& wire, catalog::Login 
 
 Task<> Conversation::run() {
   using Interrupt = query::Session::Interrupt;
-  session_.on_interrupt([this](Interrupt how) { how == Interrupt::kCancel ? cancel() : terminated_.notify(); });
+  session_.on_interrupt(
+      [this](Interrupt how) { how == Interrupt::kCancel ? cancel() : terminated_.notify(); });
   return unless_stopped(terminated_, converse());
 }
 
@@ -131,7 +132,7 @@ Task<> Conversation::handle(Message message) {
 }
 
 Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view sql) {
-  return parse_sql(runtime_, reword_catalog_query(sql).value_or(std::string(sql)), parsed_);
+  co_return co_await parse_sql(runtime_, co_await reworded(runtime_, std::string(sql)), parsed_);
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {

@@ -131,7 +131,8 @@ Task<> Port::converse(Wire& wire) {
   apply_options(conversation.session(), take("options"));
   for (const auto& [name, value] : *parameters) conversation.session().set(name, value, true);
 
-  const uint64_t cancel_key = static_cast<uint64_t>(conversation.session().pid()) << 32 | format::load_big_endian<uint32_t>(random_bytes(4).data());
+  const uint64_t cancel_key = static_cast<uint64_t>(conversation.session().pid()) << 32 |
+                              format::load_big_endian<uint32_t>(random_bytes(4).data());
   by_cancel_key_[cancel_key] = &conversation;
   const absl::Cleanup forget = [&] { by_cancel_key_.erase(cancel_key); };
   wire.send('K').number(cancel_key);

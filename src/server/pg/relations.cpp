@@ -57,6 +57,13 @@ std::string Relation::key_columns() const {
   return text + ")";
 }
 
+std::string Relation::key_as_json() const {
+  std::string text;
+  for (const uint32_t column : key)
+    text += (text.empty() ? "[" : ", ") + format::to_json_string(columns[column].name);
+  return text + "]";
+}
+
 std::optional<int64_t> Relation::key_position(size_t column) const {
   const auto found = std::ranges::find(key, column);
   return found == key.end() ? std::nullopt : std::optional(found - key.begin() + 1);

@@ -23,6 +23,8 @@ struct Relation {
   std::string key_name() const { return name + "_pkey"; }
   // Such as "(meter_id, ts)".
   std::string key_columns() const;
+  // Such as ["meter_id", "ts"].
+  std::string key_as_json() const;
   // From 1.
   std::optional<int64_t> key_position(size_t column) const;
 };

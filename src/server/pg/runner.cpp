@@ -1,7 +1,7 @@
 #include "server/pg/runner.h"
 
-#include "query/settings.h"
 #include "query/errors.h"
+#include "query/settings.h"
 #include "server/encode_rows.h"
 #include "server/record_stream.h"
 

@@ -34,8 +34,8 @@ COPY t FROM 'readings.csv';
 > ERROR 0A000: COPY with a file or program on the server (psql's \copy reads local files) is not supported
 CREATE INDEX ON t (id);
 > ERROR 0A000: CREATE INDEX is not supported
-CREATE VIEW v AS SELECT 1;
-> CREATE VIEW
+CREATE TEMPORARY VIEW v AS SELECT 1;
+> ERROR 0A000: a TEMPORARY view is not supported
 TRUNCATE t;
 > ERROR 0A000: TRUNCATE on a stream table, which is append-only, is not supported
 BEGIN ISOLATION LEVEL SERIALIZABLE;
