@@ -54,11 +54,18 @@ void add_relation(State& state, ByName<Def>& defs, Def def) {
   put(defs, std::move(def));
 }
 
-void forget_grants(State& state, uint32_t relation) {
+// Once for a whole change, which may drop thousands of relations that hundreds of users have rights on.
+void forget_grants_on_dropped(State& state) {
+  std::set<uint32_t> present{kEveryRelation};
+  const auto add = [&](const auto&... kinds) {
+    (std::ranges::for_each(kinds, [&](const auto& named) { present.insert(named.second->id); }), ...);
+  };
+  add(state.tables, state.reference_tables, state.views, state.plain_views);
+  const auto is_dropped = [&](const auto& granted) { return !present.contains(granted.first); };
   for (auto& [name, user] : state.users) {
-    if (!user->rights.contains(relation)) continue;
+    if (std::ranges::none_of(user->rights, is_dropped)) continue;
     User edited = *user;
-    edited.rights.erase(relation);
+    std::erase_if(edited.rights, is_dropped);
     user = std::make_shared<const User>(std::move(edited));
   }
 }
@@ -93,12 +100,11 @@ bool depends_on(const PlainView& view, uint32_t relation) {
   return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
 }
 
-// Forgets all that refers to a relation which is gone. `dropped` is what the statement named.
+// Drops all that reads or feeds a relation which is gone. `dropped` is what the statement named.
 void drop_dependents(State& state, uint32_t relation, std::string_view dropped, bool cascade) {
   for (std::vector<uint32_t> gone{relation}; !gone.empty();) {
     const uint32_t id = gone.back();
     gone.pop_back();
-    forget_grants(state, id);
     const auto goes_too = [&](const auto& entry) {
       if (!depends_on(*entry.second, id)) return false;
       if (!cascade) {
@@ -239,9 +245,11 @@ void apply_change(State& state, const DropUser& drop) {
 
 void apply_change(State& state, const Grant& grant) {
   User user = existing_user(state, grant.user);
-  uint8_t& rights = user.rights[grant.relation];
-  rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
-  if (rights == 0) user.rights.erase(grant.relation);
+  for (const uint32_t relation : grant.relations) {
+    uint8_t& rights = user.rights[relation];
+    rights = grant.revoke ? rights & ~grant.rights : rights | grant.rights;
+    if (rights == 0) user.rights.erase(relation);
+  }
   put(state.users, std::move(user));
   check_admin_remains(state);
 }
@@ -334,8 +342,9 @@ void apply_change(State& state, Together together) {
 }  // namespace
 
 Grant Grant::decode(Reader& in) {
-  return {millrace::decode<std::string>(in), in.get<uint32_t>(), decode_rights(in),
-          millrace::decode<bool>(in)};
+  return {millrace::decode<std::string>(in),
+          in.layout() == 1 ? std::vector{in.get<uint32_t>()} : millrace::decode<std::vector<uint32_t>>(in),
+          decode_rights(in), millrace::decode<bool>(in)};
 }
 
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
@@ -345,7 +354,7 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* create = std::get_if<CreateView>(&step)) visit(create->view.table);
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
-  if (auto* grant = std::get_if<Grant>(&step)) visit(grant->relation);
+  if (auto* grant = std::get_if<Grant>(&step)) std::ranges::for_each(grant->relations, visit);
   if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
   if (auto* given = std::get_if<PutPlainView>(&step)) {
     visit(given->view.id);
@@ -369,6 +378,8 @@ Result<State> changed(State state, const Change& change) {
   try {
     ++state.version;
     std::visit([&](const auto& held) { apply_change(state, held); }, change);
+    if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty())
+      forget_grants_on_dropped(state);
     return state;
   } catch (const Error& error) {
     return std::unexpected(error);

@@ -94,7 +94,7 @@ struct DropUser {
 
 struct Grant {
   std::string user;
-  uint32_t relation = kEveryRelation;
+  std::vector<uint32_t> relations;  // Layout 1 has just one.
   uint8_t rights = 0;
   bool revoke = false;
 
@@ -174,6 +174,19 @@ using Change =
     std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
                  DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
                  SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView>;
+
+// The change itself, or those of its steps, if of this kind.
+template <class Kind>
+std::vector<const Kind*> steps_of_kind(const Change& change) {
+  if (const auto* alone = std::get_if<Kind>(&change)) return {alone};
+  std::vector<const Kind*> found;
+  if (const auto* together = std::get_if<Together>(&change)) {
+    for (const Step& step : together->steps) {
+      if (const auto* held = std::get_if<Kind>(&step)) found.push_back(held);
+    }
+  }
+  return found;
+}
 
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);

@@ -16,41 +16,38 @@ using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
 
-// Whether rights on `relation` are rights on the table's records.
-bool concerns(const State& state, uint32_t relation, partition::TableId table) {
-  if (relation == kEveryRelation || relation == table) return true;
-  const auto view = find(state.views, relation);
-  return view && view->table == table;
-}
-
-// A new password takes all of a user's rights from whoever has the old one, or a token.
-bool takes_a_right(const State& before, const State& after,
-                   const std::function<bool(uint32_t)>& on_relation) {
-  if (before.users == after.users) return false;
-  if (before.users.empty()) return true;
+// The relations on which a user loses a right. A new password takes them all from whoever has the old one, or
+// a token.
+std::set<uint32_t> rights_taken(const State& before, const State& after) {
+  if (before.users.empty() && !after.users.empty()) return {kEveryRelation};
+  std::set<uint32_t> relations;
   for (const auto& [name, old] : before.users) {
     const auto user = find(after.users, name);
     if (user == old) continue;
     const bool is_same = user && user->incarnation == old->incarnation && user->verifier == old->verifier;
     for (const auto& [relation, rights] : old->rights) {
-      const uint8_t kept = is_same ? user->granted(relation) : 0;
-      if ((rights & ~kept) != 0 && on_relation(relation)) return true;
+      if (!is_same || (rights & ~user->granted(relation)) != 0) relations.insert(relation);
     }
   }
-  return false;
+  return relations;
 }
 
-// A statement that is repeated because its fence was not complete changes nothing, yet has to wait again.
-bool may_be_a_repeat(const State& state, const Change& change, const TableDef& before,
-                     const TableDef& after) {
-  const auto repeats = [&]<class Kind>(const Kind& step) {
-    if constexpr (std::is_same_v<Kind, Grant>) return step.revoke && concerns(state, step.relation, after.id);
-    return std::is_same_v<Kind, AlterTable> && before.version != after.version &&
-           before.options == after.options;
-  };
-  const auto* together = std::get_if<Together>(&change);
-  if (!together) return std::visit(repeats, change);
-  return std::ranges::any_of(together->steps, [&](const Step& step) { return std::visit(repeats, step); });
+// The same with the tables of views added. A statement that is repeated because its fence was not complete
+// changes nothing, yet has to wait again.
+std::set<uint32_t> rights_to_fence(const State& before, const Change& change, const State& after) {
+  std::set<uint32_t> relations = rights_taken(before, after);
+  for (const Grant* grant : steps_of_kind<Grant>(change)) {
+    if (grant->revoke) relations.insert(grant->relations.begin(), grant->relations.end());
+  }
+  for (const auto& [name, view] : after.views) {
+    if (relations.contains(view->id)) relations.insert(view->table);
+  }
+  return relations;
+}
+
+bool repeats_alteration(const Change& change, const TableDef& before, const TableDef& after) {
+  return before.version != after.version && before.options == after.options &&
+         !steps_of_kind<AlterTable>(change).empty();
 }
 
 Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {
@@ -87,6 +84,7 @@ Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
 }
 
 void raise_epochs(const State& before, const Change& change, State& after) {
+  const std::set<uint32_t> rights = rights_to_fence(before, change, after);
   for (auto& [name, table] : after.tables) {
     const partition::TablePtr old = find(before.tables, name);
     if (!old || old->id != table->id) continue;
@@ -94,10 +92,8 @@ void raise_epochs(const State& before, const Change& change, State& after) {
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
     const bool judges_alike = old->options.retention == table->options.retention &&
                               old->options.max_ahead == table->options.max_ahead;
-    const auto on_table = [&](uint32_t relation) { return concerns(after, relation, old->id); };
-    if (reads_alike && judges_alike && !takes_a_right(before, after, on_table) &&
-        !may_be_a_repeat(after, change, *old, *table))
-      continue;
+    const bool allows_alike = !rights.contains(kEveryRelation) && !rights.contains(table->id);
+    if (reads_alike && judges_alike && allows_alike && !repeats_alteration(change, *old, *table)) continue;
     const auto raised = std::make_shared<TableDef>(*table);
     ++raised->epoch;
     table = raised;
@@ -123,8 +119,8 @@ bool may_take_a_right(const State& before, const State& after) {
     const partition::TablePtr old = find(before.tables, named.first);
     return old && old->epoch < named.second->epoch;
   };
-  return before.users != after.users && (takes_a_right(before, after, [](uint32_t) { return true; }) ||
-                                         std::ranges::any_of(after.tables, is_fenced_anew));
+  return before.users != after.users &&
+         (!rights_taken(before, after).empty() || std::ranges::any_of(after.tables, is_fenced_anew));
 }
 
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,

@@ -14,7 +14,7 @@ namespace millrace::catalog {
 // else than before, or if a user loses a right on it or on one of its views.
 Result<State> replayed(const State& before, Bytes logged_change);
 
-// Also true if the step only repeats a REVOKE, whose first try may not have been seen through.
+// Also true if the change only repeats a REVOKE, whose first try may not have been seen through.
 bool may_take_a_right(const State& before, const State& after);
 
 // Returns once no partition can save a write that was parsed or authorised under `before` and would not be

@@ -70,11 +70,11 @@ Task<> Draft::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows) {
 }
 
 void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits) {
-  catalog::State state = *seen;
+  catalog::Together together;
+  for (const Edit& edit : edits) together.steps.push_back(edit.step);
+  catalog::State state = or_throw(drafted(*seen, std::move(together)));
+  if (state.next_id != catalog::next_draft_id(*seen)) edits.front().created = catalog::next_draft_id(*seen);
   for (Edit& edit : edits) {
-    const uint32_t next_id = catalog::next_draft_id(state);
-    state = or_throw(drafted(std::move(state), catalog::Together{{edit.step}}));
-    if (state.next_id != next_id) edit.created = next_id;
     if (const catalog::ReferenceTable* table = replacement_in(edit.step)) {
       edit.holding = std::make_shared<Holding>(std::make_shared<QueryMemory>(engine_->pool, Allowance()));
       edit.holding->set(table->rows.memory_bytes());

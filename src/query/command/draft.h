@@ -19,7 +19,8 @@ class Draft {
   // fit.
   Task<CatalogPtr> catalog();
 
-  // Adds all the steps, or throws. `seen` is what catalog() last gave.
+  // Adds all the steps, or throws. `seen` is what catalog() last gave. Only the first step may create
+  // anything.
   void add(const CatalogPtr& seen, std::vector<catalog::Step> steps);
   // Unlike other changes to a reference table, this does not conflict with those of other transactions.
   Task<> add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows);

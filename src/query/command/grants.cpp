@@ -6,6 +6,7 @@ namespace millrace::query {
 namespace {
 
 using catalog::bit;
+using catalog::Grant;
 
 // No privileges stands for ALL, which gives no more than in PostgreSQL, and takes everything.
 uint8_t rights_of(Nodes privileges, bool grants) {
@@ -25,80 +26,80 @@ uint8_t rights_of(Nodes privileges, bool grants) {
   return rights;
 }
 
-// What one statement gives to its users, or takes from them.
-class RightsChange {
- public:
-  RightsChange(const Environment& environment, Nodes privileges, bool grants)
-      : environment_(environment),
-        state_(*environment.catalog),
-        rights_(rights_of(privileges, grants)),
-        grants_(grants) {}
+// Those that exist now, as in PostgreSQL. Materialized views are covered by their tables.
+std::vector<uint32_t> all_tables(const catalog::State& state) {
+  std::vector<uint32_t> ids;
+  ids.reserve(state.tables.size() + state.reference_tables.size() + state.plain_views.size());
+  for (const auto& [name, table] : state.tables) ids.push_back(table->id);
+  for (const auto& [name, table] : state.reference_tables) ids.push_back(table->id);
+  for (const auto& [name, view] : state.plain_views) ids.push_back(view->id);
+  return ids;
+}
 
-  void add_users(const SessionState& session, Nodes users) {
-    for (const Node* user : users) users_.push_back(user_name(session, *user->role_spec));
-    environment_.require(Right::kAdmin);
+// All that the user has been granted, also on every table. It leaves an administrator one.
+void revoke_on_all_tables(const catalog::State& state, const Grant& revoke,
+                          std::vector<catalog::Step>& steps) {
+  steps.emplace_back(
+      Grant{revoke.user, {kEveryRelation}, static_cast<uint8_t>(revoke.rights & ~bit(Right::kAdmin)), true});
+  const auto user = catalog::find(state.users, revoke.user);
+  if (!user) return;
+  Grant each = revoke;
+  for (const auto& [relation, rights] : user->rights) {
+    if (relation != kEveryRelation) each.relations.push_back(relation);
   }
+  steps.emplace_back(std::move(each));
+}
 
-  void add(uint32_t relation) {
-    for (const std::string& user : users_)
-      steps_.emplace_back(catalog::Grant{user, relation, rights_, !grants_});
-  }
+std::string_view why_kept(const catalog::User& user, Right right, uint32_t relation) {
+  if (user.has(Right::kAdmin, kEveryRelation)) return "they are an administrator";
+  if (user.has(right, kEveryRelation)) return "it was granted on every table, present and future";
+  return user.has(Right::kAdmin, relation) ? "they have admin on it" : "they have it on what the view reads";
+}
 
-  // As in PostgreSQL, a grant is on those that exist now. Materialized views are covered by their tables.
-  void add_all_tables() {
-    if (grants_) {
-      for (const auto& [name, table] : state_.tables) add(table->id);
-      for (const auto& [name, table] : state_.reference_tables) add(table->id);
-      for (const auto& [name, view] : state_.plain_views) add(view->id);
-    }
-    for (const std::string& name : users_) {
-      // This step also finds out whether the user exists. It leaves an administrator one.
-      const uint8_t everywhere = grants_ ? 0 : rights_ & ~bit(Right::kAdmin);
-      steps_.emplace_back(catalog::Grant{name, kEveryRelation, everywhere, !grants_});
-      const auto user = catalog::find(state_.users, name);
-      if (grants_ || !user) continue;
-      for (const auto& [relation, rights] : user->rights)
-        steps_.emplace_back(
-            catalog::Grant{name, relation, relation == kEveryRelation ? everywhere : rights_, true});
-    }
-  }
-
-  Task<std::string> make(SessionState& session) {
-    if (!grants_) check_taken_away();
-    co_await change_catalog(session, environment_, std::move(steps_));
-    co_return grants_ ? "GRANT" : "REVOKE";
-  }
-
- private:
-  void check_taken_away() const {
-    const catalog::State after = or_throw(catalog::changed(state_, catalog::Together{steps_}));
-    for (const catalog::Step& step : steps_) {
-      const auto& revoke = std::get<catalog::Grant>(step);
-      for (unsigned right = 1; right <= rights_; right <<= 1) {
-        if ((rights_ & right) == 0 || !after.allows(revoke.user, static_cast<Right>(right), revoke.relation))
-          continue;
-        throw Error(code::kInvalidGrant,
-                    "user \"{}\" would keep that right on {}, because {}; revoke that first", revoke.user,
-                    after.name_of(revoke.relation).value_or("every table"),
-                    why_kept(*after.users.at(revoke.user), static_cast<Right>(right), revoke.relation));
-      }
+void check_taken_away(const catalog::State& after, const Grant& revoke, uint8_t rights) {
+  const auto user = catalog::find(after.users, revoke.user);
+  if (user->rights.empty()) return;
+  for (const uint32_t relation : revoke.relations) {
+    for (unsigned each = 1; each <= rights; each <<= 1) {
+      const auto right = static_cast<Right>(each);
+      if ((rights & each) == 0 || !after.allows(revoke.user, right, relation)) continue;
+      throw Error(code::kInvalidGrant,
+                  "user \"{}\" would keep that right on {}, because {}; revoke that first", revoke.user,
+                  after.name_of(relation).value_or("every table"), why_kept(*user, right, relation));
     }
   }
+}
 
-  static std::string_view why_kept(const catalog::User& user, Right right, uint32_t relation) {
-    if (user.has(Right::kAdmin, kEveryRelation)) return "they are an administrator";
-    if (user.has(right, kEveryRelation)) return "it was granted on every table, present and future";
-    return user.has(Right::kAdmin, relation) ? "they have admin on it"
-                                             : "they have it on what the view reads";
+// Makes `change` for each of the users. Without relations, it is a REVOKE on all tables.
+Task<std::string> change_rights(SessionState& session, const Environment& environment, Nodes users,
+                                Grant change) {
+  environment.require(Right::kAdmin);
+  // Every node applies a change in one turn of its loop.
+  constexpr size_t kGrantsMax = 500'000;
+  if (users.size() * change.relations.size() > kGrantsMax)
+    throw Error(sqlstate::kLimitExceeded, "a statement can name at most {} pairs of a user and a relation",
+                kGrantsMax);
+  std::vector<catalog::Step> steps;
+  for (const Node* user : users) {
+    change.user = user_name(session, *user->role_spec);
+    if (change.revoke && change.relations.empty()) {
+      revoke_on_all_tables(*environment.catalog, change, steps);
+    } else {
+      steps.emplace_back(change);
+    }
   }
-
-  const Environment& environment_;
-  const catalog::State& state_;
-  uint8_t rights_;
-  bool grants_;
-  std::vector<std::string> users_;
-  std::vector<catalog::Step> steps_;
-};
+  if (change.revoke) {
+    co_await offload(session.engine.runtime(), Priority::kScan,
+                     [state = environment.catalog, steps, rights = change.rights] {
+                       const catalog::State after =
+                           or_throw(catalog::changed(*state, catalog::Together{steps}));
+                       for (const catalog::Step& step : steps)
+                         check_taken_away(after, std::get<Grant>(step), rights);
+                     });
+  }
+  co_await change_catalog(session, environment, std::move(steps));
+  co_return change.revoke ? "REVOKE" : "GRANT";
+}
 
 }  // namespace
 
@@ -106,30 +107,32 @@ Task<std::string> grant(SessionState& session, Binder& binder, const PgQuery__Gr
   refuse_if(grant.grant_option, "GRANT OPTION");
   refuse_if(grant.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
             "a privilege on anything but tables and views (GRANT read, write TO a user covers them all)");
-  RightsChange change(binder.environment, MILLRACE_LIST(grant, privileges), grant.is_grant);
-  change.add_users(session, MILLRACE_LIST(grant, grantees));
+  const catalog::State& state = *binder.environment.catalog;
+  Grant change{.rights = rights_of(MILLRACE_LIST(grant, privileges), grant.is_grant),
+               .revoke = !grant.is_grant};
   if (grant.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
     refuse_if(strings_of(MILLRACE_LIST(grant, objects)) != std::vector<std::string>{"public"},
               "a schema other than public");
-    change.add_all_tables();
+    if (grant.is_grant) change.relations = all_tables(state);
   } else {
     for (const Node* object : MILLRACE_LIST(grant, objects)) {
       const std::string name = relation_name(*object->range_var);
-      const std::optional<uint32_t> id = binder.environment.catalog->id_of(name);
+      const std::optional<uint32_t> id = state.id_of(name);
       if (!id) throw undefined_relation(name);
-      change.add(*id);
+      change.relations.push_back(*id);
     }
   }
-  co_return co_await change.make(session);
+  return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantees), std::move(change));
 }
 
 Task<std::string> grant_everywhere(SessionState& session, Binder& binder,
                                    const PgQuery__GrantRoleStmt& grant) {
   refuse_if(grant.admin_opt, "ADMIN OPTION");
-  RightsChange change(binder.environment, MILLRACE_LIST(grant, granted_roles), grant.is_grant);
-  change.add_users(session, MILLRACE_LIST(grant, grantee_roles));
-  change.add(kEveryRelation);
-  co_return co_await change.make(session);
+  return change_rights(session, binder.environment, MILLRACE_LIST(grant, grantee_roles),
+                       {"",
+                        {kEveryRelation},
+                        rights_of(MILLRACE_LIST(grant, granted_roles), grant.is_grant),
+                        !grant.is_grant});
 }
 
 }  // namespace millrace::query

@@ -95,7 +95,7 @@ Task<std::string> alter_user(SessionState& session, Binder& binder, const PgQuer
   if (options.password)
     steps.emplace_back(catalog::SetPassword{name, co_await verifier_of(session, *options.password)});
   if (options.administrator)
-    steps.emplace_back(catalog::Grant{name, kEveryRelation, bit(Right::kAdmin), !*options.administrator});
+    steps.emplace_back(catalog::Grant{name, {kEveryRelation}, bit(Right::kAdmin), !*options.administrator});
   co_await change_catalog(session, binder.environment, std::move(steps));
   co_return "ALTER ROLE";
 }

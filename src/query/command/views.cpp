@@ -10,8 +10,8 @@ namespace {
 std::vector<catalog::Step> with_owner(const Environment& environment, catalog::Step create) {
   std::vector<catalog::Step> steps{std::move(create)};
   if (!environment.catalog->allows(environment.user, Right::kAdmin)) {
-    steps.emplace_back(catalog::Grant{environment.user, catalog::next_draft_id(*environment.catalog),
-                                      catalog::bit(Right::kOwn)});
+    steps.emplace_back(catalog::Grant{
+        environment.user, {catalog::next_draft_id(*environment.catalog)}, catalog::bit(Right::kOwn)});
   }
   return steps;
 }

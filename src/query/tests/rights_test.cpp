@@ -197,8 +197,11 @@ TEST(StoredRights, AWriteOfLayoutOneIsEveryKindOfWrite) {
   const auto user = from_stored<catalog::User>(old_user);
   EXPECT_EQ(user.granted(7), catalog::kAllWrites);
   EXPECT_EQ(user.granted(8), catalog::bit(Right::kRead));
-  const catalog::Grant grant{"ann", 7, catalog::bit(Right::kWrite)};
-  EXPECT_EQ(from_stored<catalog::Grant>(to_bytes(grant)).rights, catalog::kAllWrites);
+  const Bytes old_grant =
+      to_bytes(std::pair(std::pair(std::string("ann"), uint32_t{7}), std::pair(uint8_t{2}, false)));
+  EXPECT_EQ(from_stored<catalog::Grant>(old_grant).rights, catalog::kAllWrites);
+  EXPECT_THAT(from_stored<catalog::Grant>(old_grant).relations, ElementsAre(7));
+  const catalog::Grant grant{"ann", {7}, catalog::bit(Right::kWrite)};
   EXPECT_EQ(from_stored<catalog::Grant>(to_stored(grant)).rights, grant.rights);
 }
 
