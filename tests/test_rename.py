@@ -19,5 +19,6 @@ def test_subscribers_miss_no_window_across_a_rename_and_a_failure(cluster: Clust
             close_window(number)
             assert next_with(messages, type="window")["window_start"] == at(10 * number)
     with subscribe(cluster[0], view="renamed", emit="final", after=first["cursor"]) as messages:
-        assert next_with(messages, type="window")["window_start"] == at(10)
+        resumed = next_with(messages, type="window")
+        assert (resumed["view"], resumed["window_start"]) == ("renamed", at(10))
     assert cluster[1].http(f"/v1/subscribe?view={meters.view}").status == 404
