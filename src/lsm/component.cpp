@@ -5,8 +5,6 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kReadAheadBytes = 128 << 10;
-
 std::shared_ptr<File> open_file(const Component& component, bool direct) {
   try {
     return component.folder->open(component.info.file, direct);
@@ -14,10 +12,6 @@ std::shared_ptr<File> open_file(const Component& component, bool direct) {
     if (error.is(sqlstate::kDamaged)) component.fail_check(error);
     throw;
   }
-}
-
-std::shared_ptr<const Bytes> fresh_bytes(const Component& component) {
-  return component.folder->storage().fresh_files.find<Bytes>({component.info.file, 0});
 }
 
 Location location_of(const Index& page, size_t block, uint32_t column) {
@@ -70,6 +64,10 @@ class ExportedFile final : public File {
 
 }  // namespace
 
+std::shared_ptr<const Bytes> fresh_bytes(const Component& component) {
+  return component.folder->storage().fresh_files.find<Bytes>({component.info.file, 0});
+}
+
 Error Component::report_damage(const Error& cause) const {
   Error error(sqlstate::kDamaged, "{} is damaged: {}", Folder::name_of(info.file), cause.message());
   failed_check = true;
@@ -82,7 +80,7 @@ ComponentReader::Held ComponentReader::read_bytes(uint64_t begin, uint64_t end) 
   Held held{begin};
   if (fresh_) {
     held = {0, *fresh_};
-  } else if (access_ == Access::kCached) {
+  } else if (!sweep_bytes_) {
     if (!file_) file_ = open_file(*component_, false);
     held.bytes = file_->read(begin, end - begin);
   } else {
@@ -99,13 +97,18 @@ ComponentReader::Held ComponentReader::read_bytes(uint64_t begin, uint64_t end) 
 Bytes ComponentReader::column_bytes(const Index& page, size_t block, uint32_t column) {
   const Location location = location_of(page, block, column);
   const auto last_column = static_cast<uint32_t>(page.zones.columns.size() - 1);
-  held_.resize(access_ == Access::kOnce ? 1 : last_column + 1);
-  Held& held = held_[access_ == Access::kOnce ? 0 : column];
+  held_.resize(sweep_bytes_ ? 1 : last_column + 1);
+  Held& held = held_[sweep_bytes_ ? 0 : column];
   if (held.has(location)) return held.at(location);
   uint64_t end = 0;
-  if (access_ == Access::kOnce) {
-    end = end_of(location_of(page, last_adjacent(page, block, column, page.size()), last_column));
-    end = std::max(end, std::min(location.offset + kReadAheadBytes, info().bytes));
+  if (sweep_bytes_) {
+    // Whole stripes, or the next read would begin with the same bytes again.
+    for (; block < page.size() &&
+           (end == 0 || end_of(location_of(page, block, last_column)) < location.offset + *sweep_bytes_);
+         ++block) {
+      block = last_adjacent(page, block, column, page.size());
+      end = end_of(location_of(page, block, last_column));
+    }
   } else {
     end = end_of(
         location_of(page, last_adjacent(page, block, column, std::min(ahead_end_, page.size())), column));

@@ -35,16 +35,17 @@ struct Component {
 using ComponentPtr = std::shared_ptr<const Component>;
 using Components = std::vector<ComponentPtr>;
 
+// Its whole file, if that is still in memory from being written. Otherwise null.
+std::shared_ptr<const Bytes> fresh_bytes(const Component& component);
+
 // Opens the file only when it must, and checks all that it reads. Throws kDamaged or kIo.
 class ComponentReader {
  public:
-  enum class Access : uint8_t {
-    kCached,  // Through the page cache.
-    kOnce,    // Every block, in order: read ahead, and past the page cache.
-  };
-
-  explicit ComponentReader(ComponentPtr component, Access access = Access::kCached)
-      : component_(std::move(component)), access_(access) {}
+  // Reads through the page cache.
+  explicit ComponentReader(ComponentPtr component) : component_(std::move(component)) {}
+  // For every block, in order: reads past the page cache, and at least `sweep_bytes` at a time.
+  ComponentReader(ComponentPtr component, size_t sweep_bytes)
+      : component_(std::move(component)), sweep_bytes_(sweep_bytes) {}
 
   const ComponentInfo& info() const { return component_->info; }
 
@@ -81,10 +82,10 @@ class ComponentReader {
   std::shared_ptr<const Index> index_at(Location location);
 
   ComponentPtr component_;
-  Access access_;
+  std::optional<size_t> sweep_bytes_;
   std::shared_ptr<File> file_;
   std::shared_ptr<const Bytes> fresh_;
-  std::vector<Held> held_;  // By column. With kOnce there is one for all.
+  std::vector<Held> held_;  // By column. In a sweep there is one for all.
   size_t ahead_end_ = 0;
   std::optional<FieldPicker> last_field_;
   uint64_t last_field_offset_ = 0;

@@ -122,7 +122,7 @@ void ComponentWriter::add(const RowSource& source) {
   }
   edges = project(edges, order_);
 
-  size_t bytes = stripe_bytes_;
+  size_t bytes = stripe_bytes_ + kDirectAlignment;
   for (const EncodedBlocks& column : columns)
     bytes += column.bytes.size() + (blocks.size() + 16) * kIndexEntryBytes;
   file_.reserve(bytes);
@@ -186,6 +186,7 @@ ComponentPtr ComponentWriter::finish() {
   if (!page_.rows.empty()) end_page();
   const Index root = root_.view();
   component_->info.root = put(to_bytes(root).view());
+  file_.pad();
   const std::optional<Bytes> whole = file_.finish();
   component_->info.bytes = file_.size();
   component_->info.checksum = file_.checksum();

@@ -8,6 +8,8 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kFetchesMax = 3;
+constexpr uint32_t kPieceBytesMin = 1 << 20;
+constexpr uint32_t kPieceBytesMax = 4 << 20;
 
 }  // namespace
 
@@ -16,11 +18,17 @@ Courier::Courier(Rpc& rpc) : rpc_(rpc), fetch_ended_(rpc.runtime()) {
       rpc.serve<ReadManifest>([this](Caller caller, ReadManifest request) -> Task<std::optional<Bytes>> {
         co_return mirror_of(request.directory).offer_manifest(caller.address, request.known_version);
       }));
-  handlers_.push_back(rpc.serve<ReadComponent>([this](Caller /*caller*/, ReadComponent request) {
-    return offload(rpc_.runtime(), Priority::kFlush,
-                   [file = export_file(mirror_of(request.directory).offer(request.identity)),
-                    offset = request.offset] { return file->read(offset, ReadComponent::kBytesMax); });
-  }));
+  handlers_.push_back(
+      rpc.serve<ReadComponent>([this](Caller /*caller*/, ReadComponent request) -> Task<Bytes> {
+        const ComponentPtr component = mirror_of(request.directory).offer(request.identity);
+        const size_t size = std::min(request.size, kPieceBytesMax);
+        if (const auto fresh = fresh_bytes(*component))
+          co_return fresh->slice(std::min(request.offset, fresh->size()), size);
+        co_return co_await offload(rpc_.runtime(), Priority::kFlush,
+                                   [file = export_file(component), offset = request.offset, size] {
+                                     return file->read(offset, size);
+                                   });
+      }));
   handlers_.push_back(
       rpc.serve<CheckComponent>([this](Caller /*caller*/, CheckComponent request) -> Task<bool> {
         const ComponentPtr component = mirror_of(request.directory).offer(request.identity);
@@ -45,6 +53,12 @@ Mirror& Courier::mirror_of(const std::string& directory) const {
   const auto found = mirrors_.find(directory);
   if (found == mirrors_.end()) throw Error(sqlstate::kUnavailable, "{} is not here", directory);
   return *found->second;
+}
+
+// Each piece costs a call, a worker's turn and a write, whatever its size.
+uint32_t Courier::piece_bytes() const {
+  return std::clamp<size_t>(std::bit_floor(rpc_.runtime().memory().limit_bytes() / 256), kPieceBytesMin,
+                            kPieceBytesMax);
 }
 
 Task<std::shared_ptr<void>> Courier::take_fetch_turn() {

@@ -21,6 +21,8 @@ class Courier {
   [[nodiscard]] std::shared_ptr<void> enrol(const std::string& directory, Mirror& mirror);
   // Only a few files are fetched at once, so that the log's messages are not stuck behind them.
   Task<std::shared_ptr<void>> take_fetch_turn();
+  // How much of a file to ask for at once.
+  uint32_t piece_bytes() const;
 
  private:
   Mirror& mirror_of(const std::string& directory) const;

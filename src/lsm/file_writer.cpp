@@ -3,7 +3,8 @@
 namespace millrace::lsm {
 namespace {
 
-constexpr size_t kWriteBytesMin = 512 << 10;
+constexpr size_t kWriteBytesMin = 1 << 20;
+constexpr size_t kPaddedBytesMin = 256 << 10;
 
 }  // namespace
 
@@ -33,6 +34,10 @@ std::string_view FileWriter::write_whole_pages() {
   return pending().substr(pages.size());
 }
 
+void FileWriter::pad() {
+  if (size() >= kPaddedBytesMin) append(std::string(aligned_for_direct(size()) - size(), '\0'));
+}
+
 void FileWriter::write_some() {
   if (pending().size() < kWriteBytesMin) return;
   const std::string_view rest = write_whole_pages();
@@ -43,8 +48,10 @@ void FileWriter::write_some() {
 std::optional<Bytes> FileWriter::finish() {
   const bool all_buffered = written_ == 0;
   const std::string_view rest = write_whole_pages();
-  file_ = folder_->create(number_, OpenMode::kWrite);
-  if (!rest.empty()) file_->write(written_, rest);
+  if (!rest.empty()) {
+    file_ = folder_->create(number_, OpenMode::kWrite);
+    file_->write(written_, rest);
+  }
   file_->sync();
   written_ += rest.size();
   const Bytes bytes = std::exchange(buffer_, {}).share().slice(std::exchange(start_, 0));

@@ -15,12 +15,14 @@ class FileWriter {
   uint64_t size() const { return written_ + pending().size(); }
   uint32_t checksum() const { return checksum_; }
 
-  // These two only buffer.
+  // These three only buffer.
   void reserve(size_t more_bytes);
   void append(std::string_view bytes);
+  // Fills the last page of a large file, which saves a write of its own here and on each follower.
+  void pad();
   // Writes what is buffered, if that is enough to be worth it.
   void write_some();
-  // Writes the rest, and syncs. Returns the whole file if it was all still buffered.
+  // Writes the rest, and syncs. The file is not empty. Returns the whole file if it was all still buffered.
   std::optional<Bytes> finish();
 
  private:

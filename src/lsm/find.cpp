@@ -130,18 +130,21 @@ class BlockSearch {
 // All the keys are halved in on side by side, so that their waits for memory overlap.
 void search_excerpt(const Excerpt& excerpt, const Sought& sought, Rows keys) {
   if (excerpt.keys.rows == 0) return;
+  const char* const leading = excerpt.keys.columns[0].values.data();
+  const size_t width = excerpt.keys.columns[0].type.width();
   Rows rows(keys.size());
   for (size_t left = excerpt.keys.rows; left > 1; left -= left / 2) {
     for (size_t i = 0; i < keys.size(); ++i) {
       const bool beyond = compare_keys(excerpt.keys, rows[i] + left / 2, sought.keys, keys[i]) <= 0;
       rows[i] += beyond * (left / 2);
-      excerpt.keys.columns[0].prefetch(rows[i] + (left - left / 2) / 2, rows[i] + (left - left / 2) / 2 + 1);
+      __builtin_prefetch(leading + (rows[i] + (left - left / 2) / 2) * width);
     }
   }
   size_t found = 0;
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (compare_keys(excerpt.keys, rows[i], sought.keys, keys[i]) == 0)
-      std::tie(keys[found], rows[found]) = std::pair(keys[i], rows[i]), ++found;
+    if (compare_keys(excerpt.keys, rows[i], sought.keys, keys[i]) != 0) continue;
+    keys[found] = keys[i];
+    rows[found++] = rows[i];
   }
   const Batch stored = excerpt.take(RowSpan(rows).first(found));
   for (size_t i = 0; i < found; ++i) sought.judge(keys[i], stored, i);
@@ -165,7 +168,8 @@ class Search {
     if (filter) use(*filter);
     if (const auto excerpt = aids_.find<Excerpt>(Excerpt::place_of(*component_))) use(*excerpt);
     const uint64_t rows = component_->info.rows;
-    if (!keys_.empty() && (component_->keys_sought += keys_.size()) * storage_.tuning.block_rows > rows) {
+    component_->keys_sought += keys_.size();
+    if (!keys_.empty() && component_->keys_sought * storage_.tuning.block_rows > rows) {
       component_->keys_sought = 0;
       const bool filter_fits = rows * KeyFilter::kBytesPerKey <= aids_.bytes_max() / 4;
       !filter && filter_fits && are_mostly_new() ? make_filter() : make_excerpt();
@@ -187,9 +191,8 @@ class Search {
 
   void use(const Excerpt& excerpt) {
     Rows covered;
-    std::erase_if(keys_, [&](uint32_t key) {
-      return excerpt.time.contains(timestamp(sought_.times()[key])) && (covered.push_back(key), true);
-    });
+    for (const uint32_t key : std::exchange(keys_, {}))
+      (excerpt.time.contains(timestamp(sought_.times()[key])) ? covered : keys_).push_back(key);
     search_excerpt(excerpt, sought_, std::move(covered));
   }
 

@@ -6,13 +6,19 @@
 
 namespace millrace::lsm {
 
-// The slice's rows from `begin` to `end`.
-RowSource source_of(const SliceView& slice, size_t begin, size_t end);
+// The slice's rows from `begin` to `end`, and then those of `more`.
+RowSource source_of(const SliceView& slice, size_t begin, size_t end, Batch more = {});
 
-// What a flush does with the strays. Those in neither set have expired.
+// Some of the strays.
+struct Strays {
+  Batch batch;
+  Position last_position = 0;
+};
+
+// What a flush does with the strays. Those in none of these have expired.
 struct StraySplit {
-  std::vector<Batch> written;  // Each is to be a component.
-  Position last_written = 0;
+  std::vector<Strays> joining;  // For each of the slices that are being flushed, those of its period.
+  std::vector<Strays> written;  // Each is to be a component.
   Rows carried;
   Bytes carried_bytes;
 };
@@ -21,11 +27,14 @@ struct StrayRules {
   Timestamp cutoff;
   Timestamp settled_before;  // Few more rows are expected before this.
   size_t carried_rows_max;
+  std::vector<TimeRange> slices;  // Those that are being flushed.
+  Position position;              // Of the flush.
 };
 
-// Carries all the strays if they are few. Otherwise it carries the latest, and several times as many if they
-// are not settled: a component that overlaps live traffic sends every fresh row to the disk to be checked.
-// Unsettled ones that must be written are cut by time, so that such a row meets few of them.
-StraySplit split_strays(const SliceView& strays, const Shape& shape, StrayRules rules);
+// Of the strays that join no slice, carries all if they are few. Otherwise it carries the latest, and several
+// times as many if they are not settled: a component that overlaps live traffic sends every fresh row to the
+// disk to be checked. Unsettled ones that must be written are cut by time, so that such a row meets few of
+// them.
+StraySplit split_strays(const SliceView& strays, const Shape& shape, const StrayRules& rules);
 
 }  // namespace millrace::lsm

@@ -6,6 +6,10 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kStepBlocks = 8;
+// A read costs as much as merging a thousand rows, whatever its size.
+constexpr size_t kReadBytesInAll = 16 << 20;
+constexpr size_t kReadBytesMin = 128 << 10;
+constexpr size_t kReadBytesMax = 2 << 20;
 
 }  // namespace
 
@@ -47,12 +51,9 @@ void Merge::Input::take_through(std::optional<Key> limit, std::vector<Piece>& pi
 }
 
 Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff)
-    : shape_(std::move(shape)),
-      order_(shape_.order()),
-      kept_{cutoff},
-      inputs_(inputs.begin(), inputs.end()),
-      writer_(std::move(output), shape_) {
+    : shape_(std::move(shape)), order_(shape_.order()), kept_{cutoff}, writer_(std::move(output), shape_) {
   for (Timestamp end = kBeginningOfTime; const ComponentPtr& input : inputs) {
+    inputs_.emplace_back(input, std::clamp(kReadBytesInAll / inputs.size(), kReadBytesMin, kReadBytesMax));
     trims_ |= input->info.extent.begin < cutoff;
     in_time_order_ &= std::exchange(end, input->info.extent.end) <= input->info.extent.begin;
   }
@@ -76,20 +77,23 @@ std::vector<Merge::Piece> Merge::take_pieces() {
   return pieces;
 }
 
-bool Merge::step() {
+size_t Merge::step() {
   // Inputs whose keys do not interleave take turns, each with no more than its share.
   std::vector<Piece> pieces;
-  for (size_t rows = 0, until = blocks_read_ + inputs_.size() + kStepBlocks;
+  size_t rows = 0;
+  for (const size_t until = blocks_read_ + inputs_.size() + kStepBlocks;
        !inputs_.empty() && rows < kStepBlocks / 2 * writer_.block_rows() && blocks_read_ < until;) {
     for (Piece& piece : take_pieces()) rows += pieces.emplace_back(std::move(piece)).size();
   }
   RowSource source{.in_time_order = in_time_order_};
   std::vector<Rows> kept;  // Of each piece, if some rows have expired.
   if (trims_) {
-    std::erase_if(pieces, [&](const Piece& piece) {
-      Rows rows = rows_within(piece.read(shape_.time), kept_);
-      return rows.empty() || (kept.push_back(std::move(rows)), false);
-    });
+    for (Piece& piece : std::exchange(pieces, {})) {
+      Rows live = rows_within(piece.read(shape_.time), kept_);
+      if (live.empty()) continue;
+      kept.push_back(std::move(live));
+      pieces.push_back(std::move(piece));
+    }
   }
   for (size_t i = 0; i < pieces.size(); ++i)
     source.pieces.push_back(trims_ ? kept[i].size() : pieces[i].size());
@@ -98,7 +102,7 @@ bool Merge::step() {
     return trims_ ? pieces[i].read(column).take(kept[i]) : pieces[i].read(column);
   };
   writer_.add(source);
-  return !inputs_.empty();
+  return rows;
 }
 
 }  // namespace millrace::lsm

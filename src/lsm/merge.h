@@ -13,8 +13,10 @@ class Merge {
   // Rows before `cutoff` are left out.
   Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff);
 
-  // False when there is nothing more to do but finish().
-  bool step();
+  // Whether there is nothing more to do but finish().
+  bool is_done() const { return inputs_.empty(); }
+  // Returns how many rows it has taken.
+  size_t step();
   ComponentPtr finish() { return writer_.finish(); }
 
  private:
@@ -41,7 +43,7 @@ class Merge {
 
   class Input {
    public:
-    explicit Input(ComponentPtr component) : reader_(std::move(component), ComponentReader::Access::kOnce) {}
+    Input(ComponentPtr component, size_t read_bytes) : reader_(std::move(component), read_bytes) {}
 
     bool is_used_up() const { return at_end_ && held_.empty(); }
     // The key of the last of its next `rows` rows, or of an earlier one if they are long. Nothing if they are

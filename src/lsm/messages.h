@@ -27,11 +27,10 @@ struct ReadComponent {
   static constexpr std::string_view kName = "lsm.read";
   using Reply = Bytes;
 
-  static constexpr size_t kBytesMax = 1 << 20;
-
   std::string directory;
   uint64_t identity;
   uint64_t offset;
+  uint32_t size;
 };
 
 // A copy failed its checksum, so the sender should check the original.

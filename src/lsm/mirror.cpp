@@ -143,11 +143,12 @@ Task<ComponentPtr> Mirror::fetch(Address source, ComponentInfo info) {
   std::shared_ptr<void> turn = co_await courier_.take_fetch_turn();
   const ComponentPtr component = contents_.store().new_copy(info);
   const auto copy = std::make_shared<FileWriter>(component->folder, component->info.file);
+  const uint32_t piece_bytes = courier_.piece_bytes();
   bool whole = true;
-  for (uint64_t offset = 0; whole && offset < info.bytes; offset += ReadComponent::kBytesMax) {
-    const ReadComponent request{directory_, info.identity, offset};
+  for (uint64_t offset = 0; whole && offset < info.bytes; offset += piece_bytes) {
+    const ReadComponent request{directory_, info.identity, offset, piece_bytes};
     const Bytes bytes = or_throw(co_await courier_.rpc().call(source, request, kCallTimeout));
-    whole = bytes.size() == std::min<uint64_t>(ReadComponent::kBytesMax, info.bytes - offset);
+    whole = bytes.size() == std::min<uint64_t>(piece_bytes, info.bytes - offset);
     if (whole)
       co_await offload(runtime_, Priority::kFlush, [component, copy, bytes] {
         copy->append(bytes.view());

@@ -84,6 +84,7 @@ void Scheduler::tick() {
   }
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
+  merge_pace_.let_pass(kTick);
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
   start_flushes();
@@ -128,9 +129,11 @@ void Scheduler::start_merges() {
 
   behind_ = most_due > (behind_ ? 0 : 1);
   runtime_.metrics()["lsm_merges_behind"] = behind_;
+  merge_pace_.set_behind(behind_);
   const size_t workers = runtime_.worker_count();
   const size_t affordable = runtime_.memory().limit_bytes() / 16 / kMergeBytes + 1;
-  const size_t merges_max = std::min(behind_ ? 4 * workers : (workers + 1) / 2, affordable);
+  const size_t merges_max =
+      std::min(behind_ ? 4 * workers : std::min((workers + 1) / 2, merge_pace_.merges_needed()), affordable);
   while (runtime_.now() >= merges_paused_until_ && merges_running_ < merges_max) {
     Member* smallest = nullptr;
     uint64_t smallest_bytes = spare_disk_bytes();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "lsm/merge_pace.h"
 #include "lsm/scrubber.h"
 
 namespace millrace::lsm {
@@ -59,6 +60,7 @@ class Scheduler {
   bool has_memory_to_spare() const;
   const std::shared_ptr<Storage>& storage() const { return storage_; }
   Scrubber& scrubber() { return scrubber_; }
+  MergePace& merge_pace() { return merge_pace_; }
   // For the next step of a merge.
   Priority merge_priority() const { return behind_ ? Priority::kScan : Priority::kMerge; }
   // How much may be written before the old is deleted.
@@ -93,6 +95,7 @@ class Scheduler {
   size_t flushes_running_ = 0;
   size_t merges_running_ = 0;
   Instant merges_paused_until_ = Instant::min();
+  MergePace merge_pace_;
   bool behind_ = false;
   uint64_t ticks_ = 0;
   Timer poke_;

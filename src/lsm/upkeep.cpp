@@ -160,21 +160,25 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   FlushPlan plan = plan_flush(to_free_memory);
   Store::Edit edit{.cutoff = contents_.cutoff()};
 
-  const StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max};
+  std::vector<SliceView> written = plan.slices;
+  std::erase_if(written,
+                [&](const SliceView& slice) { return slice.size() == 0 || slice.time.end <= edit.cutoff; });
+  StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max, {}, plan.at.position};
+  for (const SliceView& slice : written) rules.slices.push_back(slice.time);
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  for (Batch& rows : strays.written) {
-    // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
-    const Position last = strays.last_written > 0 ? strays.last_written : plan.at.position;
-    edit.added.push_back(co_await write(RowSource::of(std::move(rows)), plan.shape, last));
-  }
+  for (Strays& part : strays.written)
+    edit.added.push_back(
+        co_await write(RowSource::of(std::move(part.batch)), plan.shape, part.last_position));
   const size_t rows_max = scheduler_.flush_rows_max();
-  for (const SliceView& slice : plan.slices) {
-    for (size_t begin = 0; begin < slice.size() && slice.time.end > edit.cutoff; begin += rows_max) {
-      const size_t end = std::min(slice.size(), begin + rows_max);
-      edit.added.push_back(
-          co_await write(source_of(slice, begin, end), plan.shape, slice.position_of(end - 1)));
+  for (size_t i = 0; i < written.size(); ++i) {
+    for (size_t begin = 0; begin < written[i].size(); begin += rows_max) {
+      const size_t end = std::min(written[i].size(), begin + rows_max);
+      Strays joining = std::exchange(strays.joining[i], {});
+      edit.added.push_back(co_await write(source_of(written[i], begin, end, std::move(joining.batch)),
+                                          plan.shape,
+                                          std::max(written[i].position_of(end - 1), joining.last_position)));
     }
   }
   plan.checkpoint.carried = strays.carried_bytes;
@@ -194,6 +198,7 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
   ++runtime_.metrics()["lsm_flushes_total"];
   if (written.empty()) return;
   runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);
+  for (const ComponentPtr& component : written) scheduler_.merge_pace().note_flushed(component->info.rows);
   last_flush_ = runtime_.now();
   const Timestamp begin = written.back()->info.extent.begin;
   if (plan.slices.empty()) {
@@ -269,7 +274,13 @@ Task<> Upkeep::run_merge(Components inputs) {
   Store::Edit edit{.removed = inputs, .cutoff = contents_.cutoff()};
   auto job = std::make_shared<Merge>(inputs, contents_.store().new_component(generation, last_position, true),
                                      contents_.memory().shape(), edit.cutoff);
-  while (co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); })) {
+  while (!job->is_done()) {
+    const size_t rows =
+        co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); });
+    // A tree that gets no rows has no acknowledgements to delay, and nothing to set a pace by.
+    if (contents_.memory().slices().empty()) continue;
+    if (const Duration pause = scheduler_.merge_pace().pause_after(rows, runtime_.now()); pause > 0us)
+      co_await sleep(runtime_, pause);
   }
   const ComponentPtr output =
       co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->finish(); });

@@ -194,6 +194,30 @@ TEST_F(TreeTest, UnsettledStraysAreFlushedInNarrowComponents) {
   for (const auto& cursor : cursors) EXPECT_LT(cursor->extent().end - cursor->extent().begin, 4min);
 }
 
+TEST_F(TreeTest, StraysAreFlushedWithTheSliceOfTheirPeriod) {
+  leader.write({{"fast", 55 * kSecond, 1}});
+  stream(100);
+  for (const auto& cursor : leader.tree->snapshot().scan({.time = {.end = timestamp(60 * kSecond)}}))
+    EXPECT_GT(cursor->extent().end - cursor->extent().begin, 9s);
+  EXPECT_EQ(
+      scan(leader.tree->disk_snapshot(), {{timestamp(50 * kSecond), timestamp(60 * kSecond)}, {0, 1, 2}})
+          .size(),
+      51);
+}
+
+TEST(MergePace, FollowsTheRateOfFlushes) {
+  MergePace pace;
+  for (int second = 0; second < 300; ++second) {
+    pace.let_pass(1s);
+    pace.note_flushed(2'000'000);
+  }
+  const Instant start = Instant() + 1h;
+  Instant now = start;
+  for (int step = 0; step < 800; ++step) now += std::max(0us, pace.pause_after(100'000, now));
+  EXPECT_NEAR((now - start) / 1ms, 10'000, 100);
+  EXPECT_GT(pace.merges_needed(), 1);
+}
+
 TEST_F(TreeTest, ALookupReadsFewBlocks) {
   stream(720);
   const Column sensor = batch_of({{"s00021", 0}}).columns[1];
