@@ -92,7 +92,7 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     activity.last_second.emplace_back(moment.now, report.times);
     while (moment.now - activity.last_second.front().first > 1s) activity.last_second.pop_front();
     activity.last_records.add({.latest = report.times.latest});
-    activity.has_new_times = true;
+    with_new_times_.insert(report.feed);
   }
   raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
   if (report.caught_up_ago) {
@@ -128,6 +128,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   feed.state = FeedState::kOpen;
   raise(feed.progress, record_.marks.watermark);
   activity_[name] = {.delivery_at_last_word = delivery_};
+  with_new_times_.erase(name);
   return feed;
 }
 
@@ -179,6 +180,7 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*m
   known->second.state = FeedState::kClosed;
   end_absence(command.feed);
   activity_.erase(command.feed);
+  with_new_times_.erase(command.feed);
 }
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
@@ -273,8 +275,8 @@ void Timekeeper::note_restated(const Census& census) {
 }
 
 void Timekeeper::take_medians(const Moment& moment) {
-  for (auto& [name, activity] : activity_) {
-    if (!std::exchange(activity.has_new_times, false)) continue;
+  for (const std::string& name : std::exchange(with_new_times_, {})) {
+    const Activity& activity = activity_.at(name);
     TimeSample times;
     for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
     if (times.records() < TimeSample::kRecordsMin - 0.5) {
@@ -291,11 +293,17 @@ void Timekeeper::take_medians(const Moment& moment) {
 }
 
 void Timekeeper::give_up_on_silent_feeds(const Moment& moment) {
-  if (!moment.options.feed_timeout) return;
+  if (!moment.options.feed_timeout || delivery_ - delivery_at_oldest_word_ <= *moment.options.feed_timeout)
+    return;
+  delivery_at_oldest_word_ = delivery_;
   std::vector<Absence>& absences = record_.marks.absences;
   for (auto& [name, feed] : record_.feeds) {
     if (feed.state != FeedState::kOpen) continue;
-    if (delivery_ - activity_[name].delivery_at_last_word <= *moment.options.feed_timeout) continue;
+    if (const Duration word = activity_[name].delivery_at_last_word;
+        delivery_ - word <= *moment.options.feed_timeout) {
+      delivery_at_oldest_word_ = std::min(delivery_at_oldest_word_, word);
+      continue;
+    }
     feed.state = FeedState::kSilent;
     absences.push_back({name, std::max(feed.progress, record_.marks.watermark).value_or(kBeginningOfTime)});
     if (absences.size() > kAbsencesMax)

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "partition/clock/census.h"
 
@@ -85,7 +86,6 @@ class Timekeeper {
   struct Activity {
     std::deque<std::pair<Instant, TimeSample>> last_second;
     TimeSample last_records;
-    bool has_new_times = false;
     Duration delivery_at_last_word{};  // delivery_ when it was last heard.
   };
 
@@ -125,11 +125,13 @@ class Timekeeper {
   ClockRecord record_;
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
+  std::set<std::string> with_new_times_;
   std::map<uint64_t, Sender> senders_;
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
   Duration delivery_{};
   Instant delivered_at_;
+  Duration delivery_at_oldest_word_{};  // At most that of any open feed, which spares looking at each.
 
   Instant expired_at_;
   // The last reading of the cluster's clock that was not doubted, and when it was taken.
