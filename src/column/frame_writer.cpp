@@ -4,6 +4,7 @@
 
 #include "column/bit_pack.h"
 #include "column/decimals.h"
+#include "column/prefetch.h"
 #include "column/row_frame_format.h"
 
 namespace millrace {
@@ -14,26 +15,61 @@ using namespace row_frame_format;
 // Finding out which entries of such a dictionary a frame uses costs more than sending them all.
 bool is_tiny(const Strings& strings) { return strings.size() <= 16 && strings.chars.size() <= 128; }
 
+// Joins `kGroup` values before each store. A store writes a whole word, and the last may reach into padding.
+template <size_t kGroup, class U>
+[[gnu::always_inline]] inline void pack(const U* values, size_t count, U base, unsigned width, char* to) {
+  uint64_t word = 0;
+  unsigned bits = 0;
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (const U* const end = values + count; values < end; values += kGroup) {
+    uint64_t group = 0;
+#pragma unroll
+    for (size_t i = kGroup; i-- > 0;) group = group << width | static_cast<U>(values[i] - base);
+    word |= group << bits;
+    std::memcpy(to, &word, sizeof word);
+    bits += kGroup * width;
+    to += bits / 8;
+    word >>= bits & ~7U;
+    bits %= 8;
+  }
+}
+
+// `values` ends a Buffer, whose padding this fills so as to work in whole vectors and groups.
 template <class T>
-void put_integers(std::span<const T> values, Buffer& out) {
+void put_integers(std::span<T> values, Buffer& out) {
   using U = std::make_unsigned_t<T>;
-  const Frame<T> range = frame_of(values);
-  const unsigned width = range.width() > kShiftedBitsMax ? 64 : range.width();
-  const auto base = static_cast<U>(range.low);
-  out.put(static_cast<uint8_t>(width));
-  out.put(base);
-  if (width == 0) return;
-  // Each store writes a whole word, which at the end reaches into the buffer's padding.
-  vectorized([values, width, base, to = out.extend(bytes_for(values.size(), width))]() mutable {
-    uint64_t word = 0;
-    unsigned bits = 0;
-    for (const T value : values) {
-      word |= uint64_t{static_cast<U>(static_cast<U>(value) - base)} << bits;
-      std::memcpy(to, &word, sizeof word);
-      bits += width;
-      to += bits / 8;
-      word = bits == 64 ? 0 : word >> (bits & ~7U);
-      bits %= 8;
+  vectorized([first = values.data(), count = values.size(), &out] {
+    using Lanes = T __attribute__((ext_vector_type(64 / sizeof(T))));
+    Lanes low = *first;
+    Lanes high = low;
+    const auto pad = [=](T value) {
+      const Lanes copies = value;
+      std::memcpy(first + count, &copies, sizeof copies);
+    };
+    pad(*first);
+    for (size_t i = 0; i < count; i += sizeof(Lanes) / sizeof(T)) {
+      Lanes next;
+      std::memcpy(&next, first + i, sizeof next);
+      low = next < low ? next : low;
+      high = next > high ? next : high;
+    }
+    const Frame<T> range{__builtin_reduce_min(low), __builtin_reduce_max(high)};
+    pad(range.low);
+
+    const unsigned width = range.width() > kShiftedBitsMax ? 64 : range.width();
+    const auto base = static_cast<U>(range.low);
+    out.put(static_cast<uint8_t>(width));
+    out.put(base);
+    if (width == 0) return;
+    char* const to = out.extend(bytes_for(count, width));
+    const auto* const from = reinterpret_cast<const U*>(first);
+    if (width <= kShiftedBitsMax / 8) return pack<8>(from, count, base, width, to);
+    if (width <= kShiftedBitsMax / 4) return pack<4>(from, count, base, width, to);
+    if (width <= kShiftedBitsMax / 2) return pack<2>(from, count, base, width, to);
+    if (width <= kShiftedBitsMax) return pack<1>(from, count, base, width, to);
+    for (size_t i = 0; i < count; ++i) {
+      const uint64_t offset = from[i] - base;
+      std::memcpy(to + i * sizeof offset, &offset, sizeof offset);
     }
   });
 }
@@ -44,13 +80,18 @@ FrameWriter::FrameWriter(const Batch& batch) {
   sources_.reserve(batch.columns.size());
   for (const Column& column : batch.columns) {
     Source& source = sources_.emplace_back(column);
+    warm(column.values.data(), column.values.size());  // Another core has just written it.
     if (column.type.layout() == Layout::kDouble) {
       Buffer integers;
       source.decimal_places = Decimals::convert(column.as<double>(), column.type.id == TypeId::kReal,
                                                 integers.extend<int64_t>(batch.rows))
                                   .places;
       source.column.values = integers.share();
-    } else if (column.type.layout() == Layout::kString && !is_tiny(column.strings)) {
+    } else if (column.type.layout() == Layout::kString && is_tiny(column.strings)) {
+      entries_.resize(column.strings.size());
+      std::iota(entries_.begin(), entries_.end(), 0);
+      if (!entries_.empty()) write_entries(column.strings, source.tiny_dictionary);
+    } else if (column.type.layout() == Layout::kString) {
       source.renumbered.resize(column.strings.size());
     }
   }
@@ -84,9 +125,10 @@ void FrameWriter::write_column(Source& source, RowSpan rows, Buffer& out) {
   const Column& column = source.column;
   null_places_.clear();
   if (const char* const nulls = column.nulls.data(); !column.nulls.empty()) {
+#pragma unroll 4
     for (uint32_t i = 0; i < rows.size(); ++i) {
       if (nulls[rows[i]] != 0) [[unlikely]]
-        null_places_.push_back(i);
+        null_places_.push_back(auto(i));  // Or `i` would live in memory.
     }
   }
   const size_t traits_at = out.size();
@@ -118,27 +160,28 @@ void FrameWriter::write_column(Source& source, RowSpan rows, Buffer& out) {
 }
 
 void FrameWriter::write_strings(Source& source, RowSpan rows, size_t traits_at, Buffer& out) {
-  const Strings& strings = source.column.strings;
   const std::span<uint32_t> codes = gather<uint32_t>(
       rows, [from = source.column.as<uint32_t>().data()](uint32_t row) { return from[row]; });
-  entries_.clear();
   if (source.renumbered.empty()) {
-    entries_.resize(strings.size());
-    std::iota(entries_.begin(), entries_.end(), 0);
-  } else {
-    for (uint32_t& code : codes) {
-      uint32_t& number = source.renumbered[code];
-      if (number == 0) entries_.push_back(code), number = entries_.size();
-      code = number - 1;
-    }
-    for (const uint32_t entry : entries_) source.renumbered[entry] = 0;
+    put_integers<uint32_t>(codes, out);
+    return out.append(source.tiny_dictionary.view());
   }
-  if (!source.renumbered.empty() && entries_.size() == rows.size()) {
+  entries_.clear();
+  for (uint32_t& code : codes) {
+    uint32_t& number = source.renumbered[code];
+    if (number == 0) entries_.push_back(code), number = entries_.size();
+    code = number - 1;
+  }
+  for (const uint32_t entry : entries_) source.renumbered[entry] = 0;
+  if (entries_.size() == rows.size()) {
     reinterpret_cast<Traits*>(out.data() + traits_at)->entry_for_each_row = 1;
   } else {
     put_integers<uint32_t>(codes, out);
   }
+  write_entries(source.column.strings, out);
+}
 
+void FrameWriter::write_entries(const Strings& strings, Buffer& out) {
   values_.truncate(0);
   uint32_t* const ends = values_.extend<uint32_t>(entries_.size());
   uint32_t size = 0;
