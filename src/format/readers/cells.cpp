@@ -220,9 +220,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     reader.strings->learn(cell, code);
     out.add(code);
   } else if (type.id == TypeId::kTimestamp) {
-    const std::optional<int64_t> micros = parse_iso_timestamp(cell, options_.values.zone);
-    if (micros) reader.same_minute.learn(cell, *micros, options_.values.zone == absl::UTCTimeZone());
-    const int64_t time = micros ? *micros : parse_timestamp(cell, options_.values);
+    const int64_t time = parse_timestamp(cell, options_.values);
     const bool placed = local_times_ && column == options_.event_time;
     out.add(placed ? local_times_->place(cell, time, [&] { return series_of(row); }) : time);
   } else if (column == options_.open_column) {
@@ -248,47 +246,66 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
   builder_[column].add_null();
 }
 
+// False if the type has no plain reader.
+bool Cells::read_plain(size_t column, PlainValues& values) const {
+  const Type type = options_.schema[column].type;
+  const CellColumn cells{&cells_[column], width_, rows_};
+  if (is_integer(type)) {
+    const uint64_t greatest = type.id == TypeId::kBigint    ? INT64_MAX
+                              : type.id == TypeId::kInteger ? INT32_MAX
+                                                            : INT16_MAX;
+    read_plain_integers(cells, greatest, values);
+  } else if (type.id == TypeId::kNumeric && type.layout() == Layout::kInt64) {
+    read_plain_numerics(cells, type.precision, type.scale, values);
+  } else if (type.id == TypeId::kDouble) {
+    read_plain_doubles(cells, values);
+  } else if (type.id == TypeId::kTimestamp) {
+    read_plain_timestamps(cells, options_.values.zone, values);
+    // A local time is placed by the time before it, so that one has to go the general way too.
+    if (local_times_ && column == options_.event_time)
+      values.unread |= values.unread >> 1 | uint64_t{1} << (rows_ - 1);
+  } else {
+    return false;
+  }
+  return true;
+}
+
 // Each run of plain values is added at once, and the cell that ends it goes the general way.
-template <class Slot, class ReadPlain>
-[[gnu::flatten]] void Cells::convert_column(size_t column, ReadPlain read_plain) {
-  const size_t rows = rows_;
-  const size_t width = width_;
-  std::array<Slot, kBlockRowsMax> run;
-  for (size_t row = 0; row < rows; ++row) {
+template <class Slot>
+void Cells::add_values(size_t column, const PlainValues& plain) {
+  for (size_t row = 0; row < rows_; ++row) {
+    const size_t count = std::min<size_t>(std::countr_zero(plain.unread >> row), rows_ - row);
+    if (count > 0) std::copy_n(&plain.of_row[row], count, builder_[column].extend<Slot>(count));
+    row += count;
+    if (row < rows_) convert_cell(row, column);
+  }
+}
+
+// Likewise, but that cell's string is then known.
+void Cells::add_strings(size_t column, const KnownStrings& known) {
+  const CellColumn cells{&cells_[column], width_, rows_};
+  std::array<uint32_t, kBlockRowsMax> run;
+  for (size_t row = 0; row < cells.rows; ++row) {
     size_t count = 0;
-    for (const std::string_view* cell = &cells_[column]; row < rows && cell[row * width].data() != nullptr;
-         ++row) {
-      const auto value = read_plain(cell[row * width]);
-      if (!value) break;
-      run[count++] = static_cast<Slot>(*value);
+    for (; row < cells.rows && cells[row].data() != nullptr; ++row) {
+      const std::optional<uint32_t> code = known.code_of(cells[row]);
+      if (!code) break;
+      run[count++] = *code;
     }
-    if (count > 0) std::copy_n(run.data(), count, builder_[column].extend<Slot>(count));
-    if (row < rows) convert_cell(row, column);
+    if (count > 0) std::copy_n(run.data(), count, builder_[column].extend<uint32_t>(count));
+    if (row < cells.rows) convert_cell(row, column);
   }
 }
 
 void Cells::convert_column(size_t column) {
-  using Text = std::string_view;
   const Type type = options_.schema[column].type;
-  Reader& reader = readers_[column];
+  std::unique_ptr<KnownStrings>& strings = readers_[column].strings;
   if (options_.syntax != Syntax::kCopyBinary) {
-    if (type.id == TypeId::kBigint)
-      return convert_column<int64_t>(column, [](Text text) { return plain_integer(text, INT64_MAX); });
-    if (is_integer(type)) {
-      const uint64_t greatest = type.id == TypeId::kInteger ? INT32_MAX : INT16_MAX;
-      return convert_column<int32_t>(column, [=](Text text) { return plain_integer(text, greatest); });
-    }
-    if (type.id == TypeId::kNumeric && type.layout() == Layout::kInt64)
-      return convert_column<int64_t>(
-          column, [=](Text text) { return plain_numeric(text, type.precision, type.scale); });
-    if (type.id == TypeId::kDouble)
-      return convert_column<double>(column, [](Text text) { return plain_double(text); });
-    if (type.id == TypeId::kTimestamp)
-      return convert_column<int64_t>(column, [&](Text text) { return reader.same_minute.read(text); });
-    if (type.id == TypeId::kText && rows_ == block_rows_ && !reader.strings)
-      reader.strings = std::make_unique<KnownStrings>();
-    if (const KnownStrings* known = reader.strings.get())
-      return convert_column<uint32_t>(column, [=](Text text) { return known->code_of(text); });
+    if (PlainValues plain; read_plain(column, plain))
+      return type.width() == 4 ? add_values<int32_t>(column, plain) : add_values<int64_t>(column, plain);
+    if (type.id == TypeId::kText && rows_ == block_rows_ && !strings)
+      strings = std::make_unique<KnownStrings>();
+    if (strings) return add_strings(column, *strings);
   }
   for (size_t row = 0; row < rows_; ++row) convert_cell(row, column);
 }
@@ -325,7 +342,7 @@ Error Cells::located(size_t row, const Fault& fault) const {
 
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
-  for (size_t column = 0; column < width_; ++column) {
+  for (size_t column = 0; column < width_ && rows_ > 0; ++column) {
     if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
     convert_column(column);
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/simd.h"
 #include "column/builder.h"
 #include "format/parse.h"
 #include "format/readers/field_names.h"
@@ -36,9 +37,7 @@ class Cells {
   Error undeclared_field(std::string_view name) const;
 
   // Bounds the memory of a step, however short the records and however wide the table.
-  bool full() const {
-    return (converted_rows_ + rows_) * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax;
-  }
+  bool full() const { return size() * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax; }
 
   // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null, and is
   // otherwise padded like a Buffer.
@@ -66,13 +65,38 @@ class Cells {
     if (rows_ == block_rows_) convert_block();
   }
 
+  // Takes the plain lines that `text` starts with, up to the end of a block, and returns their bytes.
+  // `cut(text, record)` sets every cell from the first line and gives its size without its end, or else zero.
+  template <class Cut>
+  size_t add_plain_lines(std::string_view text, uint64_t& line, Cut cut) {
+    const size_t first = rows_;
+    const size_t taken = vectorized([this, text, cut, first_line = line, width = width_, end = block_rows_] {
+      std::string_view rest = text;
+      size_t row = rows_;
+      std::string_view* record = &cells_[row * width];
+      for (uint64_t number = first_line; row < end; ++row, ++number, record += width) {
+        const size_t size = cut(rest, std::span(record, width));
+        if (size == 0 || size > kRecordBytesMax) break;
+        const size_t newline = size + (rest.data()[size] == '\r' ? 1 : 0);
+        if (newline >= rest.size() || rest[newline] != '\n') break;
+        origins_[row] = {number, {rest.data(), size}};
+        rest.remove_prefix(newline + 1);
+      }
+      rows_ = row;
+      return text.size() - rest.size();
+    });
+    line += rows_ - first;
+    if (rows_ == block_rows_) convert_block();
+    return taken;
+  }
+
   // A lasting copy of text that is not in the input as it stands, such as an unescaped string.
   std::string_view keep(std::string_view text);
 
+  // Records since the last take().
+  size_t size() const { return converted_rows_ + rows_; }
   // Makes room for that many more records.
-  void reserve(size_t records) {
-    builder_.reserve(std::min(converted_rows_ + rows_ + records, kStepCellsMax / width_ + 1));
-  }
+  void reserve(size_t records) { builder_.reserve(std::min(size() + records, kStepCellsMax / width_ + 1)); }
   // The records since the last call. This and end_record() throw at an invalid one, unless those are kept and
   // it is surely only one.
   Records take();
@@ -81,7 +105,7 @@ class Cells {
   static constexpr size_t kStepCellsMax = 200'000;
   static constexpr size_t kStepInvalidMax = 2000;
   // Records are parsed this many at a time, while they are still in the nearest cache.
-  static constexpr size_t kBlockRowsMax = 64;
+  static constexpr size_t kBlockRowsMax = CellColumn::kRowsMax;
   static constexpr size_t kBlockCellsMax = 2048;
 
   struct Origin {
@@ -97,7 +121,6 @@ class Cells {
   // What is known of one column's values.
   struct Reader {
     ValueParser parser;
-    SameMinute same_minute;
     std::unique_ptr<KnownStrings> strings;
   };
 
@@ -107,8 +130,10 @@ class Cells {
   void follow_conventions(size_t column);
   void convert_block();
   void convert_column(size_t column);
-  template <class Slot, class ReadPlain>
-  void convert_column(size_t column, ReadPlain read_plain);
+  bool read_plain(size_t column, PlainValues& values) const;
+  template <class Slot>
+  void add_values(size_t column, const PlainValues& plain);
+  void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
   void parse(std::string_view cell, size_t row, size_t column);
   uint64_t series_of(size_t row) const;

@@ -34,11 +34,18 @@ class CopyLineSplitter final : public Splitter {
 
   size_t split(std::string_view text, bool last) override {
     if (ended_) return text.size();
-    const std::span<std::string_view> record = cells_.begin_record();
     Fields fields{options_.dialect, cells_};
-    size_t at = fields.cut_plain(text, record);
-    size_t count = at > 0 ? record.size() : 0;
-    for (const bool plain = at > 0; !plain; ++at) {
+    const auto cut_plain = [fields] [[gnu::always_inline]] (std::string_view rest,
+                                                            std::span<std::string_view> record) {
+      return rest.starts_with("\\.") ? 0 : fields.cut_plain(rest, record);
+    };
+    if (const size_t taken = in_header() ? 0 : cells_.add_plain_lines(text, line_, cut_plain); taken > 0)
+      return taken;
+
+    const std::span<std::string_view> record = cells_.begin_record();
+    size_t at = 0;
+    size_t count = 0;
+    for (;; ++at) {
       const std::string_view field = fields.cut(text, at);
       if (count < record.size()) record[count] = field;
       ++count;
@@ -76,7 +83,7 @@ struct TextFields {
   Cells& cells;
   size_t inner_lines = 0;
 
-  size_t cut_plain(std::string_view text, std::span<std::string_view> record) const {
+  [[gnu::always_inline]] size_t cut_plain(std::string_view text, std::span<std::string_view> record) const {
     const PlainLine line = cut_plain_line(text, dialect.delimiter, '\\', record);
     if (line.size == 0) return 0;
     const size_t nulls = mark_nulls(record, text, dialect.null_text);
@@ -129,7 +136,7 @@ struct CsvFields {
   Cells& cells;
   size_t inner_lines = 0;
 
-  size_t cut_plain(std::string_view text, std::span<std::string_view> record) const {
+  [[gnu::always_inline]] size_t cut_plain(std::string_view text, std::span<std::string_view> record) const {
     const PlainLine line = cut_plain_line(text, dialect.delimiter, dialect.quote, record);
     if (line.size == 0 || (line.marks > 0 && dialect.escape != dialect.quote)) return 0;
     if (!dialect.null_text.empty()) mark_nulls(record, text, dialect.null_text);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "format/print.h"
@@ -45,6 +46,7 @@ class CsvSplitter final : public Splitter {
       if (header_.empty() && !take_stated_header(text, last)) return 0;
       if (!settle_row_fields(text, last)) return 0;
     }
+    if (const size_t taken = split_plain_lines(text); taken > 0) return taken;
     const std::span<std::string_view> record = cells_.begin_record();
     const size_t end = cut_fields(text);
     const size_t next = after_line_end(text, end, last);
@@ -68,10 +70,37 @@ class CsvSplitter final : public Splitter {
   bool has_lines() const override { return !header_.empty(); }
 
  private:
+  // From fields to columns.
+  enum class Mapping : uint8_t { kInOrder, kOneToOne, kOther };
+
   struct Heading : FieldUse {
     std::string name;
     bool is_text = false;
   };
+
+  // Those whose fields each fill a column as they stand, or once their quotes are off.
+  size_t split_plain_lines(std::string_view text) {
+    if (spaced_ || row_fields_ != header_.size() || mapping_ == Mapping::kOther) return 0;
+    const auto cut = [delimiter = delimiter_] [[gnu::always_inline]] (std::string_view rest,
+                                                                      std::span<std::string_view> fields) {
+      const PlainLine line = cut_plain_line(rest, delimiter, '"', fields);
+      if (line.has_leading_space || line.size < fields.size()) return size_t{0};
+      if (line.marks == 0) return line.size;
+      const auto is_quoted_blank = [](std::string_view field) { return field.data() && is_blank(field); };
+      return unquote(fields, '"', line.marks) && std::ranges::none_of(fields, is_quoted_blank) ? line.size
+                                                                                               : 0;
+    };
+    if (mapping_ == Mapping::kInOrder) return cells_.add_plain_lines(text, line_, cut);
+    fields_.resize(header_.size());
+    return cells_.add_plain_lines(
+        text, line_,
+        [this, cut] [[gnu::always_inline]] (std::string_view rest, std::span<std::string_view> record) {
+          const size_t size = cut(rest, fields_);
+          if (fields_.size() < record.size()) std::ranges::fill(record, std::string_view());
+          for (size_t i = 0; i < fields_.size(); ++i) record[*header_[i].column] = fields_[i];
+          return size;
+        });
+  }
 
   [[gnu::always_inline]] bool is_blank_row() const {
     return std::ranges::all_of(fields_, is_blank) && !unclosed_;
@@ -204,6 +233,10 @@ class CsvSplitter final : public Splitter {
                          use.column && options_.schema[*use.column].type.id == TypeId::kText});
     }
     check_header(raw);
+    const auto columns = std::views::iota(size_t{0}, options_.schema.size());
+    if (std::ranges::all_of(header_, [](const Heading& heading) { return heading.column.has_value(); }))
+      mapping_ =
+          std::ranges::equal(header_, columns, {}, &Heading::column) ? Mapping::kInOrder : Mapping::kOneToOne;
   }
 
   void check_header(std::string_view raw) const {
@@ -286,6 +319,7 @@ class CsvSplitter final : public Splitter {
   std::vector<Heading> header_;  // Without the empty ones at its end.
   size_t header_fields_ = 0;     // With those.
   size_t row_fields_ = 0;        // Zero until the first row.
+  Mapping mapping_ = Mapping::kOther;
 
   // Of the record being cut.
   std::vector<std::string_view> fields_;

@@ -122,18 +122,26 @@ void Decompressor::push(Bytes chunk) {
       input_.empty() ? std::move(chunk) : Bytes::copy_of(std::string(input_.view()).append(chunk.view()));
 }
 
-size_t Decompressor::read(Buffer& out, size_t bytes_max) {
-  if (!started_) {
-    if (input_.size() < kMagicBytes && !finished_) return 0;
+bool Decompressor::is_plain() {
+  if (!started_ && (input_.size() >= kMagicBytes || finished_)) {
     codec_ = codec_for(input_.view());
     started_ = true;
   }
-  if (!codec_) {
-    const size_t size = std::min(input_.size(), bytes_max);
-    out.append(input_.view().substr(0, size));
-    input_ = size < input_.size() ? input_.slice(size) : Bytes();
-    return size;
+  return started_ && !codec_;
+}
+
+Bytes Decompressor::take(size_t bytes_max) {
+  if (input_.size() <= bytes_max) return std::exchange(input_, {});
+  return std::exchange(input_, input_.slice(bytes_max)).slice(0, bytes_max);
+}
+
+size_t Decompressor::read(Buffer& out, size_t bytes_max) {
+  if (is_plain()) {
+    const Bytes text = take(bytes_max);
+    out.append(text.view());
+    return text.size();
   }
+  if (!codec_) return 0;
   const size_t size_before = out.size();
   const std::span<char> room(out.extend(bytes_max), bytes_max);
   std::string_view rest = input_.view();

@@ -19,6 +19,9 @@ class Decompressor {
   // Appends up to `bytes_max` to `out`, and returns how many: none if it needs more input, or at the end.
   // Throws if the stream is damaged or cut short.
   size_t read(Buffer& out, size_t bytes_max);
+  // Whether the input is known not to be compressed. Then take() is like read(), but copies nothing.
+  bool is_plain();
+  Bytes take(size_t bytes_max);
 
   size_t unread_bytes() const { return input_.size(); }
   size_t window_bytes() const;

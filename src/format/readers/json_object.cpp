@@ -9,25 +9,6 @@ namespace json = simdjson::ondemand;
 
 static_assert(Buffer::kPadding >= simdjson::SIMDJSON_PADDING);
 
-// simdjson's on-demand interface tells a number by its first character, and leaves the rest to us.
-bool is_json_number(std::string_view token) {
-  size_t at = token.starts_with('-') ? 1 : 0;
-  const auto skip = [&](auto... any) {
-    const bool found = at < token.size() && ((token[at] == any) || ...);
-    if (found) ++at;
-    return found;
-  };
-  const auto skip_digits = [&] {
-    const size_t begin = at;
-    while (at < token.size() && is_digit(token[at])) ++at;
-    return at > begin;
-  };
-  if (!skip('0') && !skip_digits()) return false;
-  if (skip('.') && !skip_digits()) return false;
-  if (skip('e', 'E') && !(skip('+', '-'), skip_digits())) return false;
-  return at == token.size();
-}
-
 // Not JSON, but what Python's json module writes.
 bool is_not_finite(std::string_view token) {
   return token == "NaN" || token == "Infinity" || token == "-Infinity";
@@ -63,6 +44,25 @@ std::string_view raw_json(json::value& value) {
 }
 
 }  // namespace
+
+// simdjson's on-demand interface tells a number by its first character, and leaves the rest to us.
+bool is_json_number(std::string_view token) {
+  size_t at = token.starts_with('-') ? 1 : 0;
+  const auto skip = [&](auto... any) {
+    const bool found = at < token.size() && ((token[at] == any) || ...);
+    if (found) ++at;
+    return found;
+  };
+  const auto skip_digits = [&] {
+    const size_t begin = at;
+    while (at < token.size() && is_digit(token[at])) ++at;
+    return at > begin;
+  };
+  if (!skip('0') && !skip_digits()) return false;
+  if (skip('.') && !skip_digits()) return false;
+  if (skip('e', 'E') && !(skip('+', '-'), skip_digits())) return false;
+  return at == token.size();
+}
 
 JsonExtent measure_json(std::string_view text) {
   JsonExtent extent;

@@ -17,6 +17,8 @@ struct JsonExtent {
 // Of the object or array that `text` starts with. Looks only at quotes and brackets.
 JsonExtent measure_json(std::string_view text);
 
+bool is_json_number(std::string_view token);
+
 // Both ways to read begin a record, and leave it to the caller to end it. Text must be padded like a Buffer.
 class JsonObjectReader {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/readers/json_layout.h"
 #include "format/readers/json_object.h"
 #include "format/readers/splitter.h"
 
@@ -13,6 +14,7 @@ class NdjsonSplitter final : public Splitter {
   using Splitter::Splitter;
 
   size_t split(std::string_view text, bool last) override {
+    if (const size_t taken = layout_.add_lines(text, line_); taken > 0) return taken;
     if (const size_t size = objects_.read_flat(text); size > 0) {
       const size_t end = size + (text.data()[size] == '\r' ? 1 : 0);
       if (end < text.size() && text[end] == '\n') {
@@ -32,6 +34,7 @@ class NdjsonSplitter final : public Splitter {
   }
 
  private:
+  JsonLayout layout_{options_, cells_};
   JsonObjectReader objects_{options_, cells_};
 };
 

@@ -11,36 +11,41 @@ namespace millrace::format {
 struct PlainLine {
   size_t size = 0;  // Without its end. Zero if the line is not plain, or is not whole.
   size_t marks = 0;
+  bool has_leading_space = false;  // Some field starts with a space or a control character.
+  bool needs_escapes = false;      // As JSON: it has a backslash or a control character.
 };
 
 // Cuts the first line of `text` at each `delimiter`, if that fills `fields` exactly, and counts `mark` in it:
-// the quote or the escape. An empty field has no data().
+// the quote or the escape. An empty field has no data(). What the caller does not look at is not worked out.
 [[gnu::always_inline]] inline PlainLine cut_plain_line(std::string_view text, char delimiter, char mark,
                                                        std::span<std::string_view> fields) {
   constexpr size_t kStepBytes = 64;
+  using Step = uint8_t __attribute__((ext_vector_type(kStepBytes)));
+  using Flags = bool __attribute__((ext_vector_type(kStepBytes)));
+  const auto bits = [] [[gnu::always_inline]] (const auto& comparison) {
+    return __builtin_bit_cast(uint64_t, __builtin_convertvector(comparison, Flags));
+  };
   PlainLine line;
-  size_t count = 0;
+  std::string_view* field = fields.data();
+  size_t left = fields.size();
   const char* begin = text.data();
-  for (const char* step = begin; step < text.end(); step += kStepBytes) {
-    uint64_t cuts = 0;
-    uint64_t ends = 0;
-    uint64_t marks = 0;
-#pragma unroll
-    for (size_t at = 0; at < kStepBytes; at += kBlockBytes) {
-      cuts |= uint64_t{match_block(step + at, delimiter)} << at;
-      ends |= uint64_t{match_block(step + at, '\n', '\r')} << at;
-      marks |= uint64_t{match_block(step + at, mark)} << at;
-    }
+  for (const char* at = begin; at < text.end(); at += kStepBytes) {
+    Step step;
+    std::memcpy(&step, at, sizeof step);
+    const uint64_t ends = bits((step == '\n') | (step == '\r'));
     const uint64_t within = ends ^ (ends - 1);
-    if ((marks & within) != 0) line.marks += std::popcount(marks & within);
-    for (cuts = (cuts | ends) & within; cuts != 0; cuts &= cuts - 1) {
-      if (count == fields.size()) return {};
-      const char* end = step + std::countr_zero(cuts);
-      fields[count++] = {end == begin ? nullptr : begin, static_cast<size_t>(end - begin)};
+    uint64_t cuts = (bits(step == static_cast<uint8_t>(delimiter)) | ends) & within;
+    line.marks += std::popcount(bits(step == static_cast<uint8_t>(mark)) & within);
+    line.has_leading_space |= (bits(step <= ' ') & (cuts << 1 | (begin == at)) & within & ~cuts) != 0;
+    line.needs_escapes |= (bits((step < ' ') | (step == '\\')) & within & ~ends) != 0;
+    if (__builtin_sub_overflow(left, std::popcount(cuts), &left)) return {};
+    for (; cuts != 0; cuts &= cuts - 1) {
+      const char* end = at + std::countr_zero(cuts);
+      *field++ = {end == begin ? nullptr : begin, static_cast<size_t>(end - begin)};
       begin = end + 1;
     }
     if (ends == 0) continue;
-    if (count == fields.size() && begin <= text.end()) line.size = begin - 1 - text.data();
+    if (left == 0 && begin <= text.end()) line.size = begin - 1 - text.data();
     break;
   }
   return line;

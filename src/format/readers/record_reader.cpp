@@ -79,18 +79,24 @@ class RecordReader::Impl {
       if (splitter_) splitter_->check_end();
       return false;
     }
-    const std::string_view unread = rest();
-    if (text_.capacity() > 2 * (unread.size() + text_bytes)) {  // Left from a long record, or longer steps.
-      const Buffer old = std::exchange(text_, {});
-      text_.append(unread);
-    } else if (taken_ > 0) {
-      std::memmove(text_.data(), unread.data(), unread.size());
-      text_.truncate(unread.size());
-    }
+    const size_t before = rest().size();
+    text_ = before == 0 && input_.is_plain() ? input_.take(text_bytes) : read_after(rest(), text_bytes);
     taken_ = 0;
-    const bool grew = input_.read(text_, text_bytes) > 0;
+    const bool grew = text_.size() > before;
     last_ = !grew && finished_;
     return grew || last_;
+  }
+
+  Bytes read_after(std::string_view unread, size_t text_bytes) {
+    // It may be left from a long record, or longer steps. text_ keeps what is unread alive.
+    if (joined_.capacity() > 2 * (unread.size() + text_bytes)) joined_ = {};
+    if (unread.data() != joined_.data()) {
+      joined_.truncate(0);
+      if (!unread.empty()) std::memmove(joined_.extend(unread.size()), unread.data(), unread.size());
+    }
+    joined_.truncate(unread.size());
+    input_.read(joined_, text_bytes);
+    return joined_.share();
   }
 
   bool start() {
@@ -136,9 +142,9 @@ class RecordReader::Impl {
     if (skipping_line_) skip_line();
     starved_ = skipping_line_;
     const size_t began_at = taken_;
-    for (size_t pieces = 0; !starved_ && !cells_.full(); ++pieces) {
-      if (pieces == kSampleRecords)
-        cells_.reserve(rest().size() * (pieces + pieces / 8) / (taken_ - began_at));
+    for (bool reserved = false; !starved_ && !cells_.full();) {
+      if (const size_t records = cells_.size(); records >= kSampleRecords && !std::exchange(reserved, true))
+        cells_.reserve(rest().size() * (records + records / 8) / (taken_ - began_at));
       const size_t taken = rest().empty() ? 0 : splitter_->split(rest(), last_);
       taken_ += taken;
       starved_ = taken == 0;
@@ -170,7 +176,8 @@ class RecordReader::Impl {
 
   ReadOptions options_;
   Decompressor input_;
-  Buffer text_;
+  Bytes text_;  // A piece of the input itself, if that will do, or else joined_.
+  Buffer joined_;
   size_t taken_ = 0;
   bool finished_ = false;
   bool last_ = false;    // text_ holds the end of the input.

@@ -71,7 +71,8 @@ class RecordReader {
   explicit RecordReader(ReadOptions options);
   ~RecordReader();
 
-  // Gives the next piece of input, cut anywhere. Call next() until it gives nothing before pushing more.
+  // Gives the next piece of input, cut anywhere and padded like a Buffer. Call next() until it gives nothing
+  // before pushing more.
   void push(Bytes chunk);
   // There is no more input. Call next() until it gives nothing.
   void finish();

@@ -11,9 +11,9 @@ class Splitter {
   Splitter(const ReadOptions& options, Cells& cells) : options_(options), cells_(cells) {}
   virtual ~Splitter() = default;
 
-  // Reads one record, or whatever else comes next, from the start of `text`, and returns how many bytes that
-  // took: none if it is not whole yet. `last` says that no more will come. `text` is not empty, and is padded
-  // like a Buffer. Throws only where nothing further can be read.
+  // Reads a record or several, or whatever else comes next, from the start of `text`, and returns how many
+  // bytes that took: none if it is not whole yet. `last` says that no more will come. `text` is not empty,
+  // and is padded like a Buffer. Throws only where nothing further can be read.
   virtual size_t split(std::string_view text, bool last) = 0;
 
   // Called at the end of the input. Throws if it may not end here.

@@ -465,6 +465,9 @@ TEST(RecordReader, ReadsPlainValuesAsTheGeneralParserDoes) {
                                             "999999.999",
                                             "123456789012345678",
                                             "0.12345678901234",
+                                            "-1234567.1234567",
+                                            "9007199254740993",
+                                            "-123456789012345678",
                                             "9223372036854775807"};
   const std::vector<std::string> times = {"2024-03-31T01:59:58.123Z", "2024-03-31 02:00:00",
                                           "2024-03-31 23:59:59.123456+05:30", "1893-03-31 23:59:31-01"};
@@ -498,6 +501,8 @@ TEST(RecordReader, ReadsPlainValuesAsTheGeneralParserDoes) {
       expected += fmt::format(" {}{}", ++row, value.view());
     }
     EXPECT_EQ(" " + read(options, input), expected) << type.name();
+    // How a value is read depends on the longest beside it.
+    EXPECT_EQ(" " + read_in_pieces(options, input, 30), expected) << type.name();
   }
 }
 
@@ -512,6 +517,40 @@ TEST(RecordReader, ReadsFlatObjectsAsItDoesAnyOther) {
                     R"("meter_id":1,"extra":"a","note":10})"},
                    "\"\\{}[],: -.0en\x01\xff")) {
     EXPECT_EQ(outcome("{" + members), outcome("{\t" + members)) << members;
+  }
+}
+
+TEST(RecordReader, ReadsRunsOfLikeObjectsAsItDoesAnyOther) {
+  const ReadOptions options = keeping(open_options(Syntax::kNdjson));
+  for (const std::string usual :
+       {R"("meter_id":1,"load":-2.5,"note":"a"})", R"("note": null, "meter_id": 70})"}) {
+    const auto outcome = [&](const std::string& start, const std::string& members) {
+      std::string input = start + usual + '\n' + start + members + '\n';
+      input.append(2048, ' ');  // Or it would be too short to learn from.
+      const std::string text = read_in_pieces(options, input, input.size());
+      return text.substr(0, text.find('!'));
+    };
+    for (const std::string& members : near_misses({usual}, "\"\\{}[],: -.0en\r\x01\xff"))
+      EXPECT_EQ(outcome("{", members), outcome("{\t", members)) << members;
+  }
+}
+
+// Lines that end with CR alone are never taken in runs.
+TEST(RecordReader, ReadsRunsOfPlainLinesAsItDoesAnyOther) {
+  for (const Syntax syntax : {Syntax::kCsv, Syntax::kCopyCsv, Syntax::kCopyText}) {
+    ReadOptions options = keeping(options_for(syntax));
+    options.dialect = {.header = true, .null_text = syntax == Syntax::kCopyText ? "\\N" : ""};
+    for (const std::string header : {"meter_id,load,note", "note,meter_id,load", "meter_id,note"}) {
+      for (const std::string& line : near_misses({"1,2.5,3", R"("1","",)", ",,", "1,\\N"}, "\",\\. \t0")) {
+        if (std::ranges::count(line, '"') % 2 != 0 || line.ends_with('\\')) continue;
+        const auto outcome = [&](std::string_view end) {
+          const std::string text =
+              read_in_pieces(options, fmt::format("{1}{0}{2}{0}{2}{0}", end, header, line), 100);
+          return std::regex_replace(text, std::regex(R"(\r|\n|\\[rn])"), "");
+        };
+        ASSERT_EQ(outcome("\n"), outcome("\r")) << header << " " << line;
+      }
+    }
   }
 }
 
