@@ -323,7 +323,10 @@ size_t ColumnBuilder::memory_bytes() const {
 Column without_unused_strings(const Column& column) {
   if (are_few(column.strings) || uses_most_strings(column)) return column;
   ColumnBuilder builder(column.type);
-  builder.append(column, 0, column.size());
+  // Given as many rows as there are entries, the builder would take all the entries unseen.
+  const size_t step = std::max(kDistinctEntriesMin, column.strings.size()) - 1;
+  for (size_t begin = 0; begin < column.size(); begin += step)
+    builder.append(column, begin, std::min(begin + step, column.size()));
   return builder.view();
 }
 

@@ -78,7 +78,16 @@ Buffer deal(std::span<const uint64_t> items, int item_bits, int row_bits) {
     if (i < sorted) continue;
     const size_t bucket = dealt[i] >> shift;
     sorted = ends[bucket];
-    sort_integers({dealt + edges[bucket], dealt + sorted});
+    if (sorted - edges[bucket] > kInsertionRowsMax) {
+      sort_integers({dealt + edges[bucket], dealt + sorted});
+      continue;
+    }
+    for (size_t next = i + 1; next < sorted; ++next) {
+      const uint64_t item = dealt[next];
+      size_t at = next;
+      for (; at > edges[bucket] && item < dealt[at - 1]; --at) dealt[at] = dealt[at - 1];
+      dealt[at] = item;
+    }
   }
   return buffer;
 }

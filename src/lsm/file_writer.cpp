@@ -4,6 +4,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kWriteBytesMin = 1 << 20;
+constexpr size_t kCachedBytes = 128 << 10;  // So many are still in the cache to be summed after being copied.
 constexpr size_t kPaddedBytesMin = 256 << 10;
 
 }  // namespace
@@ -20,8 +21,10 @@ void FileWriter::reserve(size_t more_bytes) {
 
 void FileWriter::append(std::string_view bytes) {
   reserve(bytes.size());
-  buffer_.append(bytes);
-  checksum_ = millrace::checksum(bytes, checksum_);
+  for (size_t done = 0; done < bytes.size(); done += kCachedBytes) {
+    buffer_.append(bytes.substr(done, kCachedBytes));
+    checksum_ = millrace::checksum(bytes.substr(done, kCachedBytes), checksum_);
+  }
 }
 
 std::string_view FileWriter::write_whole_pages() {

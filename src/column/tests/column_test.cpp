@@ -60,6 +60,12 @@ TEST(Encoding, ReturnsAnyStretchAlone) {
   }
 }
 
+TEST(Encoding, LeavesOutTheStringsThatNoRowUses) {
+  ColumnBuilder builder({TypeId::kText});
+  for (int row = 0; row < 60'000; ++row) builder.add_string(std::to_string(row / 20));
+  EXPECT_EQ(without_unused_strings(builder.view().slice(0, 8000)).strings.size(), 400);
+}
+
 TEST(Sort, MergesSortedRuns) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
