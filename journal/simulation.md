@@ -148,8 +148,9 @@ those two causes, and in 16 a full log outgrew its allowance.
 
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
-take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. The planted
-`never-fill-the-log` is still caught, by seed 4.
+take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was
+weaker: the changes are counted over the whole cluster, so other groups' elections made room in which records could hide. The writes that hold a table's
+commands are therefore counted too, and still get only the 256 KiB.
 
 The restarts were a real bug: a full follower wrote a page whenever its leader gave up a segment, for as long as it stayed full. It now declines all but
 the first in a term, and the check allows nothing for them.

@@ -145,15 +145,22 @@ void Deployment::check_log_sizes() {
   constexpr uint64_t kChangesInSlack = 32;
   const uint64_t full_bytes = scenario_.log_bytes_max + kLogHeadroomBytes;
   for (size_t index = 0; index < size(); ++index) {
-    const uint64_t bytes = machine(index).runtime().metrics()["log_bytes"];
-    if (bytes > 0 && bytes <= full_bytes) filled_at_.erase(index);
+    Metrics& metrics = machine(index).runtime().metrics();
+    const uint64_t bytes = metrics["log_bytes"];
+    const uint64_t table_bytes = metrics["log_written_for_tables_bytes_total"];
+    const uint64_t table_bytes_before = std::exchange(nodes_[index].table_bytes_seen, table_bytes);
+    if (bytes > 0 && bytes <= full_bytes) overflows_.erase(index);
     if (bytes <= full_bytes) continue;
     const uint64_t count = count_essential_changes();
-    const uint64_t changes = count - filled_at_.try_emplace(index, count).first->second;
-    require(bytes <= full_bytes + kSlackBytes +
-                         (std::max(changes, kChangesInSlack) - kChangesInSlack) * kDirectAlignment,
-            "n{}'s log has grown to {} KiB, and its limit is {}", index, bytes >> 10,
-            scenario_.log_bytes_max >> 10);
+    Overflow& overflow = overflows_.try_emplace(index, count).first->second;
+    overflow.table_bytes += table_bytes - table_bytes_before;
+    if (bytes <= full_bytes + kSlackBytes) continue;
+    // Beyond the slack, each further essential change may take a page, and records nothing.
+    const uint64_t changes = std::max(count - overflow.changes_before, kChangesInSlack) - kChangesInSlack;
+    require(
+        bytes <= full_bytes + kSlackBytes + changes * kDirectAlignment && overflow.table_bytes <= kSlackBytes,
+        "n{}'s log has grown to {} KiB, with {} for tables since it was full, and its limit is {}", index,
+        bytes >> 10, overflow.table_bytes >> 10, scenario_.log_bytes_max >> 10);
   }
 }
 

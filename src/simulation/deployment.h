@@ -56,6 +56,12 @@ class Deployment {
     uint64_t run = 0;
     bool paused = false;
     std::optional<Duration> down_since;
+    uint64_t table_bytes_seen = 0;  // What this process had logged for tables at the last check.
+  };
+  // Since a log was found full.
+  struct Overflow {
+    uint64_t changes_before = 0;
+    uint64_t table_bytes = 0;
   };
 
   // The changes that even a full log takes: those of the catalog, of leaders and of members.
@@ -66,7 +72,7 @@ class Deployment {
   std::vector<Address> addresses_;
   std::vector<Slot> nodes_;
   std::vector<Metrics*> metrics_;
-  std::map<size_t, uint64_t> filled_at_;  // By node, that count when its log was found full.
+  std::map<size_t, Overflow> overflows_;  // By node.
   std::shared_ptr<const catalog::State> newest_catalog_ = std::make_shared<catalog::State>();
 };
 

@@ -45,7 +45,8 @@ SharedLog::SharedLog(Runtime& runtime, uint64_t segment_bytes, std::function<voi
       on_synced_(std::move(on_synced)),
       written_(runtime),
       syncs_(runtime.metrics()["log_syncs_total"]),
-      bytes_written_(runtime.metrics()["log_written_bytes_total"]) {
+      bytes_written_(runtime.metrics()["log_written_bytes_total"]),
+      table_bytes_written_(runtime.metrics()["log_written_for_tables_bytes_total"]) {
   runtime.disk().make_directory(kLogDirectory);
   LogContents contents = replay_log(runtime.disk());
   node_ = contents.node;
@@ -185,6 +186,7 @@ SharedLog::WriteJob SharedLog::prepare_write() {
   if (std::exchange(segment_end_due_, false) || segments_.back().bytes >= segment_bytes_) start_segment();
   frame_.start();
   in_frame_.clear();
+  frame_is_for_tables_ = false;
   add_states();
   add_moves();
   add_entries();
@@ -206,6 +208,7 @@ SharedLog::WriteJob SharedLog::prepare_write() {
   job.frame = frame_.finish(head.name.salt, ++sequence_, segments_.front().first_sequence);
   job.witness = {node_.lineage, sequence_};
   head.bytes += job.frame.size();
+  if (frame_is_for_tables_) table_bytes_written_ += static_cast<int64_t>(job.frame.size());
   copy_credit_bytes_ = std::min<int64_t>(copy_credit_bytes_ + job.frame.size(), segment_bytes_);
   return job;
 }
@@ -243,6 +246,7 @@ void SharedLog::add_entries() {
     GroupLog& log = groups_.at(id);
     while (log.has_unwritten() && frame_.size() < size_max) {
       const LogIndex index = log.written() + 1;
+      frame_is_for_tables_ |= id.table != 0 && log.at(index).kind == Entry::Kind::kCommand;
       log.mark_entry_written(add_entry(id, log, index, log.at(index).data, false));
     }
     if (!log.has_unwritten()) continue;

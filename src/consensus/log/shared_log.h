@@ -99,6 +99,7 @@ class SharedLog {
 
   FrameBuilder frame_;
   std::vector<GroupId> in_frame_;
+  bool frame_is_for_tables_ = false;  // It has a new command of a table's group.
   bool writing_ = false;
   bool releasing_ = false;
   Instant write_started_at_;
@@ -108,6 +109,7 @@ class SharedLog {
   Signal written_;
   Metrics::Value& syncs_;
   Metrics::Value& bytes_written_;
+  Metrics::Value& table_bytes_written_;
   TaskScope tasks_;
 };
 
