@@ -1,4 +1,6 @@
 // Any bytes either fail a frame's check, or are read alike row by row, all at once, and when packed anew.
+#include <algorithm>
+
 #include "column/frame_writer.h"
 #include "column/kernels.h"
 #include "column/row_frame.h"

@@ -10,7 +10,7 @@ namespace {
 
 // Each piece has its own range, NULLs, decimal places and strings, so later ones outgrow the first's form.
 TEST(NarrowColumn, GivesBackWhatItWasGiven) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   for (int round = 0; round < 3000; ++round) {
     const Type type = kAllTypes[round % std::size(kAllTypes)];
     std::vector<Column> parts;

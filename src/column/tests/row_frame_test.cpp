@@ -58,7 +58,7 @@ TEST(RowFrame, EveryValueSurvivesBothWaysOfReading) {
 }
 
 TEST(RowFrame, ColumnsThatWereAddedSinceAreNull) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   Batch batch = random_batch(random, 2);
   batch.columns.resize(3);
   Buffer bytes;

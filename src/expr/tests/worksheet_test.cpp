@@ -33,7 +33,7 @@ Rows passing(Worksheet& sheet, std::span<const Expr> terms) {
 template <class T>
 void expect_what_an_evaluator_passes(Type type, std::vector<T> values) {
   constexpr std::string_view kRelations[] = {"=", "<", "<=", ">", ">=", "<>"};
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   Worksheet sheet;
   for (size_t round = 0; round < 300; ++round) {
     const size_t rows = 1 + random() % 200;
@@ -94,7 +94,7 @@ TEST(WholeQuotients, AreThoseOfExactDivision) {
   constexpr Type kMoney{TypeId::kNumeric, 18, 3};
   constexpr int64_t kSlots[] = {
       0, 1, -1, 4999, 5000, -5000, -5001, 300, 999'999'999'999, 999'999'999'999'999'999};
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   for (const char* function : {"floor", "ceil"}) {
     for (const char* divisor : {"5", "-5", "0.1", "3", "0.007", "100000000000"}) {
       const Expr whole = call(function, {call("/", {column(0, kMoney), number(divisor)})});

@@ -16,7 +16,7 @@ std::string printed(void (*print)(Buffer&, Args...), std::type_identity_t<Args>.
 }
 
 TEST(PrintedNumbers, HaveTheDigitsThatALibraryGives) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   for (int i = 0; i < 100'000; ++i) {
     const Int128 wide =
         static_cast<Int128>(static_cast<unsigned __int128>(random()) << 64 | random()) >> random() % 128;

@@ -11,7 +11,7 @@ namespace {
 TEST(RouterTest, AWrongHintDoesNotKeepTheThirdReplicaFromBeingAsked) {
   sim::World world;
   sim::Machine& machine = world.add_client();
-  const auto table = std::make_shared<TableDef>();
+  auto table = std::make_shared<TableDef>();
   table->partitions = {{"b:1", "a:1", "c:1"}};
   Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; });
 

@@ -191,6 +191,7 @@ void ShardReplica::assign() {
   std::erase_if(sets_, [&](const auto& set) { return !used.contains(set.first); });
   if (!tenure_) return;
   std::vector<SharedPaneSet> sets;
+  sets.reserve(sets_.size());
   for (const auto& [id, set] : sets_) sets.push_back(set->archive.set());
   tenure_->assign(sets, serving_);
   sets_changed_.notify();
@@ -270,7 +271,8 @@ CopyPanes::Reply ShardReplica::answer(const CopyPanes& request) const {
     const Reach reach = set->archive.reach();
     if (asked == request.sets.end() || reach <= asked->second || reach.through == kBeginningOfTime) continue;
     PaneCopy copy = set->archive.copy_after(asked->second, kCopyBytesMax);
-    by_size.emplace(copy.bytes(), std::pair(id, std::move(copy)));
+    const size_t bytes = copy.bytes();
+    by_size.emplace(bytes, std::pair(id, std::move(copy)));
   }
   CopyPanes::Reply reply;
   size_t total = 0;
