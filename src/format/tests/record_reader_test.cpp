@@ -525,7 +525,7 @@ TEST(RecordReader, ReadsRunsOfLikeObjectsAsItDoesAnyOther) {
   for (const std::string usual :
        {R"("meter_id":1,"load":-2.5,"note":"a"})", R"("note": null, "meter_id": 70})"}) {
     const auto outcome = [&](const std::string& start, const std::string& members) {
-      std::string input = start + usual + '\n' + start + members + '\n';
+      std::string input = fmt::format("{0}{1}\n{0}{2}\n", start, usual, members);
       input.append(2048, ' ');  // Or it would be too short to learn from.
       const std::string text = read_in_pieces(options, input, input.size());
       return text.substr(0, text.find('!'));

@@ -19,6 +19,9 @@ class ScriptedSocket final : public Socket {
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }
   Task<> close_gently() override { co_return; }
+  void set_idle(bool) override {}
+  std::optional<Instant> idle_since() const override { return std::nullopt; }
+  void hang_up() override { input_ = {}; }
 
   Task<bool> read(Buffer& out, size_t, Instant) override {
     if (input_.empty()) throw Disconnected();
