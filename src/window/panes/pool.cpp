@@ -14,8 +14,8 @@ constexpr size_t kFullRowsPerSet = 128;
 constexpr size_t kFullRowsMax = 24576;
 // Of all batches that are not full.
 constexpr size_t kRowsMax = 4 * kFullRowsMax;
-// Steps with fewer go together, so that a set passes over all those that it does not want at once.
-constexpr size_t kFewRows = 128;
+// Steps that are this small at the end go together, so that each set tests them all at once.
+constexpr size_t kSmallStepsPerBatch = 8;
 constexpr int64_t kStepsMax = 1024;
 
 }  // namespace
@@ -68,8 +68,8 @@ void Pool::append(Timestamp start, const Batch& batch, std::optional<RowSpan> ro
 
 bool Pool::drain_one(const Sink& sink) {
   if (builders_.empty()) return false;
-  const auto large =
-      std::ranges::find_if(builders_, [](const auto& step) { return step.second.size() >= kFewRows; });
+  const auto large = std::ranges::find_if(
+      builders_, [this](const auto& step) { return step.second.size() >= full_rows_ / kSmallStepsPerBatch; });
   if (large == builders_.end()) {
     release_all_as_one(sink);
   } else {
