@@ -81,17 +81,28 @@ std::vector<Route> MemoryTable::split(std::span<const int64_t> times, RowSpan ro
 
 void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows,
                                std::span<const Verdict> verdicts) {
-  // The period after a busy one will be busy too. Asking for a few rows keeps wrong clocks from opening it.
-  const size_t follower_rows_min = tuning_.slice_rows_min / 512 + 1;
+  // Periods after a busy one will be busy too, though a feed that is ahead brings them few rows at first. As
+  // strays, those would be flushed under all that the other feeds have yet to send. Asking for a few rows
+  // keeps wrong clocks from opening slices.
+  const size_t next_rows_min = tuning_.slice_rows_min / 512 + 1;
+  const size_t later_rows_min = 8 * next_rows_min;
+  const auto is_busy = [&](const Slice* slice) {
+    return slice != nullptr && slice->size() >= tuning_.slice_rows_min;
+  };
+  const auto follows_busy = [&](Timestamp period) {
+    return std::ranges::any_of(slices_, [&](const auto& slice) {
+      return is_busy(slice.get()) && begin_of(slice) < period && period - begin_of(slice) <= kLeadMax;
+    });
+  };
   for (const uint32_t row : rows) {
     const Timestamp time = timestamp(times[row]);
     if (!verdicts.empty() && verdicts[row] != Verdict::kInserted) continue;
     if (stray_counts_.size() == kCountedPeriodsMax) stray_counts_.clear();
     const Timestamp period = floor_to(time, kSliceWidth);
     const size_t count = ++stray_counts_[micros(period)];
-    const Slice* before = count % follower_rows_min == 0 ? slice_at(period - kSliceWidth) : nullptr;
     if (count % tuning_.slice_rows_min == 0 ||
-        (before != nullptr && before->size() >= tuning_.slice_rows_min)) {
+        (count % next_rows_min == 0 && is_busy(slice_at(period - kSliceWidth))) ||
+        (count % later_rows_min == 0 && follows_busy(period))) {
       ripe_.push_back(period);
     }
   }

@@ -8,6 +8,8 @@
 namespace millrace::lsm {
 
 inline constexpr Duration kSliceWidth = 10s;
+// Rows this far ahead of the others are taken to be those of a feed that the others will catch up with.
+inline constexpr Duration kLeadMax = 1h;
 
 // The defaults suit real tables. Tests shrink them to reach every path with few rows.
 struct Tuning {

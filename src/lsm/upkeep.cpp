@@ -81,11 +81,20 @@ bool Upkeep::can_flush() const {
   return pauses_ == 0 && !flushing_ && contents_.latest().position >= contents_.store().checkpoint().through;
 }
 
+// A slice that the watermark is yet to reach may be owed rows by a feed that is behind, each of which would
+// have to be searched for. So it stays while any rows come, unless memory or the log is short.
+bool Upkeep::is_quiet(const Slice& slice) const {
+  const Duration quiet = runtime_.now() - slice.touched;
+  if (slice.time().end <= std::max(flush_before_, contents_.cutoff())) return quiet >= kHintedQuietMin;
+  if (quiet < kQuietMin) return false;
+  return slice.time().end > flush_before_ + kLeadMax ||
+         std::ranges::all_of(contents_.memory().slices(),
+                             [&](const auto& other) { return runtime_.now() - other->touched >= kQuietMin; });
+}
+
 bool Upkeep::is_due(const Slice& slice) const {
   if (slice.committed() == 0 && slice.size() > 0) return false;
-  const bool hinted = slice.time().end <= std::max(flush_before_, contents_.cutoff());
-  return runtime_.now() - slice.touched >= (hinted ? kHintedQuietMin : kQuietMin) ||
-         slice.memory_bytes() > kSliceBytesMax ||
+  return is_quiet(slice) || slice.memory_bytes() > kSliceBytesMax ||
          (slice.size() > 0 && slice.preceding().position < persist_through_);
 }
 

@@ -41,6 +41,7 @@ class Upkeep final : public Scheduler::Member {
   bool has_watermark() const { return flush_before_ != kBeginningOfTime; }
   bool can_flush() const;
   bool must_persist() const;
+  bool is_quiet(const Slice& slice) const;
   bool is_due(const Slice& slice) const;
   bool strays_overflow() const;
   bool has_expired_component() const;
