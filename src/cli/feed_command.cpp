@@ -35,6 +35,7 @@ struct Options {
   std::string on_error = "error";
   bool hold = false;
   bool keep_open = false;
+  bool resend = false;
   ClientOptions client;
 };
 
@@ -119,7 +120,7 @@ class Feeder {
       const bool holds = co_await settle_feed_after(*error, all_answered && tally_[Outcome::kSaved] == 0);
       throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
     }
-    if (!options_.keep_open) co_await tell_clock(&Feeder::close_feed);
+    if (!options_.keep_open && !options_.resend) co_await tell_clock(&Feeder::close_feed);
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
@@ -178,7 +179,7 @@ class Feeder {
   Task<> send_all() {
     read_under_ = table_.definition();
     partition::check_feed_name(options_.name);
-    co_await tell_clock(&Feeder::open_feed);
+    if (!options_.resend) co_await tell_clock(&Feeder::open_feed);
     for (const std::string& file : options_.files) {
       const auto input = std::make_shared<const Input>(file);
       const bool endless = options_.files.size() == 1 && file == "-" && !total_bytes_ && !options_.hold;
@@ -222,7 +223,8 @@ class Feeder {
   void begin_request() {
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, options_.name, {.named_fields = options_.values}),
+                    feeds_.begin(read_under_, options_.name, {.named_fields = options_.values},
+                                 options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }
 
@@ -329,6 +331,9 @@ const Command kCommand(
                    "Hold progress until standard input ends, as for a file that is not in time order");
       app.add_flag("--keep-open", options->keep_open,
                    "Leave the feed open, so that the watermark waits for its next load");
+      app.add_flag("--resend", options->resend,
+                   "For records that were sent before: open no feed, so that the watermark does not wait")
+          ->excludes("--hold", "--keep-open");
       add_input_options(app, options);
       app.footer(
           "Progress is held until the last file is in, so files may be in any order. Sending a record again "

@@ -64,20 +64,27 @@ class Feed::Impl {
     return {tally[Outcome::kSaved], tally[Outcome::kDuplicate], tally.set_aside()};
   }
 
-  Counts advance(Time progress) { return flush_and(state(progress)); }
-  Counts close() { return flush_and(partition::close_feed(table_.router(), definition_->id, name_)); }
+  Counts advance(Time progress) {
+    if (options_.resend) feed::check_resend({Progress::Kind::kStated, progress});
+    return flush_and(state(progress));
+  }
+  Counts close() {
+    return options_.resend ? flush()
+                           : flush_and(partition::close_feed(table_.router(), definition_->id, name_));
+  }
 
  private:
   Task<partition::TablePtr> open(std::string table) {
     partition::check_feed_name(name_);
     co_await table_.open(std::move(table));
-    co_await partition::open_feed(table_.router(), table_.definition()->id, name_);
+    if (!options_.resend) co_await partition::open_feed(table_.router(), table_.definition()->id, name_);
     co_return table_.definition();
   }
 
   Task<> send(Batch records) {
     if (broken_) throw Error(sqlstate::kUnavailable, "earlier records are unacknowledged");
-    feed::Request request = feeds_.begin(definition_, name_);
+    feed::Request request = feeds_.begin(definition_, name_, {},
+                                         options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver);
     tally_.add(co_await request.write(std::move(records), options_.patience));
     if (const uint64_t rows = request.tally()[Outcome::kUnacknowledged]; rows > 0)
       throw Error(sqlstate::kUnavailable, "{} records are unacknowledged: send them again", rows);

@@ -29,6 +29,9 @@ struct Options {
   bool progress_from_records = true;
   // If not, flush() throws when records were set aside.
   bool expect_aside = false;
+  // For records that were sent before. The feed is then neither opened nor closed, holds no watermark, and
+  // has no progress to advance().
+  bool resend = false;
 };
 
 struct Counts {

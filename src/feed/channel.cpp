@@ -79,7 +79,7 @@ Task<> Channel::finish(uint64_t request, Progress progress) {
   release_finished();
 
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
-  const bool stated = progress.kind == Progress::Kind::kStated || progress.kind == Progress::Kind::kNow;
+  const bool stated = progress.is_stated();
   if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
   const Timer timer =
       stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;

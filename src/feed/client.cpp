@@ -24,6 +24,10 @@ std::string as_text(std::string raw) {
 
 }  // namespace
 
+void check_resend(Progress progress) {
+  if (progress.is_stated()) throw Error(sqlstate::kInvalidParameter, "a resend cannot state progress");
+}
+
 void Tally::add(std::span<const Outcome> outcomes) {
   std::ranges::transform(rows, partition::count_outcomes(outcomes), rows.begin(), std::plus());
 }
@@ -43,16 +47,16 @@ std::string Tally::describe_aside() const {
                      fmt::join(reasons, ", "));
 }
 
-Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms)
+Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose)
     : channel_(std::move(channel)),
       table_(std::move(table)),
       sender_(channel_->router(), table_, std::move(terms)),
-      number_(channel_->begin()) {}
+      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(channel_->begin())) {}
 
 Request::Request(Request&&) noexcept = default;
 
 Request::~Request() {
-  if (channel_) channel_->abandon(number_);
+  if (channel_ && number_) channel_->abandon(*number_);
 }
 
 Task<std::vector<Outcome>> Request::write(Batch records, Duration patience) {
@@ -76,24 +80,26 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
                                          bool has_unknown_fields) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
-  const std::shared_ptr<void> writing = channel->note_write();
+  const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   ++writes_unfinished_;
-  co_await channel->announce(number_);
+  if (number_) co_await channel->announce(*number_);
   std::vector<Outcome> outcomes =
       co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, has_unknown_fields);
   --writes_unfinished_;
   tally_.add(outcomes);
-  if (!aside_as) channel->note_outcomes(number_, event_times.as<int64_t>(), outcomes);
+  if (number_ && !aside_as) channel->note_outcomes(*number_, event_times.as<int64_t>(), outcomes);
   co_return outcomes;
 }
 
 Task<> Request::finish(Progress progress) {
   const std::shared_ptr<Channel> channel = std::move(channel_);
-  if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
-    channel->abandon(number_);
+  if (!number_) {
+    check_resend(progress);
+  } else if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
+    channel->abandon(*number_);
   } else {
-    co_await channel->finish(number_, progress);
+    co_await channel->finish(*number_, progress);
   }
 }
 
@@ -101,7 +107,7 @@ Client::Client(partition::Router& router) : router_(router) {}
 
 Client::~Client() = default;
 
-Request Client::begin(partition::TablePtr table, const std::string& feed, Terms terms) {
+Request Client::begin(partition::TablePtr table, const std::string& feed, Terms terms, Purpose purpose) {
   const auto key = std::pair(table->id, feed);
   if (!channels_.contains(key)) {
     partition::check_feed_name(feed);
@@ -111,7 +117,7 @@ Request Client::begin(partition::TablePtr table, const std::string& feed, Terms 
     }
     channels_[key] = std::make_shared<Channel>(router_, table->id, feed);
   }
-  return {channels_[key], std::move(table), std::move(terms)};
+  return {channels_[key], std::move(table), std::move(terms), purpose};
 }
 
 }  // namespace millrace::feed

@@ -24,7 +24,19 @@ struct Progress {
 
   Kind kind = Kind::kFromRecords;
   Timestamp time;
+
+  bool is_stated() const { return kind == Kind::kStated || kind == Kind::kNow; }
 };
+
+enum class Purpose : uint8_t {
+  kDeliver,
+  // The records have been sent before. The request neither opens its feed, holds the watermark nor moves any
+  // progress. Its records are judged as any others, so one that is new after all is saved, unless it is late.
+  kResend,
+};
+
+// Throws if a resend may not end with `progress`.
+void check_resend(Progress progress);
 
 // Rows counted by outcome.
 struct Tally {
@@ -39,9 +51,9 @@ struct Tally {
 
 class Channel;
 
-// One request of a feed: any number of writes, then finish(). It holds the watermark while it lives. Progress
-// counts only once every earlier request that this Client made for the feed has ended, so many may be in
-// flight.
+// One request of a feed: any number of writes, then finish(). Unless it resends, it holds the watermark while
+// it lives. Progress counts only once every earlier request that this Client made for the feed has ended, so
+// many may be in flight.
 class Request {
  public:
   // Waits for a majority, or for room, for as long as it takes.
@@ -70,13 +82,13 @@ class Request {
 
   // Call after the last write has returned. It moves the feed's progress unless a row is unacknowledged; a
   // request that is destroyed without it moves nothing. Throws if stated progress is ahead of the cluster's
-  // clock or could not be recorded.
+  // clock or could not be recorded, or is stated by a resend.
   Task<> finish(Progress progress = {});
 
  private:
   friend class Client;
 
-  Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms);
+  Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose);
 
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
                                   bool has_unknown_fields = false);
@@ -84,7 +96,7 @@ class Request {
   std::shared_ptr<Channel> channel_;  // Null once finished.
   partition::TablePtr table_;
   Sender sender_;
-  uint64_t number_;
+  std::optional<uint64_t> number_;  // In the channel, which is not told of a resend.
   Tally tally_;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };
@@ -99,7 +111,8 @@ class Client {
 
   // An empty `feed` makes an unnamed write. To close a feed, see partition/clock/client.h. Throws if the
   // name is longer than 200 bytes or is not printable UTF-8.
-  Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {});
+  Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {},
+                Purpose purpose = Purpose::kDeliver);
 
  private:
   partition::Router& router_;

@@ -133,6 +133,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"millrace.feed", "", anything},
     {"millrace.on_error", "error", [](std::string_view text) { return one_of(text, {"error", "aside"}); }},
     {"millrace.query_memory", "0", amount<kKilobytes>},
+    {"millrace.resend", "off", on_or_off},
     {"password_encryption", "scram-sha-256", nullptr},
     {"search_path", "\"$user\", public", anything},
     {"server_encoding", "UTF8", nullptr, true},

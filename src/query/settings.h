@@ -26,6 +26,7 @@ class Settings {
 
   bool allows_incomplete() const { return show("millrace.allow_incomplete") == "on"; }
   bool expects_aside() const { return show("millrace.on_error") == "aside"; }
+  bool resends() const { return show("millrace.resend") == "on"; }
   std::optional<Duration> statement_timeout() const;
   // Of a setting that is an amount of memory, unless that is zero.
   std::optional<size_t> size_in_bytes(std::string_view name) const;

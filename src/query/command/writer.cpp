@@ -17,8 +17,9 @@ class StreamWriter : public Writer {
  public:
   StreamWriter(SessionState& session, partition::TablePtr table)
       : session_(session),
-        request_(session.engine.feeds.begin(std::move(table), session.settings.show("millrace.feed"),
-                                            {.authorise = [this] { authorise(); }})),
+        request_(session.engine.feeds.begin(
+            std::move(table), session.settings.show("millrace.feed"), {.authorise = [this] { authorise(); }},
+            session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
   Task<> write(Batch rows) override { return start(request_.write(std::move(rows), kPatience)); }

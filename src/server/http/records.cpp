@@ -117,7 +117,8 @@ class UnsavedRows {
 
 class RecordsCall {
  public:
-  RecordsCall(const Call& call, partition::TablePtr table, const format::ReadOptions& options)
+  RecordsCall(const Call& call, partition::TablePtr table, const format::ReadOptions& options,
+              feed::Purpose purpose)
       : call_(call),
         expects_aside_(options.keep_invalid),
         advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
@@ -126,7 +127,8 @@ class RecordsCall {
         upload_(call.services.runtime,
                 call.services.feeds.begin(
                     table_, call.request.parameter("feed").value_or(""),
-                    {[this] { call_.require(Right::kWrite, table_->id, table_->name); }, options.values}),
+                    {[this] { call_.require(Right::kWrite, table_->id, table_->name); }, options.values},
+                    purpose),
                 [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
@@ -243,7 +245,7 @@ class RecordsCall {
 
 Task<> post_records(const Call& call, std::string table_name) {
   const Request& request = call.request;
-  std::vector<std::string_view> known = {"feed", "progress", "on_error"};
+  std::vector<std::string_view> known = {"feed", "progress", "resend", "on_error"};
   for (const format::InputOption& option : format::input_options()) known.push_back(option.name);
   request.allow_parameters(known);
   const partition::TablePtr table = co_await find_table(call, std::move(table_name));
@@ -261,7 +263,9 @@ Task<> post_records(const Call& call, std::string table_name) {
   options.keep_invalid = request.chooses("on_error", "error", "aside");
   take_input_options(request, options);
   const feed::Progress progress = progress_of(request, options.values);
-  RecordsCall records(call, table, options);
+  const bool resends = request.chooses("resend", "false", "true");
+  if (resends) feed::check_resend(progress);
+  RecordsCall records(call, table, options, resends ? feed::Purpose::kResend : feed::Purpose::kDeliver);
   co_await records.run(progress);
 }
 
