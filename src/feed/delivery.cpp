@@ -20,6 +20,8 @@ using EpochNeeded = std::optional<partition::Epoch>;
 constexpr size_t kPieceRowsMax = 128 << 10;
 constexpr size_t kPieceBytesMax = WriteRows::kBytesMax / 8 * 3;
 constexpr size_t kLikelyValueBytes = 3;
+// Fewer rows cost hardly more to send again than to ask first whether they have found their leader.
+constexpr size_t kCheckedRowsMin = 512;
 
 // A batch's row numbers, gathered by partition and otherwise in order.
 class RowsByPartition {
@@ -53,6 +55,17 @@ size_t entry_bytes_max(const partition::TableDef& table, const Shipment& write) 
          write.rows.rows * aside_bytes_per_row(table);
 }
 
+// The median of a few rows, which wrong clocks and delayed records hardly move.
+std::optional<Timestamp> typical_time(const partition::TableDef& table, const Shipment& write) {
+  if (write.aside_as || write.rows.rows == 0) return std::nullopt;
+  const auto times = write.rows.columns[table.event_time].as<int64_t>();
+  std::array<int64_t, 9> sample{};
+  for (size_t i = 0; i < sample.size(); ++i)
+    sample[i] = times[(2 * i + 1) * times.size() / (2 * sample.size())];
+  std::ranges::sort(sample);
+  return timestamp(sample[sample.size() / 2]);
+}
+
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                      Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
@@ -65,13 +78,17 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                 [&](PartitionId partition) { return std::ranges::all_of(rows_of[partition], is_answered); });
 
   FrameWriter writer(write.rows);
+  const Instant began = router.runtime().now();
+  const std::optional<Timestamp> event_time = typical_time(table, write);
   // Puts the rows in the order of the request.
   const auto request_for = [&](std::span<const PartitionId> partitions, Rows& rows) {
     WriteRows request{.table = table.id,
                       .types = types_of(write.rows),
                       .aside_as = write.aside_as,
                       .batch_rows = static_cast<uint32_t>(write.rows.rows),
-                      .epoch = write.epoch};
+                      .epoch = write.epoch,
+                      .event_time = event_time,
+                      .age = router.runtime().now() - began};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();
@@ -88,10 +105,10 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     request.feeds = write.feeds.take(rows);
     return request;
   };
-  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
+  const auto timeout = [&] { return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s); };
+  const auto send = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
     Rows rows;
-    const Duration timeout = std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s);
-    auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout);
+    auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout());
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())
@@ -100,6 +117,25 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     if (!write.epoch || reply->epoch <= *write.epoch) co_return std::move(reply->redirected);
     needed = std::max(needed.value_or(0), reply->epoch);
     co_return Redirects();
+  };
+  const auto send_if_led = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
+    auto check = router.rpc().call(node, partition::CheckLeading{table.id, partitions}, timeout());
+    Result<Redirects> not_led = co_await check;
+    if (!not_led) co_return not_led;
+    std::erase_if(partitions, [&](PartitionId partition) {
+      return std::ranges::binary_search(*not_led, partition, {}, &partition::Redirect::partition);
+    });
+    if (partitions.empty()) co_return not_led;
+    Result<Redirects> left = co_await send(std::move(node), std::move(partitions));
+    if (left) left->insert(left->end(), not_led->begin(), not_led->end());
+    co_return left;
+  };
+  std::vector<bool> was_tried(table.partitions.size());
+  const auto attempt = [&](Address node, std::vector<PartitionId> partitions) {
+    const bool checks = write.rows.rows >= kCheckedRowsMin && was_tried[partitions.front()];
+    for (const PartitionId partition : partitions) was_tried[partition] = true;
+    return checks ? send_if_led(std::move(node), std::move(partitions))
+                  : send(std::move(node), std::move(partitions));
   };
   co_await scatter(router, table.id, std::move(used), deadline - router.runtime().now(), std::cref(attempt));
 }

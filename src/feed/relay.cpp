@@ -62,6 +62,7 @@ Task<> send_through_relays(partition::Router& router, const partition::TableDef&
 Relay::Relay(partition::Router& router)
     : router_(router),
       requests_(router.runtime()),
+      charge_(router.runtime().memory()),
       serving_(router.rpc().serve<RelayRows>(
           [this](Caller /*caller*/, RelayRows request) { return answer(std::move(request)); })) {}
 
@@ -74,9 +75,14 @@ Task<RelayRows::Reply> Relay::answer(RelayRows request) {
   if (request.epoch.value_or(table->epoch) < table->epoch)
     co_return RelayRows::Reply(request.rows.rows, Outcome::kUnacknowledged);
   request.epoch = table->epoch;
-  const std::shared_ptr<void> admitted = requests_.admit(request.rows.memory_bytes());
-  if (!admitted || (waiting_.contains(table->id) && waiting_[table->id].size() == kRequestsMax))
+  // Its own size does not count, or small requests would starve large ones.
+  if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
+      (waiting_.contains(table->id) && waiting_[table->id].size() == kRequestsMax))
     throw Error(sqlstate::kUnavailable, "this node has no room to relay more rows");
+  const size_t bytes = request.rows.memory_bytes();
+  charge_.set(charge_.bytes() + bytes);
+  const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
+  const std::shared_ptr<void> in_flight = requests_.add();
 
   const Future<Result<RelayRows::Reply>> answer(runtime);
   std::vector<Passenger>& waiting = waiting_[table->id];

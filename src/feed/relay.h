@@ -47,6 +47,7 @@ class Relay {
   partition::Router& router_;
   std::map<partition::TableId, std::vector<Passenger>> waiting_;
   partition::RequestsInFlight requests_;
+  MemoryCharge charge_;  // For their rows.
   TaskScope tasks_;
   std::shared_ptr<void> serving_;
 };

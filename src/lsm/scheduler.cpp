@@ -31,8 +31,7 @@ Scheduler::Scheduler(Runtime& runtime, Tuning tuning)
 Scheduler::~Scheduler() { invariant(members_.empty(), "the scheduler outlives its trees"); }
 
 bool Scheduler::has_room() const {
-  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() &&
-         free_disk_bytes_ >= storage_->tuning.free_bytes_min;
+  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() && has_disk_room();
 }
 
 bool Scheduler::overflows() const {

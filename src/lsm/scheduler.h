@@ -27,6 +27,7 @@ class Scheduler {
   // False while unflushed rows fill their share of memory, or the disk is nearly full. Leaders should then
   // hold or refuse writes. Cheap.
   bool has_room() const;
+  bool has_disk_room() const { return free_disk_bytes_ >= storage_->tuning.free_bytes_min; }
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 

@@ -5,17 +5,30 @@
 #include "partition/hosted_table.h"
 
 namespace millrace::partition {
+namespace {
+
+std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
+  if (scheduler.has_room()) return std::nullopt;
+  return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
+}
+
+}  // namespace
 
 Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
     : router_(router),
       groups_(groups),
       scheduler_(scheduler),
       courier_(router.rpc()),
+      intake_(router.runtime(), [&scheduler] { return shortage_of(scheduler); }),
       pacer_(router.runtime()),
       totals_(router.runtime().metrics()),
       sweeper_(groups) {
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
+  handlers_.push_back(
+      rpc.serve<CheckLeading>([this](Caller /*caller*/, CheckLeading request) -> Task<Redirects> {
+        co_return find(request.table)->not_led(std::move(request.partitions));
+      }));
   handlers_.push_back(rpc.serve<AwaitLevel>([this](Caller /*caller*/, AwaitLevel request) -> Task<Redirects> {
     co_return (co_await read(request.table, std::move(request.partitions), request.level)).redirected;
   }));
@@ -55,7 +68,8 @@ void Host::update(TablePtr table) {
   std::shared_ptr<HostedTable>& hosted = tables_[table->id];
   if (hosted && hosted->table() == table) return;
   if (!hosted)
-    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, pacer_, totals_, table);
+    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, intake_, pacer_, totals_,
+                                           table);
   hosted->update(table);
   sweeper_.sweep(table->id);
 }

@@ -7,6 +7,7 @@
 #include "consensus/host.h"
 #include "lsm/tree.h"
 #include "partition/clock/follower.h"
+#include "partition/intake.h"
 #include "partition/outcome_totals.h"
 #include "partition/pacer.h"
 #include "partition/protocol.h"
@@ -58,6 +59,7 @@ class Host {
 
   // The partitions' replicas on this node, without the clocks'.
   std::vector<ReplicaStatus> status() const;
+  std::vector<Slowdown> slowdowns(TableId table) const { return intake_.slowdowns(table); }
 
  private:
   std::shared_ptr<HostedTable> find(TableId table) const;
@@ -70,6 +72,7 @@ class Host {
   consensus::Host& groups_;
   lsm::Scheduler& scheduler_;
   lsm::Courier courier_;
+  Intake intake_;
   Pacer pacer_;
   OutcomeTotals totals_;
   Sweeper sweeper_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "partition/clock/client.h"
 #include "partition/placement.h"
 
 namespace millrace::partition {
@@ -19,10 +20,11 @@ constexpr size_t kWriteBytesPerRow = 20;
 }  // namespace
 
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
-                         lsm::Courier& courier, Pacer& pacer, OutcomeTotals& totals, TablePtr table)
+                         lsm::Courier& courier, Intake& intake, Pacer& pacer, OutcomeTotals& totals,
+                         TablePtr table)
     : router_(router),
       groups_(groups),
-      context_{router.runtime(), router, scheduler, courier, pacer, std::move(table)},
+      context_{router.runtime(), router, scheduler, courier, intake, pacer, std::move(table)},
       totals_(totals) {}
 
 const std::shared_ptr<ClockFollower>& HostedTable::clock() {
@@ -112,7 +114,8 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
 }
 
 NodeReport HostedTable::describe() const {
-  NodeReport report{.restated = UINT32_MAX, .views = views_};
+  NodeReport report{
+      .restated = UINT32_MAX, .views = views_, .slowdowns = context_.intake.slowdowns(table()->id)};
   const Timestamp expiring_before =
       context_.clock ? context_.clock->reading().marks.expiring_before : kBeginningOfTime;
   for (const auto& [id, replica] : replicas_) {
@@ -151,25 +154,27 @@ Task<> HostedTable::follow_clock() {
 }
 
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender) {
-  std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
   size_t rows = 0;
-  for (const RowFrame& frame : frames) rows += frame.rows();
+  for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
   if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) >
       WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
   context_.pacer.hear(sender, rows);
   const std::vector<PartitionId> partitions = request.partitions;
-  const size_t bytes = request.frames.size() + rows * kWriteBytesPerRow;
-  const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows, bytes);
-  if (!admitted) {
-    request = {};
+  // One that has come to the wrong node is told so at once.
+  const bool leads_any = std::ranges::any_of(partitions, std::bind_front(&HostedTable::leader_of, this));
+  Intake::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
+  if (!place) {
     totals_.add(Outcome::kUnacknowledged, rows);
-    co_await context_.pacer.wait_for_room(bytes);
     co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
   }
 
+  const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows);
   const Future<Outcomes> answer(context_.runtime);
-  submit(std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer), partitions);
+  std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
+  auto write = std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer);
+  write->place = std::move(place);
+  submit(std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;
   const OutcomeCounts counts = count_outcomes(outcomes.of_rows);
   for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
@@ -178,12 +183,34 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
 }
 
+Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
+  std::erase_if(partitions, std::bind_front(&HostedTable::leader_of, this));
+  return redirects(std::move(partitions));
+}
+
+Leader* HostedTable::leader_of(PartitionId partition) const {
+  const auto replica = replicas_.find(partition);
+  return replica == replicas_.end() ? nullptr : replica->second->leader();
+}
+
+Task<Intake::Place> HostedTable::await_turn(WriteRows& request, const Address& sender, size_t rows) {
+  FeedKey feed{table()->id};
+  if (request.feeds.names.size() == 1) feed.feed = request.feeds.names.front();
+  check_feed_name(feed.feed);
+  if (feed.feed.empty()) feed.sender = sender;
+  // Before the seal there are only resends and late records.
+  const bool is_awaited =
+      request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
+  const size_t bytes = request.frames.size() + request.feeds.bytes();
+  return context_.intake.admit({std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
+                                bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h)},
+                               [&request] { request = {}; });
+}
+
 void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {
   const Instant now = context_.runtime.now();
   for (uint32_t frame = 0; frame < partitions.size(); ++frame) {
-    const auto replica = replicas_.find(partitions[frame]);
-    if (replica == replicas_.end() || replica->second->leader() == nullptr) continue;
-    replica->second->leader()->submit(Part::whole(write, frame, now));
+    if (Leader* leader = leader_of(partitions[frame])) leader->submit(Part::whole(write, frame, now));
   }
 }
 

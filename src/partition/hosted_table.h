@@ -17,7 +17,7 @@ class HostedTable {
   using Replicas = boost::container::flat_map<PartitionId, std::shared_ptr<Replica>>;
 
   HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, lsm::Courier& courier,
-              Pacer& pacer, OutcomeTotals& totals, TablePtr table);
+              Intake& intake, Pacer& pacer, OutcomeTotals& totals, TablePtr table);
   ~HostedTable();
 
   const TablePtr& table() const { return context_.table; }
@@ -37,9 +37,12 @@ class HostedTable {
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
   Redirect redirect(PartitionId partition) const;
+  Redirects not_led(std::vector<PartitionId> partitions) const;
 
  private:
   Redirects redirects(std::vector<PartitionId> partitions) const;
+  Leader* leader_of(PartitionId partition) const;
+  Task<Intake::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
   void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
   NodeReport describe() const;
   Task<> follow_clock();

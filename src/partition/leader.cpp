@@ -7,8 +7,10 @@ namespace {
 
 using lsm::Verdict;
 
-// A part that has waited this long for room is answered as unacknowledged, so that its sender backs off.
+// A part that has had no room for this long is answered as unacknowledged. One that has been searched for is
+// kept for as long as any sender waits, since sending it again would repeat the search.
 constexpr Duration kWaitMax = 2s;
+constexpr Duration kSearchedWaitMax = 30s;
 constexpr size_t kEntryBytesMax = 16 << 20;
 
 Part take_unknown(Part& part) {
@@ -139,8 +141,10 @@ void Leader::propose() {
     proposal.pledges.emplace_back(std::move(part));
   }
   if (!waiting_.empty()) {
-    std::erase_if(waiting_,
-                  [&](const Part& part) { return context_.runtime.now() - part.arrived_at > kWaitMax; });
+    std::erase_if(waiting_, [&](const Part& part) {
+      return !can_take &&
+             context_.runtime.now() - part.arrived_at > (part.searched ? kSearchedWaitMax : kWaitMax);
+    });
     retry_ = context_.runtime.after(can_take ? 0ms : 5ms, [this] { request_beat(); });
   }
   if (proposal.pledges.empty() && !header_changed_) return;

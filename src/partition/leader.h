@@ -6,6 +6,7 @@
 #include "consensus/group.h"
 #include "partition/aside.h"
 #include "partition/clock/follower.h"
+#include "partition/intake.h"
 #include "partition/pacer.h"
 #include "partition/store.h"
 #include "partition/write.h"
@@ -18,6 +19,7 @@ struct TableContext {
   Router& router;
   lsm::Scheduler& scheduler;
   lsm::Courier& courier;
+  Intake& intake;
   Pacer& pacer;
   TablePtr table;
   std::shared_ptr<ClockFollower> clock;

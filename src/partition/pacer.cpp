@@ -15,16 +15,14 @@ constexpr Duration kQuietIdleMax = 300ms;
 
 }  // namespace
 
-std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows, size_t bytes) {
-  std::shared_ptr<void> admitted = requests_.admit(bytes);
-  if (!admitted) return nullptr;
+std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows) {
   tempo_.note_request(batch_rows);
   rows_since_beat_ += rows;
   if (rows_since_beat_ >= kRowsPerBeat && phase_ < Phase::kDue) {
     phase_ = Phase::kDue;
     timer_ = runtime_.after(0ms, [this] { collect(); });
   }
-  return admitted;
+  return requests_.add();
 }
 
 void Pacer::hear(const Address& sender, size_t rows) {

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/async.h"
 #include "partition/requests_in_flight.h"
 #include "partition/tempo.h"
 
@@ -19,11 +20,9 @@ class Pacer {
  public:
   explicit Pacer(Runtime& runtime) : runtime_(runtime), requests_(runtime) {}
 
-  // Counts a request that is being taken in, until the result is destroyed. Null if there is no room for it.
-  // Its `rows` are this node's share of a sender's `batch_rows`.
-  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows, size_t bytes);
-  // As in RequestsInFlight.
-  Task<> wait_for_room(size_t bytes) { return requests_.wait_for_room(bytes); }
+  // Counts a request that is being taken in, until the result is destroyed. Its `rows` are this node's share
+  // of a sender's `batch_rows`.
+  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows);
   // Notes where a request came from.
   void hear(const Address& sender, size_t rows);
 

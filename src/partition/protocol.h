@@ -31,9 +31,26 @@ struct WriteRows {
   uint32_t batch_rows = 0;
   // Under which the rows were matched to columns by name, or a node let their sender write. None if neither.
   std::optional<Epoch> epoch;
+  // These two only order the requests that wait, so they are taken on trust.
+  std::optional<Timestamp> event_time;  // Typical of the batch's rows.
+  Duration age{};                       // Since the first try.
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const { return {aside_as && !unparsed() ? Right::kAdmin : Right::kWrite, table}; }
+};
+
+// Names, in order, those of some partitions that the node does not lead. It spares a sender that is looking
+// for leaders from sending its rows to each replica in turn, which would swamp them just when they have one
+// node less.
+struct CheckLeading {
+  static constexpr std::string_view kName = "partition.check_leading";
+  static constexpr Lane kLane = Lane::kUrgent;
+  using Reply = Redirects;
+
+  TableId table;
+  std::vector<PartitionId> partitions;
+
+  Permission permission() const { return {Right::kWrite, table}; }
 };
 
 // Throws unless `rows` could be records of `table`.

@@ -34,6 +34,8 @@ struct Write {
   std::vector<lsm::Verdict> verdicts;
   Outcomes outcomes;
   Future<Outcomes> answer;
+  std::shared_ptr<void>
+      place;  // In the node's intake. It lasts as long as the rows, even if the sender leaves.
 };
 
 // Some rows of one frame of a Write.

@@ -76,6 +76,16 @@ class FeedTest : public testing::Test {
   }
 
   // One frame, for the partition of its first row.
+  // The code with which its partition's leader refuses a request. Other nodes do not look at the rows.
+  std::string refusal(const partition::WriteRows& request) {
+    world_.run(await_level(*router_, table_->id, {}, 10s));
+    for (const auto& [node, host] : hosts_) {
+      if (const auto reply = world_.run(router_->rpc().call(node, request, 4s)); !reply)
+        return reply.error().code();
+    }
+    return "";
+  }
+
   partition::WriteRows request_for(const Batch& rows, bool unparsed) const {
     Buffer frame;
     FrameWriter(rows).write(lsm::consecutive(rows.rows), frame);
@@ -291,10 +301,6 @@ TEST_F(FeedTest, RestatingMovesTheFirstLateRecordOfEachKey) {
 
 TEST_F(FeedTest, ALeaderRefusesFramesThatWouldBreakIdentity) {
   const partition::WriteRows right = request_for(batch_of(*table_, {{1, 10}}), false);
-  const auto refusal = [&](const partition::WriteRows& request) {
-    const auto reply = world_.run(router_->rpc().call("a:1", request, 4s));
-    return reply ? "" : reply.error().code();
-  };
   partition::WriteRows wrong = right;
   wrong.partitions[0] ^= 1;
   EXPECT_EQ(refusal(wrong), sqlstate::kProtocolViolation);
@@ -311,8 +317,7 @@ TEST_F(FeedTest, ALeaderRefusesAFeedNameThatNoClientWouldSend) {
   for (const std::string& name : {std::string(201, 'x'), std::string("\xff")}) {
     partition::WriteRows request = request_for(batch_of(*table_, {{1, 10}}), false);
     request.feeds = {{name}};
-    const auto reply = world_.run(router_->rpc().call("a:1", request, 4s));
-    EXPECT_TRUE(!reply && reply.error().is(sqlstate::kInvalidParameter));
+    EXPECT_EQ(refusal(request), sqlstate::kInvalidParameter);
   }
 }
 

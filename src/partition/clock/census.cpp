@@ -20,6 +20,8 @@ void Census::hear(const NodeReport& report, Instant now) {
 }
 
 void Census::hear_of_partitions(const NodeReport& report, Instant now) {
+  slowed_.erase(report.node);
+  if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;
     partitions_[id] = {now, std::max(partitions_[id].restated, report.restated)};
@@ -59,6 +61,20 @@ std::vector<PartitionId> Census::unavailable(Instant now) const {
     if (now - partitions_[id].led_at > kReportLifetime) ids.push_back(id);
   }
   return ids;
+}
+
+std::vector<Slowdown> Census::slowdowns(Instant now) const {
+  std::map<std::string, Slowdown> by_feed;
+  for (const auto& [node, slowed] : slowed_) {
+    if (now - slowed.heard_at > kReportLifetime) continue;
+    for (const Slowdown& slowdown : slowed.slowdowns) {
+      if (Slowdown& longest = by_feed[slowdown.feed]; slowdown.waited > longest.waited) longest = slowdown;
+    }
+  }
+  std::vector<Slowdown> all;
+  std::ranges::copy(std::views::values(by_feed), std::back_inserter(all));
+  std::ranges::sort(all, std::greater(), &Slowdown::waited);
+  return all;
 }
 
 uint32_t Census::restated_by_all() const {

@@ -1,4 +1,5 @@
-// What a table clock knows of the nodes: their wall clocks, and which partitions have a leader.
+// What a table clock knows of the nodes: their wall clocks, which partitions have a leader, and which feeds
+// they keep waiting.
 #pragma once
 
 #include <map>
@@ -29,6 +30,8 @@ class Census {
   std::vector<PartitionId> unavailable(Instant now) const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
+  // As in ClockReading.
+  std::vector<Slowdown> slowdowns(Instant now) const;
 
  private:
   struct Node {
@@ -40,12 +43,17 @@ class Census {
     Instant led_at;
     uint32_t restated;
   };
+  struct Slowed {
+    Instant heard_at;
+    std::vector<Slowdown> slowdowns;
+  };
 
   uint32_t restated_by_all() const;
 
   std::map<Address, Node> nodes_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<TimeRange>> changed_;
+  std::map<Address, Slowed> slowed_;
 };
 
 }  // namespace millrace::partition

@@ -52,6 +52,7 @@ struct NodeReport {
   ViewDemands views;
   // Just past the newest record of `leads` that is to be deleted, or a little later.
   Timestamp expiring_end = kBeginningOfTime;
+  std::vector<Slowdown> slowdowns;
 };
 
 template <class Answer>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "partition/slowdown.h"
 #include "partition/table.h"
 
 namespace millrace::partition {
@@ -95,6 +96,8 @@ struct ClockReading {
   std::string retention_held_by;
   // Partitions for which no node has lately claimed to lead a majority.
   std::vector<PartitionId> unavailable;
+  // Only for those who asked, and not for followers: each feed's longest wait at any node, the longest first.
+  std::vector<Slowdown> slowdowns;
 };
 
 struct FeedStatus {
@@ -102,6 +105,7 @@ struct FeedStatus {
   std::string state;  // "open", "silent" or "closed"
   std::optional<Timestamp> progress;
   bool holds_watermark = false;
+  std::optional<Slowdown> slowdown;
 };
 
 }  // namespace millrace::partition

@@ -182,7 +182,13 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   if (!now) co_return redirect<ClockCommand::Reply>();
   term->timekeeper.perform(request.action, *now);
   if (!co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
-  co_return ClockCommand::Reply{ClockCommand::Answer{reading(*now), committed_.feed_status()}};
+  ClockCommand::Answer answer{reading(*now), committed_.feed_status()};
+  answer.reading.slowdowns = term->census.slowdowns(runtime_.now());
+  for (const Slowdown& slowdown : answer.reading.slowdowns) {
+    const auto feed = std::ranges::lower_bound(answer.feeds, slowdown.feed, {}, &FeedStatus::feed);
+    if (feed != answer.feeds.end() && feed->feed == slowdown.feed) feed->slowdown = slowdown;
+  }
+  co_return ClockCommand::Reply{std::move(answer)};
 }
 
 }  // namespace millrace::partition

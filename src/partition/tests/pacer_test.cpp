@@ -11,8 +11,8 @@ class PacerTest : public testing::Test {
  protected:
   // Takes in a request, and returns how long it waits for its beat.
   Duration request(size_t rows, const std::function<void()>& meanwhile = [] {}) {
-    const std::shared_ptr<void> admitted = pacer.admit(rows, rows, 0);
-    const std::shared_ptr<void> another = overlapping ? pacer.admit(rows, rows, 0) : nullptr;
+    const std::shared_ptr<void> admitted = pacer.admit(rows, rows);
+    const std::shared_ptr<void> another = overlapping ? pacer.admit(rows, rows) : nullptr;
     pacer.hear("sender", rows);
     const Duration began = world.elapsed();
     bool proposed = false;
@@ -27,7 +27,7 @@ class PacerTest : public testing::Test {
   void flood() {
     overlapping = true;
     for (int i = 0; i < 1000; ++i) {
-      std::ignore = std::pair(pacer.admit(600, 600, 0), pacer.admit(600, 600, 0));
+      std::ignore = std::pair(pacer.admit(600, 600), pacer.admit(600, 600));
       pacer.hear("sender", 600);
       pacer.at_next_beat({});
       world.run_for(1730us);
@@ -69,27 +69,6 @@ TEST_F(PacerTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000)), 35ms);
   const auto end_delay = [&] { world.schedule(30ms, [&] { delay.reset(); }); };
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(request(4000, end_delay)), 30ms);
-}
-
-TEST_F(PacerTest, RefusedRequestsAreInvitedBackInTurn) {
-  const size_t half = world.machine("a:1").runtime().memory().limit_bytes() / 40 + 1;
-  std::shared_ptr<void> first = pacer.admit(1, 1, half);
-  const std::shared_ptr<void> second = pacer.admit(1, 1, half);
-  ASSERT_TRUE(first && second && !pacer.admit(1, 1, half));
-  std::vector<int> invited;
-  const auto wait = [&](int number) -> Task<> {
-    co_await pacer.wait_for_room(half);
-    invited.push_back(number);
-  };
-  TaskScope waiting;
-  for (int number = 0; number < 3; ++number) waiting.spawn(wait(number));
-  world.run_for(100ms);
-  EXPECT_TRUE(invited.empty());
-  first.reset();
-  world.run_for(100ms);
-  EXPECT_EQ(invited, std::vector{0});
-  world.run_for(1s);
-  EXPECT_EQ(invited, (std::vector{0, 1, 2}));
 }
 
 }  // namespace

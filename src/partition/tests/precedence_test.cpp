@@ -1,0 +1,149 @@
+#include "partition/precedence.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace millrace::partition {
+namespace {
+
+constexpr double kNodeBytesPerSecond = 10e6;
+
+// Feeds that send to a node which takes requests at a fixed rate. Each seed draws their sizes and habits.
+class PrecedenceTest : public testing::TestWithParam<int> {
+ protected:
+  struct Feed {
+    FeedKey key;
+    double bytes_per_second = 0;  // Of event time.
+    size_t in_flight_max = 0;
+    double speed = 1;
+    double backlog_seconds = 0;
+    // Of a request that begins so many seconds into its records.
+    std::function<double(double)> stated = std::identity();
+
+    double sent_seconds = 0;
+    double taken_seconds = 0;
+    size_t in_flight = 0;
+    double longest_wait_seconds = 0;
+  };
+
+  struct Sent {
+    Feed* feed;
+    double due_at;
+    double through_seconds;
+    size_t bytes;
+  };
+
+  double between(double low, double high) { return std::uniform_real_distribution(low, high)(random_); }
+
+  // At a speed of 1 they need `load` of the node between them.
+  std::span<Feed> add_feeds(size_t count, double load, TableId table = 1) {
+    for (size_t i = 0; i < count; ++i) {
+      feeds_.push_back({.key = {table, std::to_string(feeds_.size())},
+                        .bytes_per_second = kNodeBytesPerSecond * load / count * between(0.5, 1.5),
+                        .in_flight_max = size_t{1} << random_() % 5});
+    }
+    return std::span(feeds_).last(count);
+  }
+
+  void send(Feed& feed) {
+    constexpr double kTickSeconds = 0.1;
+    constexpr double kRequestBytesMax = 50e3;
+    for (; feed.in_flight < feed.in_flight_max; ++feed.in_flight) {
+      const double ready = feed.backlog_seconds + now_ * feed.speed - feed.sent_seconds;
+      const double seconds = std::min(ready, kRequestBytesMax / feed.bytes_per_second);
+      if (ready < kTickSeconds) return;
+      const auto bytes = static_cast<size_t>(seconds * feed.bytes_per_second);
+      const double time = feed.stated(feed.sent_seconds) - feed.backlog_seconds;
+      precedence_.add(feed.key, {++last_number_, bytes, timestamp(static_cast<int64_t>(time * 1e6))});
+      const double due_at = (feed.sent_seconds - feed.backlog_seconds) / feed.speed;
+      sent_[last_number_] = {&feed, due_at, feed.sent_seconds += seconds, bytes};
+    }
+  }
+
+  void run_for(double seconds) {
+    for (const double end = now_ + seconds; now_ < end;) {
+      for (Feed& feed : feeds_) send(feed);
+      const std::optional<uint64_t> number =
+          precedence_.take(Instant(Duration(static_cast<int64_t>(now_ * 1e6))));
+      ASSERT_EQ(number.has_value(), !sent_.empty());
+      now_ += number ? sent_.at(*number).bytes / kNodeBytesPerSecond : 0.01;
+      if (!number) continue;
+      const auto [feed, due_at, through_seconds, bytes] = sent_.extract(*number).mapped();
+      ASSERT_GT(through_seconds, std::exchange(feed->taken_seconds, through_seconds))
+          << "a feed keeps its order";
+      feed->longest_wait_seconds = std::max(feed->longest_wait_seconds, now_ - due_at);
+      --feed->in_flight;
+    }
+  }
+
+  static double spread_of(std::span<const Feed> feeds) {
+    const auto reached = [](const Feed& feed) { return feed.taken_seconds - feed.backlog_seconds; };
+    const auto [least, most] = std::ranges::minmax(feeds | std::views::transform(reached));
+    return most - least;
+  }
+
+  static double longest_wait_of(std::span<const Feed> feeds) {
+    return std::ranges::max(feeds | std::views::transform(&Feed::longest_wait_seconds));
+  }
+
+  void SetUp() override { feeds_.reserve(100); }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+  Precedence precedence_;
+  std::vector<Feed> feeds_;
+  std::map<uint64_t, Sent> sent_;
+  uint64_t last_number_ = 0;
+  double now_ = 0;
+};
+
+TEST_P(PrecedenceTest, FeedsOfAllSizesStayTogetherPastThePeak) {
+  const double speed = between(4, 20);
+  for (Feed& feed : add_feeds(10 + random_() % 30, 0.5)) feed.speed = speed;
+  run_for(30);
+  EXPECT_LT(spread_of(feeds_), 3);
+}
+
+TEST_P(PrecedenceTest, TheOldestCatchUpWithThoseThatAreLessBehind) {
+  for (Feed& feed : add_feeds(20, 0.1)) {
+    feed.backlog_seconds = between(800, 900);
+    feed.in_flight_max = 4;
+  }
+  run_for(60);
+  EXPECT_LT(spread_of(feeds_), 10);
+}
+
+TEST_P(PrecedenceTest, LiveFeedsStayLiveUntilABacklogIsGone) {
+  const std::span<Feed> live = add_feeds(1 + random_() % 20, 0.3);
+  const std::span<Feed> returned = add_feeds(1 + random_() % 20, 0.05);
+  for (Feed& feed : returned) feed.backlog_seconds = 200;
+  run_for(30);
+  EXPECT_LT(longest_wait_of(live), 1);
+  EXPECT_LT(spread_of(feeds_), 1);
+}
+
+TEST_P(PrecedenceTest, FeedsWhoseTimeStandsStillOrLeapsCannotBlockLiveOnes) {
+  const std::span<Feed> live = add_feeds(20, 0.2);
+  const std::span<Feed> stalled = add_feeds(1 + random_() % 4, 0.1);
+  for (Feed& feed : stalled) {
+    feed.backlog_seconds = 1e6;
+    feed.stated = [this, leap = random_() % 2 * 1e5](double /*seconds*/) { return between(0, 1) * leap; };
+  }
+  run_for(20);
+  EXPECT_LT(longest_wait_of(live), 1);
+  for (const Feed& feed : stalled) EXPECT_GT(feed.taken_seconds, 1);
+}
+
+TEST_P(PrecedenceTest, OneTablesHistoryDoesNotGoBeforeAnothers) {
+  const std::span<Feed> older = add_feeds(5, 0.1, 1);
+  const std::span<Feed> newer = add_feeds(5, 0.1, 2);
+  for (Feed& feed : older) feed.backlog_seconds = 1e6;
+  for (Feed& feed : newer) feed.backlog_seconds = 1e3;
+  run_for(20);
+  EXPECT_NEAR(newer[0].taken_seconds / older[0].taken_seconds, 1, 0.2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PrecedenceTest, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace millrace::partition
