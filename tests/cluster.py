@@ -232,6 +232,14 @@ class Cluster:
         addresses = ",".join(node.address for node in self.nodes[:founders])
         return millrace("init", addresses, *arguments, cwd=self.directory).stdout
 
+    def slow_down_disks(self) -> None:
+        """From each node's next start."""
+        library = self.directory / "slow_disk.so"
+        source = Path(__file__).with_name("slow_disk.c")
+        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", library, source], check=True)
+        for node in self.nodes:
+            node.environment["LD_PRELOAD"] = str(library)
+
     def add_node(self, *arguments: object) -> Node:
         node = Node(self.directory / f"node{len(self.nodes)}",
                     [*self._arguments, "--join", self.addresses, *arguments])

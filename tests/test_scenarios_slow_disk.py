@@ -1,11 +1,9 @@
 """Writers that outrun the disks: cases that users of other stream systems have reported."""
 
 import itertools
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -19,11 +17,7 @@ ROWS_A_BATCH = 2000
 @pytest.fixture
 def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     made = make_cluster(arguments=["--memory", MEMORY_BYTES])
-    library = made.directory / "slow_disk.so"
-    subprocess.run(["clang-22", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c")],
-                   check=True)
-    for node in made.nodes:
-        node.environment["LD_PRELOAD"] = str(library)
+    made.slow_down_disks()
     made.form()
     return made
 

@@ -125,7 +125,8 @@ size_t threads_for(const Options& options) {
   const TlsContext tls = tls_for_users(options, authority, self);
   const server::Server server(runtime.io(),
                               {runtime, node.catalog, node.feeds, node.windows, node.queries,
-                               [&] { return node.ready(); }, [&] { return node.replicas_unable_to_vote(); }},
+                               [&] { return node.ready(); }, [&] { return node.replicas_unable_to_vote(); },
+                               [&](partition::TableId table) { return node.partitions.slowdowns(table); }},
                               {options.sql, options.http, tls});
 
   spdlog::info("node {} is up, with SQL on {} and HTTP on {}", name, self.sql, self.http);

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "node/survey.h"
 #include "partition/clock/client.h"
+#include "window/service.h"
 
 namespace millrace::cli {
 namespace {
@@ -75,13 +76,33 @@ std::string describe(const partition::ClockReading& reading) {
   return text;
 }
 
+// A line for each cause.
+std::string describe(std::span<const partition::Slowdown> longest_first) {
+  std::map<partition::Slowdown::Cause, std::vector<partition::Slowdown>> by_cause;
+  for (const partition::Slowdown& slowdown : longest_first) by_cause[slowdown.cause].push_back(slowdown);
+  std::string text;
+  for (const auto& [cause, slowdowns] : by_cause) {
+    std::vector<std::string> feeds;
+    for (const partition::Slowdown& slowdown : slowdowns)
+      feeds.push_back(slowdown.feed.empty() ? "unnamed writes" : slowdown.feed);
+    text += fmt::format("\n  Slowed by {}, for up to {:.1f} s at {}: {}", name_of(cause),
+                        std::chrono::duration<double>(slowdowns.front().waited).count(),
+                        slowdowns.front().node, list_briefly(feeds));
+  }
+  return text;
+}
+
 Task<std::string> describe_clock(partition::Router& router, const node::Survey& survey,
                                  partition::TableId table) {
   const consensus::GroupId clock{table, partition::kClock};
   if (!std::ranges::find(survey.groups, clock, &node::GroupHealth::id)->leader)
     co_return "its clock has no leader";
   try {
-    co_return describe(co_await partition::read_clock(router, table));
+    const partition::ClockReading reading = co_await partition::read_clock(router, table);
+    std::string text = describe(reading) + describe(reading.slowdowns);
+    if (const Duration behind = co_await window::finals_behind(router, router.table(table)); behind >= 1s)
+      text += fmt::format("\n  Finals are {} s of event time behind the watermark", behind / 1s);
+    co_return text;
   } catch (const Error& error) {
     co_return error.message();
   }

@@ -183,13 +183,18 @@ Task<Table> feeds(Engine& engine, std::string user) {
   for (size_t i = 0; i < all.size(); ++i) {
     const Expr table = expr::text(all[i]->name);
     if (!lists[i]) {
-      rows.push_back(
-          {table, expr::null(expr::kText), expr::text("unavailable"), time({}), expr::null(expr::kBoolean)});
+      rows.push_back({table, expr::null(expr::kText), expr::text("unavailable"), time({}),
+                      expr::null(expr::kBoolean), expr::null(expr::kText), expr::null(expr::kText),
+                      interval({})});
       continue;
     }
     for (const partition::FeedStatus& feed : *lists[i]) {
+      const partition::Slowdown slowdown = feed.slowdown.value_or(partition::Slowdown());
       rows.push_back({table, expr::text(feed.feed), expr::text(feed.state), time(feed.progress),
-                      expr::boolean(feed.holds_watermark)});
+                      expr::boolean(feed.holds_watermark),
+                      text_or_null(feed.slowdown ? std::string(name_of(slowdown.cause)) : ""),
+                      text_or_null(slowdown.node),
+                      interval(feed.slowdown ? std::optional(slowdown.waited) : std::nullopt)});
     }
   }
   co_return rows;
@@ -221,7 +226,7 @@ Task<Table> shards(Engine& engine, std::string user) {
     if (!table || !state->allows(user, Right::kRead, table->id)) continue;
     rows.push_back({expr::text(table->name), number(status.shard), expr::text(status.merger),
                     listed(status.followers), listed(status.gatherers), listed(status.joiners),
-                    number(status.memory_bytes)});
+                    number(status.memory_bytes), interval(status.finals_behind)});
   }
   co_return rows;
 }
@@ -276,7 +281,10 @@ void add_system_views(Engine& engine) {
        {"feed", kText},
        {"state", kText},
        {"progress", kTimestamp},
-       {"holds_watermark", kBoolean}});
+       {"holds_watermark", kBoolean},
+       {"slowed_by", kText},
+       {"slowed_at", kText},
+       {"waiting", kInterval}});
   add(engine, "views", views,
       {{"view_name", kText},
        {"pane_set", kText},
@@ -292,7 +300,8 @@ void add_system_views(Engine& engine) {
        {"followers", kText},
        {"gatherers", kText},
        {"joiners", kText},
-       {"memory_bytes", kBigint}});
+       {"memory_bytes", kBigint},
+       {"finals_behind", kInterval}});
 }
 
 }  // namespace millrace::query

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "base/runtime.h"
+#include "partition/slowdown.h"
+#include "partition/table.h"
 #include "runtime/tls.h"
 
 namespace boost::asio {
@@ -36,6 +38,10 @@ struct Services {
   std::function<bool()> ready;
   // While there are any, /health fails, and nothing else does.
   std::function<size_t()> replicas_unable_to_vote = [] { return size_t{0}; };
+  // The feeds of a table that this node keeps waiting.
+  std::function<std::vector<partition::Slowdown>(partition::TableId)> slowdowns = [](auto) {
+    return std::vector<partition::Slowdown>();
+  };
 };
 
 struct Options {

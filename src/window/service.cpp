@@ -17,23 +17,29 @@ struct Described {
   std::optional<DescribeShard::Answer> answer;
 };
 
-Task<std::vector<Described>> describe_shards(const Context& context, const catalog::State& state) {
+Task<std::vector<Described>> describe_shards(partition::Router& router,
+                                             std::vector<partition::TablePtr> tables) {
   std::vector<Described> all;
-  for (const auto& [name, table] : state.tables) {
+  for (const partition::TablePtr& table : tables) {
     const auto count = static_cast<uint32_t>(table->shards.size());
     for (uint32_t index = 0; index < count; ++index) all.push_back({table, {index, count}});
   }
-  co_await for_each_index(context.runtime, all.size(), all.size(), [&](size_t i) -> Task<> {
+  co_await for_each_index(router.runtime(), all.size(), all.size(), [&](size_t i) -> Task<> {
     const DescribeShard request{{all[i].table->id, all[i].shard}};
     try {
-      all[i].answer = co_await partition::ask_role(context.router, request.role.table,
-                                                   partition::shard_group(all[i].shard.index),
-                                                   kDescribePatience, kWaitMax, [&] { return request; });
+      all[i].answer =
+          co_await partition::ask_role(router, request.role.table, partition::shard_group(all[i].shard.index),
+                                       kDescribePatience, kWaitMax, [&] { return request; });
     } catch (const Error&) {
       co_return;  // The table has been dropped, or has gained shards.
     }
   });
   co_return all;
+}
+
+Task<std::vector<Described>> describe_shards(const Context& context, const catalog::State& state) {
+  const auto tables = std::views::values(state.tables);
+  return describe_shards(context.router, {tables.begin(), tables.end()});
 }
 
 // A view has come only as far as its last shard.
@@ -55,6 +61,14 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
 }
 
 }  // namespace
+
+Task<Duration> finals_behind(partition::Router& router, partition::TablePtr table) {
+  Duration most{};
+  for (const Described& shard : co_await describe_shards(router, std::vector{std::move(table)})) {
+    if (shard.answer) most = std::max(most, shard.answer->finals_behind);
+  }
+  co_return most;
+}
 
 class Service::Impl {
  public:
@@ -141,7 +155,8 @@ Task<std::vector<ShardStatus>> Service::shards() {
                    std::move(followers),
                    answer.gatherers,
                    {answer.joiners.begin(), answer.joiners.end()},
-                   answer.memory_bytes});
+                   answer.memory_bytes,
+                   described ? std::optional(answer.finals_behind) : std::nullopt});
   }
   co_return all;
 }

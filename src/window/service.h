@@ -80,7 +80,11 @@ struct ShardStatus {
   std::vector<Address> gatherers;
   std::vector<Address> joiners;
   uint64_t memory_bytes = 0;
+  std::optional<Duration> finals_behind;  // See Tenure.
 };
+
+// The most of any shard of `table` whose merger answers. It serves clients too.
+Task<Duration> finals_behind(partition::Router& router, partition::TablePtr table);
 
 struct Verification {
   int64_t windows = 0;

@@ -119,21 +119,29 @@ async function selectForTable(query) {
 }
 
 export async function showFeeds() {
-  const feeds = await selectForTable(`SELECT feed, state, progress, holds_watermark FROM millrace.feeds
-    WHERE table_name = ${quoteText(tableName)} ORDER BY holds_watermark DESC, state DESC, progress, feed LIMIT 200`);
-  if (!feeds) return;
+  const ofTable = `WHERE table_name = ${quoteText(tableName)}`;
+  const [feeds, shards] = await Promise.all([
+    selectForTable(`SELECT feed, state, progress, holds_watermark, slowed_by, slowed_at, extract(epoch FROM waiting) AS waiting
+      FROM millrace.feeds ${ofTable} ORDER BY holds_watermark DESC, slowed_by, state DESC, progress, feed LIMIT 200`),
+    selectForTable(`SELECT extract(epoch FROM max(finals_behind)) AS behind FROM millrace.shards ${ofTable}`),
+  ]);
+  if (!feeds || !shards) return;
   clockAnswers = feeds[0]?.state !== 'unavailable';
   if (!clockAnswers) {
     note($('#holding'), 'The feeds are unavailable: the clock of the table has no majority.', 'bad');
     return show($('#feeds'));
   }
   const holding = feeds.filter((feed) => feed.holds_watermark).map(({feed}) => feed);
-  note($('#holding'), holding.length
+  const held = holding.length
     ? `The watermark waits for ${holding.slice(0, 5).join(', ')}${holding.length > 5 ? ' and others' : ''}.`
-    : 'No feed holds the watermark.');
-  const rows = feeds.map(({feed, state, progress, holds_watermark: holds}) =>
-    [feed, state, time(progress), holds ? badge('provisional', 'holds') : '']);
-  show($('#feeds'), rows.length ? table(['feed', 'state', 'progress', ''].map((name) => ({name})), rows) : '');
+    : 'No feed holds the watermark.';
+  const behind = Number(shards[0].behind);
+  note($('#holding'), behind >= 1 ? `${held} Finals are ${duration(behind)} behind it.` : held);
+  const slowdown = ({slowed_by: cause, slowed_at: node, waiting}) =>
+    (cause ? `${cause} at ${node}, for ${duration(Number(waiting))}` : '');
+  const rows = feeds.map((feed) =>
+    [feed.feed, feed.state, time(feed.progress), feed.holds_watermark ? badge('provisional', 'holds') : '', slowdown(feed)]);
+  show($('#feeds'), rows.length ? table(['feed', 'state', 'progress', '', 'slowed by'].map((name) => ({name})), rows) : '');
 }
 
 export async function showAside() {

@@ -1,5 +1,7 @@
 // GET /metrics, in Prometheus's text format.
 
+#include <absl/strings/str_replace.h>
+
 #include "server/http/call.h"
 
 namespace millrace::server::http {
@@ -24,6 +26,22 @@ class Exposition {
   std::map<std::string, std::string> families_;
 };
 
+std::string as_label(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+}
+
+void add_slowdowns(const Call& call, Exposition& metrics) {
+  const std::shared_ptr<const catalog::State> state = call.services.catalog.state();
+  for (const auto& [name, table] : state->tables) {
+    if (!state->allows(call.login.user, Right::kRead, table->id)) continue;
+    for (const partition::Slowdown& slowdown : call.services.slowdowns(table->id)) {
+      metrics.add(fmt::format(R"(millrace_feed_waiting_seconds{{table="{}",feed="{}",cause="{}"}})",
+                              as_label(name), as_label(slowdown.feed), name_of(slowdown.cause)),
+                  std::chrono::duration<double>(slowdown.waited).count());
+    }
+  }
+}
+
 }  // namespace
 
 Task<> get_metrics(const Call& call) {
@@ -33,6 +51,7 @@ Task<> get_metrics(const Call& call) {
   for (const auto& [name, value] : values) metrics.add("millrace_" + name, value);
   metrics.add("millrace_memory_used_bytes", runtime.memory().used_bytes());
   metrics.add("millrace_memory_limit_bytes", runtime.memory().limit_bytes());
+  add_slowdowns(call, metrics);
   // Under the names that Prometheus's own clients give them.
   metrics.add("process_cpu_seconds_total", static_cast<double>(values["process_cpu_micros_total"]) / 1e6);
   metrics.add("process_resident_memory_bytes", values["process_resident_bytes"]);

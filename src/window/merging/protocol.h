@@ -121,11 +121,14 @@ struct DescribeShard {
     std::vector<Address> gatherers;
     std::set<Address> joiners;
     std::map<ViewId, Standing> views;
+    Duration finals_behind{};
   };
 
   using Reply = partition::FromRole<Answer>;
 
   Role role;
+
+  Permission permission() const { return {Right::kRead, role.table}; }
 };
 
 }  // namespace millrace::window

@@ -23,6 +23,7 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
                    [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
   tasks_.spawn(run());
   tasks_.spawn(clear_shelves());
+  tasks_.spawn(keep_gauge());
 }
 
 ShardHost::~ShardHost() {
@@ -53,6 +54,17 @@ void ShardHost::follow_catalog() {
     }
   }
   for (const auto& [key, replica] : before) replica->stop();
+}
+
+Task<> ShardHost::keep_gauge() {
+  for (;; co_await sleep(context_.runtime, 1s)) {
+    Duration most{};
+    for (const auto& [key, replica] : replicas_) {
+      if (const std::shared_ptr<Tenure> tenure = replica->tenure({key.second, replica->shard_count()}))
+        most = std::max(most, tenure->finals_behind());
+    }
+    context_.runtime.metrics()["finals_behind_seconds"] = most / 1s;
+  }
 }
 
 Task<> ShardHost::clear_shelves() {

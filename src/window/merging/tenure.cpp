@@ -434,9 +434,22 @@ Task<std::optional<Bytes>> Tenure::answer(Address node, ReadPage request) {
       });
 }
 
+Duration Tenure::finals_behind() const {
+  Duration most{};
+  for (const auto& [id, member] : members_) {
+    const SharedSet set = set_of(id);
+    if (!set || marks().seal() == kBeginningOfTime || set->holding.sealed.end == kBeginningOfTime) continue;
+    const Merger::Phase phase = merger_.phase(set->set->id);
+    if (phase != Merger::Phase::kLive && phase != Merger::Phase::kCaughtUp) continue;
+    most =
+        std::max(most, marks().seal() - member.view->windows.first_ending_after(set->holding.sealed.end).end);
+  }
+  return most;
+}
+
 Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, DescribeShard /*request*/) {
   if (is_stopped_) co_return std::nullopt;
-  DescribeShard::Answer answer{.merger = context_.rpc.self()};
+  DescribeShard::Answer answer{.merger = context_.rpc.self(), .finals_behind = finals_behind()};
   for (const auto& [id, set] : sets_)
     answer.memory_bytes += set->holding.panes->memory_bytes + set->publisher.memory_bytes();
   for (const auto& [id, member] : members_) {

@@ -39,6 +39,8 @@ class Tenure {
   Task<std::optional<Bytes>> answer(Address node, ReadPage request);
   Task<std::optional<DescribeShard::Answer>> answer(Address node, DescribeShard request);
   void nudge(const Address& node) { board_.nudge(node); }
+  // How far the watermark is past the end of the first window that is not yet final.
+  Duration finals_behind() const;
 
  private:
   struct Set {
