@@ -46,6 +46,15 @@ def test_bench_is_right_through_each_way_in(tmp_path: Path, queries: str, via: s
     assert [file.name for file in tmp_path.iterdir()] == ["t.csv"]
 
 
+def test_bench_is_right_through_an_outage_a_hold_and_a_resend(tmp_path: Path) -> None:
+    figures = bench("grid", *SMALL, "--data", tmp_path, "--outage-at", 1, "--outage-seconds", 1.5,
+                    "--hold-at", 0.5, "--hold-seconds", 3, "--resend-at", 3, "--resend-event-seconds", 20)
+    assert figures["table_records"] == figures["records_saved"] > 90_000
+    assert figures["resend_records"] == 20_000
+    assert figures["ack_max_ms"] > 1000 and figures["backlog_first_ack_ms"] > 0
+    assert figures["live_ack_max_ms"] > 0
+
+
 def test_bench_is_right_with_hot_keys(tmp_path: Path) -> None:
     figures = bench("grid", *SMALL, "--hot-keys", "--data", tmp_path)
     assert figures["table_records"] == figures["records_saved"] > 90_000

@@ -41,7 +41,8 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
         for writer in writers:
             writer.result()
     eventually(lambda: meters.node.sql("SELECT slowed_by, waiting FROM millrace.feeds") == [(None, None)])
-    eventually(lambda: meters.node.sql("SELECT bool_and(finals_behind = interval '0 s') FROM millrace.shards")[0][0])
+    caught_up = "SELECT bool_and(finals_behind = interval '0 s') FROM millrace.shards"
+    eventually(lambda: meters.node.sql(caught_up) == [(True,)])
 
 
 def test_a_resend_opens_no_feed_and_moves_no_progress(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -65,4 +66,5 @@ def test_a_resend_opens_no_feed_and_moves_no_progress(shared_cluster: Cluster, t
     assert "0 saved, 11 duplicate" in shared_cluster.run("feed", meters.table, file, "--resend").stdout
 
     assert meters.count() == 11 and meters.watermark() == at(10)
-    assert meters.node.sql(f"SELECT feed FROM millrace.feeds WHERE table_name = '{meters.table}'") == [("live",)]
+    feeds = meters.node.sql(f"SELECT feed FROM millrace.feeds WHERE table_name = '{meters.table}'")
+    assert feeds == [("live",)]

@@ -43,6 +43,10 @@ void read_share(Options& options) {
   }
 }
 
+void add_table_option(RunOptions& run, std::string_view option) {
+  run.table_options += fmt::format("{}{}", run.table_options.empty() ? "" : ", ", option);
+}
+
 // Fills in all that follows from the command line.
 void complete(Options& options) {
   RunOptions& run = options.run;
@@ -65,9 +69,13 @@ void complete(Options& options) {
   if (options.retention_seconds) {
     // Retention goes by the wall clock, so it has to cover the shift into the past as well.
     const int64_t seconds = (start - run.workload.begin) / kSecond + *options.retention_seconds;
-    run.table_options +=
-        fmt::format("{}retention = '{} seconds'", run.table_options.empty() ? "" : ", ", seconds);
+    add_table_option(run, fmt::format("retention = '{} seconds'", seconds));
   }
+  if ((run.pace.outage_seconds > 0 || run.hold_at) && !run.table_options.contains("feed_timeout"))
+    add_table_option(run, "feed_timeout = 'never'");
+  if (run.resend_at && run.pace.event_seconds(std::min<double>(*run.resend_at, options.seconds)) * kSecond <
+                           run.resend_event_seconds * kSecond + run.workload.lateness)
+    throw Error(sqlstate::kInvalidParameter, "by --resend-at, those records have not all been sent once");
   run.sample_every = options.sample_every.value_or(1 + (span - 1) / (5 * kMinute));
   run.subscribers = options.subscribers.value_or(std::min(400, options.queries));
 }
@@ -170,6 +178,18 @@ void add_load_options(CLI::App& app, Options& options) {
   add("--burst-seconds", run.pace.burst_seconds, "How long it lasts")->check(CLI::NonNegativeNumber);
   add("--burst-factor", run.pace.burst_factor, "How many times the load it has")
       ->check(CLI::Range(1.0, 1000.0))
+      ->capture_default_str();
+  add("--outage-at", run.pace.outage_at_seconds, "When half of the feeds go out")
+      ->check(CLI::NonNegativeNumber);
+  add("--outage-seconds", run.pace.outage_seconds, "For how long; they return with their backlog")
+      ->check(CLI::Range(0.0, 86'400.0));
+  add("--hold-at", run.hold_at, "When a feed begins to hold the watermark")->check(CLI::NonNegativeNumber);
+  add("--hold-seconds", run.hold_seconds, "For how long")
+      ->check(CLI::Range(0.0, 86'400.0))
+      ->capture_default_str();
+  add("--resend-at", run.resend_at, "When to send the first records again")->check(CLI::NonNegativeNumber);
+  add("--resend-event-seconds", run.resend_event_seconds, "How much event time of them")
+      ->check(CLI::PositiveNumber)
       ->capture_default_str();
   add("--pause-merges-at", run.pause_merges_at, "When to pause merges")->check(CLI::NonNegativeNumber);
   add("--pause-merges-seconds", run.pause_merges_seconds, "For how long")

@@ -1,6 +1,7 @@
 #include "grid/load/delays.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace millrace::grid {
 namespace {
@@ -21,7 +22,8 @@ Delays::Summary Delays::summarize(Instant from, Instant to) const {
                       std::ranges::lower_bound(samples_, to, {}, &Sample::ended));
   lock.unlock();
 
-  Summary summary;
+  if (samples.empty()) return {};
+  Summary summary{.first_ended = samples.front().ended, .last_ended = samples.back().ended};
   for (size_t i = 0; i < samples.size(); ++i) {
     summary.weight += samples[i].weight;
     if (i > 0)
@@ -36,6 +38,14 @@ Delays::Summary Delays::summarize(Instant from, Instant to) const {
     below += sample.weight;
   }
   return summary;
+}
+
+Instant Delays::last_slower_than(Duration delay) const {
+  const std::scoped_lock lock(mutex_);
+  for (const Sample& sample : std::views::reverse(samples_)) {
+    if (sample.delay > delay) return sample.ended;
+  }
+  return Instant::min();
 }
 
 Instant Delays::oldest_pending_at(Instant time) const {

@@ -105,21 +105,20 @@ Batch make_batch(const Workload& workload, const Schema& schema, std::span<const
   return batch;
 }
 
+// One feed's requests, several at a time.
 class NativeFeed {
  public:
-  NativeFeed(const Target& target, NativeClient& native, feed::Client& client, int feed)
-      : target_(target), native_(native), client_(client), feed_(feed), answered_(native.runtime) {}
+  using OnOutcomes = std::move_only_function<void(std::span<const partition::Outcome>)>;
 
-  Task<> run() {
-    RequestPlan plan(target_.workload, target_.pace, feed_);
-    while (std::optional<RequestPlan::Request> request = plan.next()) {
-      Batch batch = make_batch(target_.workload, native_.table->schema, request->deliveries);
-      co_await sleep(native_.runtime, request->due - now());
-      co_await wait_until_in_flight(kInFlightMax - 1);
-      in_flight_.spawn(send(std::move(*request), std::move(batch)));
-    }
-    co_await wait_until_in_flight(0);
+  NativeFeed(NativeClient& native, std::string name, feed::Purpose purpose)
+      : native_(native), name_(std::move(name)), purpose_(purpose), answered_(native.runtime) {}
+
+  Task<> start(Batch batch, OnOutcomes on_outcomes) {
+    co_await wait_until_in_flight(kInFlightMax - 1);
+    in_flight_.spawn(send(std::move(batch), std::move(on_outcomes)));
   }
+
+  Task<> drain() { return wait_until_in_flight(0); }
 
  private:
   static constexpr size_t kInFlightMax = 16;
@@ -129,10 +128,10 @@ class NativeFeed {
     if (failure_) std::rethrow_exception(failure_);
   }
 
-  Task<> send(RequestPlan::Request planned, Batch batch) {
+  Task<> send(Batch batch, OnOutcomes on_outcomes) {
     try {
-      feed::Request request = client_.begin(native_.table, feed_name(feed_));
-      target_.acknowledged(planned, co_await request.write(std::move(batch), feed::Request::kForever));
+      feed::Request request = client_.begin(native_.table, name_, {}, purpose_);
+      on_outcomes(co_await request.write(std::move(batch), feed::Request::kForever));
       co_await request.finish();
     } catch (const Error& error) {
       // Progress that could not be recorded is overtaken by the next request's.
@@ -141,10 +140,10 @@ class NativeFeed {
     answered_.notify();
   }
 
-  const Target& target_;
   NativeClient& native_;
-  feed::Client& client_;
-  int feed_;
+  feed::Client client_{native_.router};
+  std::string name_;
+  feed::Purpose purpose_;
   Signal answered_;
   std::exception_ptr failure_;
   TaskScope in_flight_;
@@ -164,8 +163,41 @@ Task<std::optional<Timestamp>> read_watermark(NativeClient& native) {
 void send_native(const Target& target, int feed, const std::stop_token& stop) {
   NativeClient native(target);
   native.run(stop, [&]() -> Task<> {
-    feed::Client client(native.router);
-    co_await NativeFeed(target, native, client, feed).run();
+    NativeFeed sender(native, feed_name(feed), feed::Purpose::kDeliver);
+    RequestPlan plan(target.workload, target.pace, feed);
+    while (std::optional<RequestPlan::Request> request = plan.next()) {
+      Batch batch = make_batch(target.workload, native.table->schema, request->deliveries);
+      co_await sleep(native.runtime, request->send_at - now());
+      co_await sender.start(std::move(batch), [&target, request = std::move(*request)](auto outcomes) {
+        target.acknowledged(request, outcomes);
+      });
+    }
+    co_await sender.drain();
+  });
+}
+
+void resend_native(const Target& target, int64_t event_time, Delays& acknowledgements,
+                   const std::stop_token& stop) {
+  constexpr int64_t kRequestRows = 100'000;
+  const WorkloadOptions& workload = target.workload.options();
+  const int64_t step = kReportPeriod * kRequestRows / workload.meters + 1;
+  NativeClient native(target);
+  native.run(stop, [&]() -> Task<> {
+    NativeFeed sender(native, "archive", feed::Purpose::kResend);
+    for (int64_t from = workload.begin; from < event_time; from += step) {
+      std::vector<Delivery> deliveries;
+      for (int feed = 0; feed < workload.feeds; ++feed) {
+        for (const ReadingId id : target.workload.due_between(feed, from, std::min(from + step, event_time)))
+          deliveries.push_back({id, true});
+      }
+      Batch batch = make_batch(target.workload, native.table->schema, deliveries);
+      co_await sender.start(std::move(batch),
+                            [&, began = now(), deliveries = std::move(deliveries)](auto outcomes) {
+                              acknowledgements.add(began, now(), std::ssize(outcomes));
+                              target.ledger.report(deliveries, outcomes);
+                            });
+    }
+    co_await sender.drain();
   });
 }
 

@@ -28,7 +28,13 @@ std::optional<RequestPlan::Request> RequestPlan::next() {
                         .subspan(handed_out_)
                         .first(std::min(rows.size() - handed_out_, pace_.options.request_rows_max));
   handed_out_ += part.size();
-  return Request{{part.begin(), part.end()}, taken_.due, taken_.feed};
+  return Request{{part.begin(), part.end()}, taken_.due, taken_.feed, past_outage(taken_.due)};
+}
+
+Instant RequestPlan::past_outage(Instant due) const {
+  const PaceOptions& options = pace_.options;
+  if (!options.has_outage(taken_.feed) || due < pace_.after(options.outage_at_seconds)) return due;
+  return std::max(due, pace_.after(options.outage_at_seconds + options.outage_seconds));
 }
 
 }  // namespace millrace::grid

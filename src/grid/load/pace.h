@@ -18,8 +18,13 @@ struct PaceOptions {
   double burst_at_seconds = 0;
   double burst_seconds = 0;
   double burst_factor = 10;
+  // A stretch in which every second feed sends nothing. They then send all that they owe.
+  double outage_at_seconds = 0;
+  double outage_seconds = 0;
   int tick_ms = 100;
   size_t request_rows_max = SIZE_MAX;
+
+  bool has_outage(int feed) const { return outage_seconds > 0 && feed % 2 == 1; }
 
   // The event time that has passed after `elapsed`, in seconds, and the reverse.
   double event_seconds(double elapsed) const {
@@ -37,10 +42,9 @@ struct Pace {
   Instant start;
   int64_t event_begin = 0;
 
+  Instant after(double seconds) const { return start + Duration(static_cast<int64_t>(seconds * kSecond)); }
   Instant due(int64_t event_time) const {
-    return start +
-           Duration(static_cast<int64_t>(
-               options.elapsed_seconds(static_cast<double>(event_time - event_begin) / kSecond) * kSecond));
+    return after(options.elapsed_seconds(static_cast<double>(event_time - event_begin) / kSecond));
   }
   int64_t event_time(Instant at) const {
     return event_begin + static_cast<int64_t>(options.event_seconds(in_seconds(at - start)) * kSecond);
@@ -54,6 +58,7 @@ class RequestPlan {
     std::vector<Delivery> deliveries;
     Instant due;
     int feed = 0;
+    Instant send_at;  // When it is due, or after its feed's outage.
   };
 
   RequestPlan(const Workload& workload, const Pace& pace, int feed);
@@ -63,6 +68,7 @@ class RequestPlan {
 
  private:
   Instant due() const { return pace_.due(queue_.position()) + stagger_; }
+  Instant past_outage(Instant due) const;
 
   const Pace& pace_;
   FeedQueue queue_;

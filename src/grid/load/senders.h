@@ -10,6 +10,11 @@ namespace millrace::grid {
 // Keeps many requests of the feed in flight.
 void send_native(const Target& target, int feed, const std::stop_token& stop);
 
+// Sends all feeds' readings that are due before `event_time` once more, in time order and as fast as they are
+// taken, and says that it only resends.
+void resend_native(const Target& target, int64_t event_time, Delays& acknowledgements,
+                   const std::stop_token& stop);
+
 // These send one request at a time, and repeat it on the next node if it fails.
 void send_http(const Target& target, int feed, TextFormat format, const std::stop_token& stop);
 void send_copy(const Target& target, int feed, const std::stop_token& stop);

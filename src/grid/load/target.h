@@ -27,10 +27,16 @@ struct Target {
   const Pace& pace;
   Ledger& ledger;
   Delays& acknowledgements;
+  Delays& live_acknowledgements;  // These two divide them, if there is an outage.
+  Delays& backlog_acknowledgements;
   std::vector<std::atomic<int64_t>>& rows_in_time;  // By feed: acknowledged before the load was due to end.
 
   void acknowledged(const RequestPlan::Request& request, std::span<const partition::Outcome> outcomes) const {
     acknowledgements.add(request.due, now(), std::ssize(outcomes));
+    if (pace.options.outage_seconds > 0) {
+      (pace.options.has_outage(request.feed) ? backlog_acknowledgements : live_acknowledgements)
+          .add(request.due, now(), std::ssize(outcomes));
+    }
     if (now() < pace.due(workload.options().end)) rows_in_time[request.feed] += std::ssize(outcomes);
     ledger.report(request.deliveries, outcomes);
   }

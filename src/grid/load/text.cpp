@@ -22,7 +22,7 @@ void send_text(const Target& target, int feed, TextFormat format, const std::sto
     text = header_line(format, shape);
     for (const Record& record : target.workload.records(request->deliveries))
       append_line(text, record, format, shape);
-    std::this_thread::sleep_until(request->due);
+    std::this_thread::sleep_until(request->send_at);
     if (stop.stop_requested()) return;
     retry([&] { target.acknowledged(*request, send(text, request->deliveries)); },
           [&] { return !stop.stop_requested(); });

@@ -51,6 +51,12 @@ struct RunOptions {
   int64_t sample_every = 1;
   std::optional<double> pause_merges_at;
   int pause_merges_seconds = 300;
+  // One more feed opens, sends nothing, and closes.
+  std::optional<double> hold_at;
+  double hold_seconds = 60;
+  // The first `resend_event_seconds` of the workload are sent again.
+  std::optional<double> resend_at;
+  int resend_event_seconds = 60;
 
   // This process sends every `shares`th feed and has every `shares`th subscriber. Share 0 sets the table up,
   // and measures the servers.

@@ -33,11 +33,15 @@ class FigureList {
   Figures figures;
 };
 
+// The last at or before `time`, or else the first.
+const Sample& sample_at(const Results& results, Instant time) {
+  return *std::prev(
+      std::ranges::upper_bound(results.samples, std::max(time, results.samples.front().at), {}, &Sample::at));
+}
+
 // The second half of the load, when finals flow and storage is busy.
 const Sample& halfway(const Results& results) {
-  const Instant middle = results.start + (results.load_ended.at - results.start) / 2;
-  return *std::prev(std::ranges::upper_bound(results.samples, std::max(middle, results.samples.front().at),
-                                             {}, &Sample::at));
+  return sample_at(results, results.start + (results.load_ended.at - results.start) / 2);
 }
 
 double worst_second_share(const Results& results, const RunOptions& options) {
@@ -72,6 +76,46 @@ void add_cpu(FigureList& list, const Results& results) {
     list.add(work + "_ns_per_record", ratio(micros * 1000, results.table_records), 1);
   list.add("analyst_cpu_seconds", micros_of["analyst"] / 1e6, 2);
   list.add("load_cpu_seconds", results.load_cpu_seconds, 1);
+}
+
+// A backlog lasts from the burst's beginning, or the outage's end, until acknowledgements are prompt again.
+void add_backlog(FigureList& list, const Results& results, const PaceOptions& options) {
+  constexpr Duration kPrompt = 1s;
+  constexpr Duration kStretch = 5s;
+  const bool has_outage = options.outage_seconds > 0;
+  const Instant from = Pace{options, results.start}.after(
+      has_outage ? options.outage_at_seconds + options.outage_seconds : options.burst_at_seconds);
+  const Delays& all = results.acknowledgements;
+  const Instant to = std::max(from, all.last_slower_than(kPrompt));
+  list.add("backlog_seconds", in_seconds(to - from), 1);
+  list.add("backlog_records_per_second", ratio(all.summarize(from, to).weight, in_seconds(to - from)));
+  double worst = std::nan("");
+  for (Instant begin = from; begin + kStretch <= to; begin += 1s)
+    worst = std::fmin(worst, all.summarize(begin, begin + kStretch).weight / in_seconds(kStretch));
+  list.add("backlog_worst_records_per_second", worst);
+  if (!has_outage) return;
+  const Delays::Summary returned = results.backlog_acknowledgements.summarize(from);
+  list.add("backlog_first_ack_ms",
+           returned.weight > 0 ? 1000 * in_seconds(returned.first_ended - from) : std::nan(""), 1);
+  list.add_delays("live_ack", results.live_acknowledgements);
+}
+
+// Its cost is what the servers used beyond their rate in the seconds before it.
+void add_resend(FigureList& list, const Results& results, const RunOptions& options) {
+  const Delays::Summary resent = results.resend_acknowledgements.summarize();
+  const Instant began = Pace{options.pace, results.start}.after(*options.resend_at);
+  const Sample& before = sample_at(results, began - 10s);
+  const Sample& from = sample_at(results, began);
+  const Sample& to = sample_at(results, resent.last_ended + 1s);
+  const double cpu =
+      cpu_between(from, to) -
+      cpu_between(before, from) * ratio(in_seconds(to.at - from.at), in_seconds(from.at - before.at));
+  list.add("resend_records", resent.weight);
+  list.add("resend_records_per_second", ratio(resent.weight, in_seconds(resent.last_ended - began)));
+  list.add("resend_ns_per_record", ratio(cpu * 1e9, resent.weight), 1);
+  list.add("new_ns_per_record",
+           ratio((cpu_between(results.samples.front(), results.settled) - cpu) * 1e9, results.table_records),
+           1);
 }
 
 }  // namespace
@@ -112,10 +156,10 @@ std::string timeline_csv(const Results& results) {
 
 std::string findings_text(const Results& results) {
   std::string text;
-  for (const Findings* findings :
-       {&results.wrong_windows, &results.wrong_outcomes, &results.wrong_answers, &results.failed_queries}) {
+  for (const Findings* findings : {&results.wrong_windows, &results.wrong_outcomes, &results.wrong_answers}) {
     for (const std::string& finding : findings->first()) text += fmt::format("WRONG: {}\n", finding);
   }
+  for (const std::string& error : results.failed_queries.first()) text += fmt::format("FAILED: {}\n", error);
   return text;
 }
 
@@ -132,6 +176,9 @@ Figures figures_of(const Results& results, const RunOptions& options) {
   list.add("records_saved", results.load_ended.saved);
   list.add_delays("ack", results.acknowledgements);
   list.add("ack_gap_max_ms", results.acknowledgements.summarize().longest_gap_ms, 1);
+  if (options.pace.outage_seconds > 0 || options.pace.burst_seconds > 0)
+    add_backlog(list, results, options.pace);
+  if (measures_servers && options.resend_at) add_resend(list, results, options);
   list.add_delays("final", results.finals_from_watermark);
   list.add_delays("final_from_due", results.finals_from_due);
   list.add("finals_timed", results.finals_from_due.summarize().weight);

@@ -30,6 +30,9 @@ struct Results {
   Sample settled;     // Every final is out, and flushes and merges have caught up or had their time.
 
   Delays acknowledgements;
+  Delays live_acknowledgements;  // As in Target.
+  Delays backlog_acknowledgements;
+  Delays resend_acknowledgements;
   Delays finals_from_watermark;
   Delays finals_from_due;  // From the window's end plus the lateness.
   Delays analysts;

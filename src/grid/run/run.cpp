@@ -159,6 +159,9 @@ void Run::start_senders() {
       }
     });
   }
+  if (leads() && options_.hold_at)
+    senders_.start([this](const std::stop_token& stop) { hold_watermark(stop); });
+  if (leads() && options_.resend_at) senders_.start([this](const std::stop_token& stop) { resend(stop); });
 }
 
 void Run::start_observers() {
@@ -181,11 +184,29 @@ void Run::start_observers() {
 }
 
 void Run::pause_merges(const std::stop_token& stop) {
-  const std::chrono::duration<double> wait(*options_.pause_merges_at);
-  if (!sleep_until(pace_.start + std::chrono::floor<Duration>(wait), stop)) return;
+  if (!sleep_until(pace_.after(*options_.pause_merges_at), stop)) return;
   HttpClient(site_.cluster().http, 0, 20s)
       .sql(fmt::format("CALL pause_merges('{} seconds')", options_.pause_merges_seconds));
   stage(fmt::format("*** merges are paused for {} s", options_.pause_merges_seconds));
+}
+
+void Run::hold_watermark(const std::stop_token& stop) {
+  const auto call_at = [&](double seconds, std::string_view procedure, std::string_view news) {
+    if (!sleep_until(pace_.after(seconds), stop)) return;
+    HttpClient(site_.cluster().http, options_.fault.node, 20s)
+        .sql(fmt::format("CALL {}('{}', 'stalled')", procedure, options_.table));
+    stage(news);
+  };
+  call_at(*options_.hold_at, "open_feed", "*** a feed holds the watermark");
+  call_at(*options_.hold_at + options_.hold_seconds, "close_feed", "*** it has let go");
+}
+
+void Run::resend(const std::stop_token& stop) {
+  if (!sleep_until(pace_.after(*options_.resend_at), stop)) return;
+  stage("*** the resend begins");
+  resend_native(target_, workload_.options().begin + options_.resend_event_seconds * kSecond,
+                results_.resend_acknowledgements, stop);
+  stage("*** the resend has ended");
 }
 
 void Run::ask_as_analyst(int analyst, const std::stop_token& stop) {

@@ -35,6 +35,8 @@ class Run {
   void start_senders();
   void start_observers();
   void pause_merges(const std::stop_token& stop);
+  void hold_watermark(const std::stop_token& stop);
+  void resend(const std::stop_token& stop);
   void ask_as_analyst(int analyst, const std::stop_token& stop);
   void drain();
   void settle();
@@ -56,8 +58,15 @@ class Run {
   Ledger ledger_{workload_, results_.wrong_outcomes};
   std::vector<std::atomic<int64_t>> rows_in_time_ =
       std::vector<std::atomic<int64_t>>(workload_.options().feeds);
-  Target target_{site_.cluster(),           options_.table, workload_, pace_, ledger_,
-                 results_.acknowledgements, rows_in_time_};
+  Target target_{site_.cluster(),
+                 options_.table,
+                 workload_,
+                 pace_,
+                 ledger_,
+                 results_.acknowledgements,
+                 results_.live_acknowledgements,
+                 results_.backlog_acknowledgements,
+                 rows_in_time_};
   HttpClient http_{site_.cluster().http, static_cast<size_t>(options_.fault.node), 20s};  // Past the victim.
   Saboteur saboteur_{site_, options_};
   Monitor monitor_{site_, target_, leads()};
