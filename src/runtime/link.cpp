@@ -19,8 +19,6 @@ constexpr Duration kGreetingTimeout = 10s;
 constexpr Duration kRedialPause = 20ms;
 constexpr size_t kStrangerBytesMax = size_t{16} << 10;
 constexpr size_t kQueuedBytesMax = size_t{256} << 20;
-// After reading or writing this much, a link lets the others have their turn.
-constexpr size_t kTurnBytesMax = size_t{1} << 20;
 
 void tune(tcp::socket& socket) {
   const auto set = [&](int level, int name, int value) {
@@ -176,7 +174,7 @@ void Link::read() {
     }
     take(arrival->rest);
     total += arrival->placed + arrival->rest.size();
-    if (is_reading() && !stream_->holds_input() && (!arrival->maybe_more || total >= kTurnBytesMax)) break;
+    if (is_reading() && !stream_->holds_input() && (!arrival->maybe_more || total >= turn_bytes_max_)) break;
   }
   if (phase_ == Phase::kGreeting) write_soon();  // The handshake may have ended.
   rewatch();
@@ -251,7 +249,7 @@ void Link::write() {
   if (!is_reading()) return;
   stream_->flush();
   Parcel& parcel = poller_.parcel;
-  for (size_t total = 0; total < kTurnBytesMax && !outbox_.empty() && stream_->may_write(); parcel.clear()) {
+  for (size_t total = 0; total < turn_bytes_max_ && !outbox_.empty() && stream_->may_write(); parcel.clear()) {
     outbox_.take(parcel, !encrypted());
     stream_->write(parcel.pieces());
     total += parcel.bytes();

@@ -121,6 +121,7 @@ class TcpNetwork final : public Network {
 
   Link* dial(const Address& to) {
     Link* link = add_link(to);
+    link->lead_to_node();
     link->greet(to_bytes(Hello{self(), to, options_.credentials}));
     link->dial(resolver_, to, options_.tls, account_);
     return link;
@@ -200,6 +201,7 @@ class TcpNetwork final : public Network {
     link.peer = name;
     Peer& peer = peers_[name];
     peer.accepted = &link;
+    if (is_node) link.lead_to_node();
     if (!peer.sending) peer.sending = &link;
     if (!is_node) peer.credentials = std::make_unique<Credentials>(std::move(hello.credentials));
   }

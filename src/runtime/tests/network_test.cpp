@@ -14,6 +14,7 @@
 #include "base/handle.h"
 #include "base/rpc.h"
 #include "runtime/endpoint.h"
+#include "runtime/outbox.h"
 #include "runtime/socket_owner.h"
 #include "runtime/system_runtime.h"
 
@@ -145,6 +146,33 @@ TEST(NetworkTest, AnUrgentMessageOvertakesOneThatIsHalfSent) {
     run_until([&] { return received.size() == 3; });
     EXPECT_TRUE(received == (std::vector{joined(urgent), joined(bulk), Bytes()}));
   }
+}
+
+TEST(NetworkTest, FramesMayComeAByteAtATimeAndADamagedOneBreaksTheLink) {
+  SystemRuntime server({.network = {.listen = "127.0.0.1:0"}});
+  std::vector<std::string> events;
+  server.network().set_receiver(
+      {[&](const Address&, const Bytes& message) { events.emplace_back(message.view()); },
+       [&](const Address&) { events.emplace_back("broken"); }});
+  Outbox outbox;
+  const std::string greeting(4 * sizeof(uint32_t), '\0');  // Four empty strings.
+  for (const std::string& message : std::vector<std::string>{greeting, "first", "", "last"})
+    outbox.add(std::array{Bytes::copy_of(message)}, Lane::kUrgent);
+  Parcel parcel;
+  outbox.take(parcel, true);
+  std::string bytes(joined(parcel.pieces()).view());
+  bytes.back() ^= 1;
+
+  boost::asio::io_context io;
+  boost::asio::ip::tcp::socket client(io);
+  client.connect(resolve_address(server.network().self()));
+  client.set_option(boost::asio::ip::tcp::no_delay(true));
+  for (const char byte : bytes) {
+    boost::asio::write(client, boost::asio::buffer(&byte, 1));
+    server.run(sleep(server, 100us));
+  }
+  for (int turns = 0; events.size() < 3 && turns < 10'000; ++turns) server.run(sleep(server, 1ms));
+  EXPECT_EQ(events, (std::vector<std::string>{"first", "", "broken"}));
 }
 
 TEST(NetworkTest, ReconnectsToARestartedNode) {

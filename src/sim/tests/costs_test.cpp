@@ -53,6 +53,16 @@ TEST_F(CostsTest, AShortMessageWaitsBehindALongOneOnItsOwnLinkOnly) {
   EXPECT_THAT(noted_ms, testing::ElementsAre(1, 200, 201));
 }
 
+TEST_F(CostsTest, AnUrgentMessageDoesNotWaitBehindALongOne) {
+  costs.byte_on_link = 1ms;
+  Runtime& sender = add_node("a");
+  add_node("b");
+  sender.network().send("b", Bytes::copy_of(std::string(200, 'x')));
+  sender.network().send("b", std::array{Bytes::copy_of("x"), Bytes::copy_of("y")}, Lane::kUrgent);
+  world.run_for(1s);
+  EXPECT_THAT(noted_ms, testing::ElementsAre(2, 200));
+}
+
 TEST_F(CostsTest, CountedWorkDelaysJobsTheUrgentLeastAndNotTheLoop) {
   costs.counted = {{"rows_total", 1ms}};
   costs.job = 10ms;
