@@ -35,6 +35,14 @@ one run each. What remains is the log's own wait for company.
 That wait stayed a class of its own. Merging it with the beat was the plan, but it answers another question: it also paces a node that only
 follows, and thousands of single rows a second, for which there is no beat.
 
+**Slow senders.** A sender was first made quiet at each request and released after 300 ms. With 2,000 feeds that each send once a second, that was 7% of all CPU. Now
+it is made quiet at its second request, and stays so for 2 s.
+
+**A collapse that looked like noise.** One run on the busy host acknowledged nothing for 20 s, and the first guess was the shared disk. Six nodes on one core with three times
+the load then did it every time: a beat took over a second, senders took the node for silent and sent again, and comparing the repeats made the next beat longer still. The
+root is that a node took in more than it could finish, which is not the links' to limit. But they could make it worse in one way: a link moved at most 1 MiB in a turn, however long the
+turn was, so envelopes could wait for seconds. A node's link is now emptied in each turn. That alone did not end the collapse.
+
 ## What gave nothing, or was left
 
 | idea | result |

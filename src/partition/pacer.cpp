@@ -11,7 +11,7 @@ constexpr Duration kDelayMax = 3ms;  // Of a beat, by delay_beat().
 // A larger request is worth waking for.
 constexpr size_t kQuietRowsMax = 4096;
 // A client that has stopped writing may have queries, which should not wait for beats.
-constexpr Duration kQuietIdleMax = 300ms;
+constexpr Duration kQuietIdleMax = 2s;
 
 }  // namespace
 
@@ -27,7 +27,8 @@ std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows) {
 
 void Pacer::hear(const Address& sender, size_t rows) {
   if (is_flooded() && rows <= kQuietRowsMax) {
-    if (quiet_senders_.insert_or_assign(sender, runtime_.now()).second)
+    // Making it quiet takes system calls, which pay only if it comes back.
+    if (!quiet_senders_.insert_or_assign(sender, runtime_.now()).second)
       runtime_.network().set_quiet(sender, true);
     await_beat();
   } else if (quiet_senders_.erase(sender) > 0) {

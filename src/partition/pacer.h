@@ -59,7 +59,8 @@ class Pacer {
   std::vector<std::weak_ptr<Callback>> waiting_;
   size_t delays_ = 0;  // Results of delay_beat() that live.
   size_t rows_since_beat_ = 0;
-  boost::unordered_flat_map<Address, Instant> quiet_senders_;  // With when each was last heard.
+  boost::unordered_flat_map<Address, Instant>
+      quiet_senders_;  // From their second request. With when each was last heard.
   Instant swept_at_;
 };
 

@@ -249,7 +249,8 @@ void Link::write() {
   if (!is_reading()) return;
   stream_->flush();
   Parcel& parcel = poller_.parcel;
-  for (size_t total = 0; total < turn_bytes_max_ && !outbox_.empty() && stream_->may_write(); parcel.clear()) {
+  for (size_t total = 0; total < turn_bytes_max_ && !outbox_.empty() && stream_->may_write();
+       parcel.clear()) {
     outbox_.take(parcel, !encrypted());
     stream_->write(parcel.pieces());
     total += parcel.bytes();

@@ -46,7 +46,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // A quiet link is read only by LinkPoller::collect(), or to finish a message that it has begun.
   void set_quiet(bool quiet);
 
-  // Turns of an overloaded loop are long. A node's link must be emptied in each, or the heartbeats in it grow stale.
+  // Turns of an overloaded loop are long. A node's link must be emptied in each, or the heartbeats in it grow
+  // stale.
   void lead_to_node() { turn_bytes_max_ = 32 << 20; }
 
   // For the poller.
@@ -109,7 +110,8 @@ class Link : public std::enable_shared_from_this<Link> {
   LinkPoller::Watch watch_ = LinkPoller::Watch::kNone;
   bool quiet_ = false;
   bool write_due_ = false;
-  uint32_t turn_bytes_max_ = 1 << 20;  // After reading or writing this much, it lets the others have their turn.
+  uint32_t turn_bytes_max_ =
+      1 << 20;  // After reading or writing this much, it lets the others have their turn.
   std::chrono::steady_clock::time_point heard_at_ = std::chrono::steady_clock::now();
   std::optional<Stream> stream_;
 
