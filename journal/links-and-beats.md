@@ -12,7 +12,7 @@ against a part of the same profile that it did not touch. No delay could be meas
 
 | change | before | after |
 |---|---|---|
-| Links read and write their own sockets; quiet ones sit in a second poll set; entries go to the link uncopied | Asio 20 ns, links and RPC 39, `setsockopt` 5.5, `recvmsg` 42, beside 212 of untouched work on rows | 5, 20, 0 and 25, beside 152. Scaled by that, 37 ns less |
+| Links read and write their own sockets; quiet ones sit in a second poll set; entries go to the link uncopied | Asio 20 ns, links and RPC 39, `setsockopt` 5.5, `recvmsg` 42, beside 212 of untouched work on rows | 5, 20, 0 and 25, beside 152. Scaled by that, 26 ns less |
 | A beat of 32 ms, which the table clock's entries join | 21,300 envelopes and 5,950 to 7,900 syncs in a run of 20 s | 17,500 and 4,200 to 4,400 |
 | Replicas are prefetched a batch at a time, and ticked when a sync ends; a machine's durable index is remembered | Consensus 0.32 of the work on rows | 0.27, or about 6 ns less |
 | A feed's median by selection; timers that are due skip the alarm | The medians took 4 ns | Not measured alone |
