@@ -78,6 +78,10 @@ The clauses of the rule that names voters by lineage came later. Each was given 
 Seeds reach a clause whose story is a few faults long. The others need up to a dozen, in windows of milliseconds, so the model shows that each is needed, and a
 scripted replica that the code has it. Two of them first seemed caught, by a seed that failed without them too: a catch means little until the same seeds pass unpatched.
 
+With frames, the new links and the sharded mergers (6ab7489), all 33 were caught: 25 within 300 seeds, and the rest by their layers' tests. Committing on one
+replica took 162 seeds, where it had taken one. The leader had learned to look for a quorum only once a follower is ahead, which all but undid the bug. A patch that
+still applies may no longer bite, so run them after a change to the code that they touch.
+
 At first, 1,000 seeds did not catch the unconfirmed read. A cut-off leader steps down about 200 ms after its successor
 is elected, and a query on a node that is cut off altogether first waits for the catalog. The fault that was added for it
 pauses a leader through the election, wakes it cut off from its followers alone, and queries every node at once.
