@@ -69,8 +69,9 @@ std::optional<Timestamp> typical_time(const partition::TableDef& table, const Sh
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
                      Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
-  if (route == Route::kCheapest)
-    co_await send_through_relays(router, table, write, partition_of_row, outcomes);
+  if (route == Route::kCheapest &&
+      co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, needed))
+    co_return;
   const auto is_answered = [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; };
   const RowsByPartition rows_of(partition_of_row, table.partitions.size());
   std::vector<PartitionId> used = table.partition_ids();

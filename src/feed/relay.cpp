@@ -4,6 +4,7 @@
 
 #include "column/builder.h"
 #include "feed/delivery.h"
+#include "partition/agents.h"
 #include "partition/clock/client.h"
 
 namespace millrace::feed {
@@ -18,45 +19,54 @@ constexpr size_t kDirectRowsPerNode = 64;
 constexpr Duration kBeat = 100ms;
 // Senders must come side by side this often for a relay to wait for its beat. A lone one is not held up.
 constexpr Duration kMemory = 1s;
-// Longer than an election takes, so that a failover does not make every sender dial the new leaders.
+// Longer than an election takes, so that a failover does not make every sender send again.
 constexpr Duration kPatience = 2s;
 constexpr size_t kRequestsMax = UINT16_MAX;  // What FeedNames can tell apart.
 
-// The last of a branch that seems to be up. The first has the table's clock to pass on.
-const Address* relay_of(std::span<const Address> nodes, Rpc& rpc) {
-  for (const Address& node : std::views::reverse(nodes)) {
-    if (!rpc.suspects(node)) return &node;
-  }
-  return nullptr;
-}
-
 }  // namespace
 
-Task<> send_through_relays(partition::Router& router, const partition::TableDef& table, const Shipment& write,
-                           std::span<const partition::PartitionId> partitions, std::span<Outcome> outcomes) {
-  const partition::Branches& branches = router.branches(table);
-  const size_t count = partitions.size();
-  if (branches.node_count() <= kDirectNodesMax || count >= kDirectRowsPerNode * branches.node_count())
-    co_return;
+Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
+                               const Shipment& write, std::span<const partition::PartitionId> partitions,
+                               Instant deadline, std::span<Outcome> outcomes,
+                               std::optional<partition::Epoch>& epoch_needed) {
+  Runtime& runtime = router.runtime();
+  const size_t nodes = router.branches(table).node_count();
+  if (nodes <= kDirectNodesMax || partitions.size() >= kDirectRowsPerNode * nodes) co_return false;
 
-  const auto send = [&](Address relay, Rows rows) -> Task<> {
-    auto call = router.rpc().call(std::move(relay),
-                                  RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch},
-                                  kPatience + 1s);
-    // Whatever went wrong, the leaders themselves have the last word on it.
-    const Result<RelayRows::Reply> reply = co_await call;
-    if (!reply || reply->size() != rows.size()) co_return;
-    for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = (*reply)[i];
+  std::map<partition::PartitionId, Rows> rows_of;
+  for (uint32_t row = 0; row < partitions.size(); ++row) rows_of[partitions[row]].push_back(row);
+  bool is_refused = false;
+  const auto attempt = [&](Address relay,
+                           std::vector<partition::PartitionId> some) -> Task<Result<partition::Redirects>> {
+    Rows rows;
+    for (const partition::PartitionId id : some) {
+      std::ranges::copy_if(rows_of[id], std::back_inserter(rows),
+                           [&](uint32_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
+    }
+    const Duration timeout = std::clamp<Duration>(deadline - runtime.now(), 300ms, kPatience + 1s);
+    auto call = router.rpc().call(
+        std::move(relay), RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch}, timeout);
+    const Result<Delivery> reply = co_await call;
+    if (!reply && reply.error().is(sqlstate::kUnavailable)) co_return std::unexpected(reply.error());
+    partition::Redirects left;
+    if (reply ? reply->outcomes.size() != rows.size() : !reply.error().is(sqlstate::kBusy)) {
+      is_refused = true;
+      co_return left;
+    }
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (reply) outcomes[rows[i]] = reply->outcomes[i];
+      const bool is_listed = !left.empty() && left.back().partition == partitions[rows[i]];
+      if (outcomes[rows[i]] == Outcome::kUnacknowledged && !is_listed)
+        left.push_back({partitions[rows[i]], {}});
+    }
+    if (!reply || !write.epoch || reply->epoch_needed <= write.epoch) co_return left;
+    epoch_needed = std::max(epoch_needed, reply->epoch_needed);
+    co_return partition::Redirects();
   };
-  std::vector<Rows> shares(branches.size());
-  for (uint32_t row = 0; row < count; ++row) shares[branches.of_partition(partitions[row])].push_back(row);
-  std::vector<Task<>> sends;
-  for (size_t branch = 0; branch < shares.size(); ++branch) {
-    if (shares[branch].empty()) continue;
-    if (const Address* relay = relay_of(branches.nodes(branch), router.rpc()))
-      sends.push_back(send(*relay, std::move(shares[branch])));
-  }
-  co_await when_all(router.runtime(), std::move(sends));
+  const auto used = std::views::keys(rows_of);
+  co_await partition::scatter_to_agents(router, table.id, {used.begin(), used.end()}, partition::kRelaySeed,
+                                        deadline - runtime.now(), std::cref(attempt));
+  co_return !is_refused;
 }
 
 Relay::Relay(partition::Router& router)
@@ -73,12 +83,13 @@ Task<RelayRows::Reply> Relay::answer(RelayRows request) {
   partition::check_feed_name(request.feed);
   // It would have the other passengers refused with it.
   if (request.epoch.value_or(table->epoch) < table->epoch)
-    co_return RelayRows::Reply(request.rows.rows, Outcome::kUnacknowledged);
+    co_return {std::vector(request.rows.rows, Outcome::kUnacknowledged), table->epoch};
+  if (request.epoch > table->epoch) throw Error(sqlstate::kUnavailable, "this node's catalog is behind");
   request.epoch = table->epoch;
   // Its own size does not count, or small requests would starve large ones.
   if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
       (waiting_.contains(table->id) && waiting_[table->id].size() == kRequestsMax))
-    throw Error(sqlstate::kUnavailable, "this node has no room to relay more rows");
+    throw Error(sqlstate::kBusy, "this node has no room to relay more rows");
   const size_t bytes = request.rows.memory_bytes();
   charge_.set(charge_.bytes() + bytes);
   const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
@@ -110,12 +121,11 @@ Task<> Relay::depart(partition::TablePtr table) {
     }
     runtime.metrics()["feed_rows_relayed_total"] += static_cast<int64_t>(rows.size());
     Shipment write{.feeds = std::move(feeds), .rows = rows.view(), .epoch = passengers.front().request.epoch};
-    const std::vector<Outcome> outcomes =
-        (co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect))
-            .outcomes;
+    const auto [outcomes, epoch_needed] =
+        co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {
       const auto begin = std::exchange(end, end + static_cast<ptrdiff_t>(passenger.request.rows.rows));
-      passenger.answer.set(std::vector(begin, end));
+      passenger.answer.set(Delivery{{begin, end}, epoch_needed});
     }
   } catch (const Error& error) {
     for (const Passenger& passenger : passengers) passenger.answer.set(std::unexpected(error));

@@ -1,7 +1,7 @@
 // Keeping messages and log entries full in a large cluster.
 //
 // Rows are hashed over all nodes, so among hundreds of nodes a request has only a few rows for each. The
-// sender then hands each branch's share to one of its nodes, which puts all senders' rows together and
+// sender then hands each branch's share to its agent, which puts all senders' rows together and
 // delivers them. A sender has a link to each branch, and a leader gets one message a beat.
 #pragma once
 
@@ -11,10 +11,10 @@
 namespace millrace::feed {
 
 // Rows for any partitions. The answer comes within about two seconds, and leaves unacknowledged what could
-// not be delivered by then.
+// not be delivered by then. A relay that is full answers kBusy.
 struct RelayRows {
   static constexpr std::string_view kName = "feed.relay";
-  using Reply = std::vector<partition::Outcome>;
+  using Reply = Delivery;
 
   partition::TableId table;
   std::string feed;
@@ -24,11 +24,13 @@ struct RelayRows {
   Permission permission() const { return {Right::kWrite, table}; }
 };
 
-// Makes one try through relays, if that is worth it, and fills in the outcomes that it learns. `write` is one
-// feed's, and `partitions` has each row's.
-Task<> send_through_relays(partition::Router& router, const partition::TableDef& table, const Shipment& write,
-                           std::span<const partition::PartitionId> partitions,
-                           std::span<partition::Outcome> outcomes);
+// Fills in the outcomes that it learns by `deadline`. `write` is one feed's, and `partitions` has each row's.
+// False if the sender should go to the leaders instead: relays are not worth it, or one has refused the rows,
+// on which the leaders have the last word. A relay that fails, or is full, is never a reason.
+Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
+                               const Shipment& write, std::span<const partition::PartitionId> partitions,
+                               Instant deadline, std::span<partition::Outcome> outcomes,
+                               std::optional<partition::Epoch>& epoch_needed);
 
 // Serves RelayRows on a node.
 class Relay {

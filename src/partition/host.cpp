@@ -53,7 +53,7 @@ void Host::serve_clock() {
   using Reply = Request::Reply;
   handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
     const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
-    if (!clock) co_return Reply{.leader = find(request.table)->redirect(kClock).leader};
+    if (!clock) co_return Reply{.ask_instead = find(request.table)->redirect(kClock).leader};
     co_return co_await clock->serve(std::move(request));
   }));
 }

@@ -56,7 +56,7 @@ class Reading {
 
   // The next window that has rows, or nothing at the end. Throws the error of a window that failed.
   virtual Task<std::optional<WindowResult>> next() = 0;
-  // Whether there is a window at hand, so that next() is unlikely to wait.
+  // Whether next() has a window at hand, and will neither wait nor throw.
   virtual bool has_ready() const = 0;
   // Under allow_incomplete, what has been left out so far.
   virtual std::optional<Error> warning() const = 0;

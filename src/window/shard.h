@@ -13,8 +13,4 @@ struct Shard {
   auto operator<=>(const Shard&) const = default;
 };
 
-// These choose among a branch's agents. The first is left to the table clock.
-inline constexpr uint64_t kJoinerSeed = 1;
-constexpr uint64_t gatherer_seed(Shard shard) { return 2 + shard.index; }
-
 }  // namespace millrace::window

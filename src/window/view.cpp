@@ -127,16 +127,20 @@ SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition:
   return std::make_shared<View>(std::move(def), std::move(plan), table);
 }
 
-SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table) {
-  ViewPlan plan = view.plan;
+ViewPlan with_bounds(ViewPlan plan, const Expr& start, const Expr& end) {
   for_each_input(plan, [&](Expr& input) {
     input = expr::rewrite(input, [&](const Expr& node) -> std::optional<Expr> {
       if (!node.is_column() || node.index < plan.table_columns) return {};
-      return expr::constant(expr::kTimestamp,
-                            micros(node.index == plan.table_columns ? window.begin : window.end));
+      return node.index == plan.table_columns ? start : end;
     });
   });
-  return std::make_shared<View>(view.def, std::move(plan), table);
+  return plan;
+}
+
+SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table) {
+  const auto constant = [](Timestamp time) { return expr::constant(expr::kTimestamp, micros(time)); };
+  return std::make_shared<View>(view.def,
+                                with_bounds(view.plan, constant(window.begin), constant(window.end)), table);
 }
 
 }  // namespace millrace::window

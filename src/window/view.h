@@ -52,7 +52,9 @@ using SharedView = std::shared_ptr<const View>;
 
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table);
 
-// The view with one window's bounds in place of window_start and window_end in its filter, keys and states.
+// The plan with these in place of window_start and window_end in its filter, keys and states.
+ViewPlan with_bounds(ViewPlan plan, const expr::Expr& start, const expr::Expr& end);
+// The view with one window's bounds there.
 SharedView for_one_window(const View& view, TimeRange window, const partition::TableDef& table);
 
 }  // namespace millrace::window

@@ -343,7 +343,7 @@ TEST_F(FeedTest, ARelayGivesEachFeedItsOwnOutcomes) {
   const auto relay = [&](std::string feed, std::vector<Reading> readings,
                          std::vector<Outcome> expected) -> Task<> {
     const RelayRows request{1, std::move(feed), batch_of(*table_, readings)};
-    EXPECT_EQ(or_throw(co_await router_->rpc().call("b:1", request, 4s)), expected);
+    EXPECT_EQ(or_throw(co_await router_->rpc().call("b:1", request, 4s)).outcomes, expected);
   };
   std::vector<Task<>> calls;
   calls.push_back(relay("north", {{1, 200}}, {kSaved}));

@@ -191,7 +191,9 @@ TEST(ScaleTest, WritesAndTheWatermarkOutliveRelaysAndHeads) {
     }
   };
   const auto head = [](std::span<const Address> nodes) { return nodes.front(); };
-  const auto relay = [](std::span<const Address> nodes) { return nodes.back(); };
+  const auto relay = [](std::span<const Address> nodes) {
+    return nodes[partition::kRelaySeed % nodes.size()];
+  };
   const auto clock = [&](std::span<const Address> /*nodes*/) { return cluster.table->clock.front(); };
   const std::vector<std::vector<Address>> rounds = {{pick(clock)}, {pick(head), pick(relay)}};
   Duration worst_lag{};

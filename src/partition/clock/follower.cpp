@@ -5,11 +5,8 @@
 namespace millrace::partition {
 namespace {
 
-// With up to this many nodes, all follow the leader.
-constexpr size_t kFlatNodesMax = 32;
-// Longer than it takes the clock to find a new leader, who is thus not dialled by every node at once.
+// Longer than it takes the clock to find a new leader. After it, a follower tries the head's next replica.
 constexpr Duration kHeadWaitMax = 2500ms;
-constexpr Duration kHeadlessFor = 10s;
 
 }  // namespace
 
@@ -53,19 +50,17 @@ void ClockFollower::set_time(Timestamp time) {
   sure_time_at_start_ = time - (now - started_at_);
 }
 
-std::optional<Address> ClockFollower::head() {
-  Rpc& rpc = router_.rpc();
+std::optional<PartitionId> ClockFollower::head() {
+  const Address& self = router_.rpc().self();
   const TablePtr table = router_.table(table_);
   const Branches& branches = router_.branches(*table);
-  // The clock's own nodes are those whose wall clocks it can count on hearing.
-  if (branches.node_count() <= kFlatNodesMax || router_.runtime().now() < headless_until_ ||
-      std::ranges::count(table->clock, rpc.self()) > 0) {
+  // The clock's own nodes are those whose wall clocks it can count on hearing. And since a head follows no
+  // other, there is no circle, however placements differ.
+  if (branches.is_flat() || std::ranges::count(table->clock, self) > 0 ||
+      router_.runtime().now() < is_head_until_)
     return std::nullopt;
-  }
-  const std::span<const Address> nodes = branches.nodes(branches.of_node(rpc.self()));
-  // Following only a lower hash makes a circle impossible, however placements differ.
-  if (nodes.empty() || branches.hash_of(nodes.front()) >= branches.hash_of(rpc.self())) return std::nullopt;
-  return rpc.suspects(nodes.front()) ? std::nullopt : std::optional(nodes.front());
+  const PartitionId agent = branches.agent(branches.of_node(self), kHeadSeed);
+  return router_.leader(*table, agent) == self ? std::nullopt : std::optional(agent);
 }
 
 FollowClock ClockFollower::make_request() {
@@ -78,16 +73,11 @@ FollowClock ClockFollower::make_request() {
 }
 
 Task<std::optional<ClockReading>> ClockFollower::next_reading() {
-  if (std::optional<Address> node = head()) {
-    Result<FollowHead::Reply> reply =
-        co_await router_.rpc().call(std::move(*node), FollowHead{make_request()}, kHeadWaitMax + 500ms);
-    if (reply && *reply && (*reply)->version >= reading_.version) co_return std::move(*reply);
-    // It may be a moment behind this node in hearing of a new table.
-    if (is_starting()) co_return std::nullopt;
-    ++router_.runtime().metrics()["clock_heads_passed_over_total"];
-    headless_until_ = router_.runtime().now() + kHeadlessFor;
-  }
-  co_return co_await ask_clock(router_, table_, 1s, [this] { return make_request(); });
+  const std::optional<PartitionId> agent = head();
+  if (!agent) return ask_clock(router_, table_, 1s, [this] { return make_request(); });
+  // One try at a time, since this node may meanwhile have become a head itself.
+  return ask_role(router_, table_, *agent, 0s, kHeadWaitMax + 500ms,
+                  [this] { return FollowHead{make_request()}; });
 }
 
 Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
@@ -96,18 +86,19 @@ Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
   for (const NodeReport& report : follow.passed_on) to_pass_on_[report.node] = report;
 
   const Instant deadline = router_.runtime().now() + kHeadWaitMax;
+  is_head_until_ = deadline + kHeadWaitMax;
   for (bool has_news = in_touch() && reading_.version > follow.known_version; !has_news;) {
-    if (!co_await changed_.wait_until(deadline)) co_return std::nullopt;
+    if (!co_await changed_.wait_until(deadline)) co_return {};
     has_news = in_touch() && reading_.version >= follow.known_version;
   }
   ClockReading reading = reading_;
   reading.now += router_.runtime().now() - *heard_at_;
-  co_return reading;
+  co_return {std::move(reading)};
 }
 
 Task<> ClockFollower::follow() {
   Runtime& runtime = router_.runtime();
-  for (Duration pause = 0ms;; pause = 100ms) {
+  for (Duration pause = 0ms;; pause = jittered(runtime, 50ms)) {
     co_await sleep(runtime, pause);
     try {
       while (std::optional<ClockReading> reading = co_await next_reading()) {

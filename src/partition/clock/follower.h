@@ -37,8 +37,8 @@ class ClockFollower {
   Task<> follow();
   Task<std::optional<ClockReading>> next_reading();
   FollowClock make_request();
-  // The node to follow, if not the clock's leader.
-  std::optional<Address> head();
+  // The agent to follow, if not the clock's leader.
+  std::optional<PartitionId> head();
   void set_time(Timestamp time);
 
   Router& router_;
@@ -49,7 +49,7 @@ class ClockFollower {
   std::optional<Instant> heard_at_;
   std::optional<Timestamp> sure_time_at_start_;
   std::optional<Instant> behind_since_;
-  Instant headless_until_;
+  Instant is_head_until_;
   std::map<Address, NodeReport> to_pass_on_;
   Signal changed_;
   TaskScope tasks_;

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
+#include "partition/agents.h"
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
-#include "partition/router.h"
 #include "partition/view.h"
 
 namespace millrace::partition {
@@ -55,15 +55,9 @@ struct NodeReport {
   std::vector<Slowdown> slowdowns;
 };
 
-template <class Answer>
-struct FromLeader {
-  std::optional<Answer> answer;  // Empty if the node does not lead.
-  Address leader;
-};
-
 struct ReportFeed {
   static constexpr std::string_view kName = "clock.report";
-  using Reply = FromLeader<ReportReceipt>;
+  using Reply = FromRole<ReportReceipt>;
 
   TableId table;
   FeedReport report;
@@ -75,7 +69,7 @@ struct ReportFeed {
 // Answered when the reading's version differs from `known_version`, or after a while.
 struct FollowClock {
   static constexpr std::string_view kName = "clock.follow";
-  using Reply = FromLeader<ClockReading>;
+  using Reply = FromRole<ClockReading>;
 
   TableId table;
   NodeReport report;
@@ -83,10 +77,10 @@ struct FollowClock {
   std::vector<NodeReport> passed_on;  // Of the nodes that follow through this one.
 };
 
-// The same, to the head of a branch: it is answered when the head next hears from the clock, if that is soon.
+// The same, to the agent of a branch: it is answered when that next hears from the clock, if that is soon.
 struct FollowHead {
   static constexpr std::string_view kName = "clock.follow_head";
-  using Reply = std::optional<ClockReading>;
+  using Reply = FromRole<ClockReading>;
 
   FollowClock follow;
 };
@@ -128,7 +122,7 @@ struct ClockCommand {
   };
 
   static constexpr std::string_view kName = "clock.command";
-  using Reply = FromLeader<Answer>;
+  using Reply = FromRole<Answer>;
 
   TableId table;
   Action action;
@@ -155,19 +149,9 @@ struct ReadHeaders {
 
 // Sends what `make_request` returns to the clock's leader, afresh for each try. Throws if it is refused, and
 // gives nothing if no leader answers within `patience`.
-template <class MakeRequest, class Request = std::invoke_result_t<MakeRequest&>>
-Task<decltype(Request::Reply::answer)> ask_clock(Router& router, TableId table, Duration patience,
-                                                 MakeRequest make_request) {
-  constexpr Duration kTimeout = 2s;
-  decltype(Request::Reply::answer) answer;
-  const auto attempt = [&](Address node, std::vector<PartitionId> /*clock*/) -> Task<Result<Redirects>> {
-    auto reply = co_await router.rpc().call(std::move(node), make_request(), kTimeout);
-    if (!reply) co_return std::unexpected(reply.error());
-    answer = std::move(reply->answer);
-    co_return answer ? Redirects{} : Redirects{{kClock, reply->leader}};
-  };
-  co_await scatter(router, table, {kClock}, patience, std::cref(attempt));
-  co_return answer;
+template <class MakeRequest>
+auto ask_clock(Router& router, TableId table, Duration patience, MakeRequest make_request) {
+  return ask_role(router, table, kClock, patience, 2s, std::move(make_request));
 }
 
 }  // namespace millrace::partition

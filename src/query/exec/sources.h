@@ -23,7 +23,7 @@ Task<std::unique_ptr<Stream>> open_shuffle(Run& run, Fragment fragment,
 
 std::unique_ptr<Stream> open_shared(Run& run, const Shared& shared);
 
-// Gives one batch for each window: the view's columns, then window_status and missing_feeds.
+// Gives the windows in order: the view's columns, then window_status and missing_feeds.
 std::unique_ptr<Stream> open_view(Run& run, window::ReadRequest request);
 
 Schema subscription_columns(const catalog::ViewDef& view);

@@ -29,7 +29,25 @@ class ViewStream : public Stream {
   ViewStream(Run& run, window::ReadRequest request)
       : run_(run), reading_(run.engine.windows.read(std::move(request))) {}
 
+  // Small windows go many to a batch, unless the query may want only the first few.
   Task<std::optional<Batch>> next() override {
+    std::optional<Batch> first = co_await next_window();
+    if (!first || first->rows >= kSmallRows || windows_read_ < kSingleWindows || !reading_->has_ready())
+      co_return first;
+    BatchBuilder all(types_of(*first));
+    all.append(*first);
+    while (all.size() < kSmallRows && reading_->has_ready()) {
+      if (const std::optional<Batch> rows = co_await next_window()) all.append(*rows);
+    }
+    co_return all.view();
+  }
+
+ private:
+  static constexpr size_t kSmallRows = 2048;
+  static constexpr size_t kSingleWindows = 64;
+
+  Task<std::optional<Batch>> next_window() {
+    ++windows_read_;
     std::optional<window::WindowResult> result = co_await reading_->next();
     if (const std::optional<Error> missing = reading_->warning(); missing && !std::exchange(warned_, true)) {
       run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
@@ -41,7 +59,6 @@ class ViewStream : public Stream {
     co_return std::move(result->rows);
   }
 
- private:
   void warn_of_missing_feeds(const window::WindowResult& result) {
     for (const std::string& feed : result.missing_feeds) {
       if (!feeds_warned_of_.insert(feed).second) continue;
@@ -54,6 +71,7 @@ class ViewStream : public Stream {
 
   Run& run_;
   std::unique_ptr<window::Reading> reading_;
+  size_t windows_read_ = 0;
   bool warned_ = false;
   std::set<std::string> feeds_warned_of_;
 };

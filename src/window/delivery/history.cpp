@@ -44,7 +44,7 @@ Task<> History::read() {
   const Instant now = context_.runtime.now();
   windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
   try {
-    for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_ready()) {
+    for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_edition()) {
       SharedEdition edition = co_await reader_->next_edition();
       last_retired_ = reader_->last_retired();
       if (edition) {

@@ -18,7 +18,7 @@ std::vector<std::pair<partition::PartitionId, Role>> sources_for(const Context& 
   const partition::TablePtr table = context.router.table(table_id);
   const partition::Branches& branches = context.router.branches(*table);
   if (audience == Joiner::For::kThisNode && !branches.is_flat() && !table->shards.empty())
-    return {{branches.agent(branches.of_node(context.rpc.self()), kJoinerSeed), {table_id}}};
+    return {{branches.agent(branches.of_node(context.rpc.self()), partition::kJoinerSeed), {table_id}}};
   std::vector<std::pair<partition::PartitionId, Role>> mergers;
   const auto count = static_cast<uint32_t>(table->shards.size());
   mergers.reserve(count);

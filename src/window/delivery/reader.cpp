@@ -255,7 +255,12 @@ Task<std::optional<WindowResult>> WindowReader::next_rows() {
   co_return part;
 }
 
+bool WindowReader::has_ready() const {
+  return !pages_ && !ready_.empty() && ready_.front()->result.rows.rows > 0;
+}
+
 Task<std::optional<WindowResult>> WindowReader::next() {
+  if (has_ready()) co_return (co_await next_edition())->result;
   const Future<Outcome> outcome(context_.runtime);
   TaskScope tasks;
   tasks.spawn(find_next(outcome));

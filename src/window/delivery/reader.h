@@ -17,12 +17,13 @@ class WindowReader final : public Reading {
   WindowReader(const Context& context, SharedView view, ReadRequest request);
 
   Task<std::optional<WindowResult>> next() override;
-  bool has_ready() const override { return !ready_.empty() && !ready_.front()->is_paged() && !pages_; }
+  bool has_ready() const override;
   std::optional<Error> warning() const override;
 
   // The next window that has records, though it may have no rows or have failed. Null at the end.
   Task<SharedEdition> next_edition();
-  // The same with its rows, however many.
+  bool has_edition() const { return !ready_.empty(); }
+  // As next_edition(), with its rows, however many.
   Task<std::optional<WindowResult>> next_whole();
 
   // Makes the reader fail with kUnavailable unless the clock has come this far.

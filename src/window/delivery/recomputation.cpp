@@ -13,6 +13,8 @@ constexpr Duration kPullSpanMin = 100ms;
 constexpr Duration kChunkSpanMax = 100 * WindowSpec::kSizeMax;
 constexpr uint32_t kChunkWindowsMax = 1024;
 constexpr uint64_t kSmallChunkRecords = 1 << 24;
+// With panes, so few windows cost little one by one.
+constexpr int kUnrolledWindowsMin = 64;
 constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 
@@ -29,6 +31,7 @@ Recomputation::Recomputation(const Context& context, SharedView view, Options op
       options_(options),
       chunk_span_(4 * view_->plan.window.slide),
       charge_(context) {
+  may_unroll_ = !options_.each_alone && UnrolledView::suits(*view_);
   options_.each_alone |= view_->depends_on_window;
 }
 
@@ -75,12 +78,22 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
 
-  const Duration span =
-      options_.each_alone || slice_.count > 1 ? 1us : std::min(chunk_span_, ends.end - ends.begin);
+  const bool unrolls =
+      may_unroll_ && slice_.count == 1 &&
+      (view_->depends_on_window || chunk_span_ >= kUnrolledWindowsMin * view_->plan.window.slide);
+  const Duration span = (options_.each_alone && !unrolls) || slice_.count > 1
+                            ? 1us
+                            : std::min(chunk_span_, ends.end - ends.begin);
   const TimeRange some = windows.trimmed(options_.descending ? TimeRange{ends.end - span, ends.end}
                                                              : TimeRange{ends.begin, ends.begin + span});
   const TimeRange needed = windows.covered_by(some);
   const bool is_one_window = some.end - some.begin == 1us;
+  if (unrolls) {
+    std::optional<Chunk> chunk = co_await sweep_unrolled(some, marks);
+    if (chunk) co_return finished(std::move(*chunk), ends, some, marks);
+    may_unroll_ = false;
+    co_return {.rest = ends};
+  }
   const Timestamp sealed = missing_.empty() ? marks.seal() : kBeginningOfTime;
   Chunk chunk{.rest = {some.end, some.begin}};
   try {
@@ -106,9 +119,44 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
                              .status = needed.end <= sealed ? Status::kFailed : Status::kProvisional,
                              .error = error});
   }
+  co_return finished(std::move(chunk), ends, some, marks);
+}
+
+Chunk Recomputation::finished(Chunk chunk, TimeRange ends, TimeRange some,
+                              const partition::Marks& marks) const {
   for (WindowResult& result : chunk.results) annotate(result, marks);
   chunk.rest = left_of(ends, some, chunk.rest, options_.descending);
-  co_return chunk;
+  return chunk;
+}
+
+Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const partition::Marks& marks) {
+  if (!unrolled_) unrolled_ = std::make_shared<UnrolledView>(*view_, *context_.router.table(view_->table()));
+  workspace_ = nullptr;
+  restated_ = marks.restatements_done();
+  PanesFound found;
+  for (const auto& [set, range] : unrolled_->layers(some)) {
+    std::optional<std::vector<PackedPane>> panes = co_await pull_part(set, range, marks);
+    if (!panes) co_return std::nullopt;
+    found.add({std::move(*panes)});
+    // Assembling takes several times what travels.
+    charge_.set(8 * found.bytes());
+    if (charge_.is_excessive()) co_return std::nullopt;
+  }
+  uint64_t records = 0;
+  for (const PackedPane& pane : found.panes) records += pane.records;
+  if (found.bytes() < kSmallChunkBytes && records < kSmallChunkRecords)
+    chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
+  std::optional<std::vector<WindowResult>> results = co_await offload(
+      context_.runtime, Priority::kScan,
+      [unrolled = unrolled_, panes = std::move(found.panes)] { return unrolled->assemble(panes); });
+  if (!results) co_return std::nullopt;
+  should_skip_ = results->empty();
+  for (WindowResult& result : *results) {
+    if (!missing_.empty() || result.window.end > marks.seal())
+      result.status = missing_.empty() ? Status::kProvisional : Status::kIncomplete;
+  }
+  if (options_.descending) std::ranges::reverse(*results);
+  co_return Chunk{std::move(*results), {some.end, some.begin}};
 }
 
 Task<Chunk> Recomputation::sweep(TimeRange some, const partition::Marks& marks) {
@@ -163,7 +211,7 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
         held_.end < needed.end
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
-    std::optional<std::vector<PackedPane>> pulled = co_await pull_part(part, marks);
+    std::optional<std::vector<PackedPane>> pulled = co_await pull_part(set_, part, marks);
     if (!pulled) {
       if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
@@ -187,13 +235,14 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
 }
 
 // Nothing if it is too much.
-Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(TimeRange part,
+Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPaneSet set, TimeRange part,
                                                                       const partition::Marks& marks) {
   const partition::ReadLevel level{.confirmed = part.end > marks.seal(),
                                    .sealed_through = std::min(part.end, marks.seal()),
                                    .restated = restated_};
   const partition::TablePtr table = context_.router.table(view_->table());
-  const Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan}, {{set_, part}}};
+  const Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
+                     {{std::move(set), part}}};
   Pulled pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   leave_out(pulled.missing);
   if (!pulled.is_consistent)

@@ -1,6 +1,7 @@
 // Computes a view's windows from stored records, with no help from the mergers.
 #pragma once
 
+#include "window/delivery/unrolled_view.h"
 #include "window/panes/pull.h"
 #include "window/panes/sweep.h"
 
@@ -47,13 +48,19 @@ class Recomputation {
   Task<TimeRange> skip_empty(TimeRange ends, Timestamp watermark);
   Task<Chunk> sweep(TimeRange some, const partition::Marks& marks);
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::Marks& marks);
+  // Nothing if it must be done the other way.
+  Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::Marks& marks);
+  Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::Marks& marks) const;
   Task<> load(TimeRange needed, const partition::Marks& marks);
-  Task<std::optional<std::vector<PackedPane>>> pull_part(TimeRange part, const partition::Marks& marks);
+  Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
+                                                         const partition::Marks& marks);
   void leave_out(std::vector<partition::PartitionId> missing);
 
   const Context& context_;
   SharedView view_;
   Options options_;
+  bool may_unroll_ = false;
+  std::shared_ptr<const UnrolledView> unrolled_;  // Made when it is first needed.
   SharedPaneSet set_;
   std::shared_ptr<Workspace> workspace_;
   SharedPanes panes_;

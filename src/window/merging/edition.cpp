@@ -45,16 +45,12 @@ WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
 }
 
 SharedEdition encoded(WindowResult result, Basis basis, size_t piece_bytes_max) {
-  const size_t rows = result.rows.rows;
-  // The first page tells whether the rest is worth encoding.
-  Bytes bytes = to_bytes(rows > Piece::kPageRows ? slice_of(result, 0, Piece::kPageRows) : result);
-  const size_t pages = (rows + Piece::kPageRows - 1) / Piece::kPageRows;
-  if (pages > 1 && bytes.size() * pages > piece_bytes_max) {
-    const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis};
-    return std::make_shared<Edition>(std::move(result), basis, std::vector{piece});
-  }
-  if (pages > 1) bytes = to_bytes(result);
-  return std::make_shared<Edition>(WindowResult{result.window}, basis, std::vector{Piece{std::move(bytes)}});
+  const size_t pages = (result.rows.rows + Piece::kPageRows - 1) / Piece::kPageRows;
+  if (pages < 2 || result.rows.memory_bytes() + result.keys.memory_bytes() <= piece_bytes_max)
+    return std::make_shared<Edition>(WindowResult{result.window}, basis,
+                                     std::vector{Piece{to_bytes(result)}});
+  const Piece piece{to_bytes(slice_of(result, 0, 0)), static_cast<uint32_t>(pages), basis};
+  return std::make_shared<Edition>(std::move(result), basis, std::vector{piece});
 }
 
 SharedEdition joined(std::span<const SharedEdition> shards) {

@@ -24,6 +24,8 @@ constexpr size_t kLargeCells = 1 << 20;
 constexpr Duration kRefreshPeriod = kLivePaneMax;
 // Large sets spend at most a quarter of the time on revisions.
 constexpr int kRestPerLargeRound = 3;
+// A partition that is without a leader for less than this is no reason for a round.
+constexpr Duration kElectionTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSuspension = 1min;
 
@@ -145,6 +147,9 @@ bool Merger::ask_for_refresh(PaneSetId id, RoundId round) {
 Merger::Effects Merger::step(const Moment& moment) {
   Effects effects;
   if (moment.clock.version == 0) return effects;
+  unavailable_since_ = moment.clock.unavailable.empty()
+                           ? std::nullopt
+                           : std::optional(unavailable_since_.value_or(moment.now));
   for (auto& [id, progress] : sets_) {
     if (progress.phase != Phase::kRestoring && !progress.sealing_by)
       keep_up_with_clock(progress, moment, effects);
@@ -250,16 +255,19 @@ Instant Merger::refresh_due(const Progress& progress, Lane lane, const Moment& m
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
-  if (!missing_.empty() || !moment.clock.unavailable.empty())
-    due = std::min(due, lanes_.at(lane).ended_at + moment.cadence.idle_period());
+  const Instant probe_at = lanes_.at(lane).ended_at + moment.cadence.idle_period();
+  if (!missing_.empty()) due = std::min(due, probe_at);
+  if (unavailable_since_) due = std::min(due, std::max(probe_at, *unavailable_since_ + kElectionTime));
   return std::max(due, progress.refresh_from);
 }
 
 void Merger::start_refresh(Lane lane, const Moment& moment, Effects& effects) {
-  // Confirmed even for revisions: a leader that has lost its majority must not pass for a whole partition.
-  const partition::ReadLevel level{.confirmed = true, .restated = moment.clock.marks.restatements_done()};
+  // A leader that loses its majority soon steps down, so only then need all show that they have one.
+  const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_,
+                                   .restated = moment.clock.marks.restatements_done()};
   Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
   for (auto& [id, progress] : sets_) {
+    pull.terms.kept_sets.push_back(id);
     const Instant due = refresh_due(progress, lane, moment);
     if (!Cadence::has_come(due, moment.now)) {
       effects.wake_at = std::min(effects.wake_at, due);
@@ -269,6 +277,7 @@ void Merger::start_refresh(Lane lane, const Moment& moment, Effects& effects) {
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
     if (!std::exchange(progress.has_reader, false)) continue;
     progress.refreshing_by = next_round();
+    pull.terms.level.confirmed = true;
     pull.terms.age_max = 0us;
     pull.terms.priority = Priority::kPane;
   }

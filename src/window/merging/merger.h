@@ -181,6 +181,7 @@ class Merger {
   std::map<Lane, LaneState> lanes_;
   RoundId last_round_{};
   std::vector<partition::PartitionId> missing_;
+  std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };
 
 // Whether panes with that many restatements must wait for the clock, or for the partitions, to finish one.

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kRefreshPatience = 3s;
 constexpr Duration kSealPatience = 24h;
 // Of all the shards' pieces of one window. Beyond it they are fetched in pages.
-constexpr size_t kEditionBytesMax = size_t{32} << 20;
+constexpr size_t kEditionBytesMax = size_t{64} << 20;
 constexpr size_t kReadCellsMax = 1 << 20;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kPagesKeptFor = 30s;
@@ -39,7 +39,7 @@ Tenure::Tenure(const Context& context, partition::TableId table, Shard shard, Li
       shard_(shard),
       listener_(std::move(listener)),
       clock_(context.partitions.clock(table)),
-      piece_bytes_max_(std::min(kEditionBytesMax, context.memory->limit_bytes / 16) / shard.count),
+      piece_bytes_max_(std::min(kEditionBytesMax, context.memory->limit_bytes / 8) / shard.count),
       merger_(table, shard),
       board_(context, [this] { has_new_demand_ = true, wake(); }),
       paged_charge_(context),
@@ -470,7 +470,8 @@ Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, Desc
     for (const auto& [node, audience] : outlet->audiences) answer.joiners.insert(node);
   }
   for (size_t branch = 0; branch < branches.size() && !branches.is_flat(); ++branch)
-    answer.gatherers.push_back(context_.router.leader(*table, branches.agent(branch, gatherer_seed(shard_))));
+    answer.gatherers.push_back(
+        context_.router.leader(*table, branches.agent(branch, partition::gatherer_seed(shard_.index))));
   co_return answer;
 }
 

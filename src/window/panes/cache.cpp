@@ -49,14 +49,14 @@ PaneCache::Key PaneCache::key_of(const PullTerms& terms, PaneSetId set) {
 }
 
 Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> sets) {
-  const Instant arrived_at = context_.runtime.now();
+  if (request.terms.purpose == Purpose::kRefresh) rest_unwanted(request.terms);
   for (int reads = 0; reads < kReadsMax; ++reads) {
     PullPanes::Reply reply;
     const Reading reading = co_await read(request, reply);
     if (reading.views.empty() || !reply.is_consistent) co_return reply;
     if (request.terms.purpose == Purpose::kOnce) {
       co_await answer_once(request, sets, reading, reply);
-    } else if (auto found = co_await answer_from(request, sets, reading, arrived_at)) {
+    } else if (auto found = co_await answer_from(request, sets, reading)) {
       reply.sets = std::move(*found);
     } else {
       continue;
@@ -65,6 +65,16 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     co_return reply;
   }
   throw Error(sqlstate::kBusy, "the panes keep changing");
+}
+
+void PaneCache::rest_unwanted(const PullTerms& terms) {
+  for (auto next = entries_.lower_bound({terms.table});
+       next != entries_.end() && next->first.table == terms.table; ++next) {
+    const auto& [key, entries] = *next;
+    const bool is_outdated = key.restated < terms.level.restated || key.shard_count < terms.shard.count;
+    if (!is_outdated && std::ranges::binary_search(terms.kept_sets, key.set)) continue;
+    for (const SharedEntry& entry : entries) entry->enter(Entry::State::kResting, context_.runtime.now());
+  }
 }
 
 Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Reply& reply) const {
@@ -162,18 +172,19 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
   return chosen;
 }
 
-bool PaneCache::lacks(const Entry& entry, const PullTerms& terms, TimeRange range, Instant arrived_at) const {
-  if (terms.purpose == Purpose::kSeal) return entry.panes.sealed_through() < range.end;
-  return entry.state != Entry::State::kCrowded &&
-         (!entry.panes.knows_all() || entry.panes.sealed_through() < range.begin ||
-          entry.answered_as_of + terms.age_max <= arrived_at);
+bool PaneCache::lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading) {
+  const LocalPanes& panes = entry.panes;
+  if (terms.purpose == Purpose::kSeal) return panes.sealed_through() < range.end;
+  if (entry.state == Entry::State::kCrowded) return false;
+  if (!panes.knows_all() || panes.sealed_through() < range.begin) return true;
+  const bool is_recent = terms.age_max > 0us && entry.answered_as_of + terms.age_max > reading.asked_at;
+  return !is_recent && !panes.has_parts_of(reading.views);
 }
 
 // Nothing if the panes have meanwhile taken in records that `reading` lacks.
 Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPanes& request,
                                                                     std::span<const Known> sets,
-                                                                    const Reading& reading,
-                                                                    Instant arrived_at) {
+                                                                    const Reading& reading) {
   const PullTerms& terms = request.terms;
   std::vector<std::pair<size_t, SharedEntry>> lacking;
   Chosen chosen;
@@ -183,7 +194,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     for (size_t set = 0; set < sets.size(); ++set) {
       const TimeRange range = request.sets[set].range;
       for (const SharedEntry& entry : chosen.emplace_back(choose(terms, sets[set], range, reading.views))) {
-        if (lacks(*entry, terms, range, arrived_at)) lacking.emplace_back(set, entry);
+        if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
       }
     }
     must_wait = std::ranges::any_of(lacking, [](const auto& one) { return one.second->is_updating; });

@@ -50,7 +50,7 @@ class PaneCache {
     Instant made_at;
     Instant used_at;
     Instant filled_at;
-    Instant answered_as_of;  // Its parts have every record that was acknowledged before this.
+    Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
     Charge charge;
   };
@@ -70,15 +70,16 @@ class PaneCache {
   };
 
   static Key key_of(const PullTerms& terms, PaneSetId set);
+  void rest_unwanted(const PullTerms& terms);
   Task<Reading> read(const PullPanes& request, PullPanes::Reply& reply) const;
   Task<> answer_once(const PullPanes& request, std::span<const Known> sets, const Reading& reading,
                      PullPanes::Reply& reply);
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
                                                            std::span<const Known> sets,
-                                                           const Reading& reading, Instant arrived_at);
+                                                           const Reading& reading);
   std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
                                   std::span<const partition::View> views);
-  bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, Instant arrived_at) const;
+  static bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading);
   void add_companions(partition::TableId table, std::span<const partition::View> views,
                       std::vector<Job>& jobs);
   Timestamp event_time(partition::TableId table) const;

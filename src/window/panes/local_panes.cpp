@@ -69,6 +69,12 @@ bool LocalPanes::is_ahead_of(std::span<const partition::View> views) const {
   });
 }
 
+bool LocalPanes::has_parts_of(std::span<const partition::View> views) const {
+  return knows_all() && !filler_ && std::ranges::all_of(positions_, [&](const auto& reached) {
+           return reached.second >= view_of(views, reached.first).position;
+         });
+}
+
 // Where new records cannot be told from old ones any more, widened to edges, since no pane crosses those.
 TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition::View> views) const {
   const auto is_in_memory = [&](TimeRange time) {

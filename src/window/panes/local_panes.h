@@ -48,6 +48,9 @@ class LocalPanes {
   // Whether it has records that these views lack, so that it cannot be updated from them.
   bool is_ahead_of(std::span<const partition::View> views) const;
 
+  // Whether its parts have every record of these views.
+  bool has_parts_of(std::span<const partition::View> views) const;
+
   // `views` have logged a seal of the range's end.
   Update plan_seal(TimeRange range, std::span<const partition::View> views, Priority priority);
   // `event_time` is where the feeds are.

@@ -58,6 +58,8 @@ struct PullTerms {
   partition::ReadLevel level;
   Priority priority = Priority::kPane;
   Duration age_max{};  // A refresh may lack the records that are younger than this.
+  std::vector<PaneSetId>
+      kept_sets;  // With a refresh: all that the merger has, in order. Others need no filling.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.

@@ -45,7 +45,8 @@ class Collector {
     } else {
       // A shard keeps its gatherers whichever node merges it, and a reader keeps its own.
       const bool is_reader = terms.purpose == PullTerms::Purpose::kOnce;
-      const uint64_t seed = is_reader ? checksum(context_.rpc.self()) : gatherer_seed(terms.shard);
+      const uint64_t seed =
+          is_reader ? checksum(context_.rpc.self()) : partition::gatherer_seed(terms.shard.index);
       co_await partition::scatter_to_agents(context_.router, terms.table, pulled_.missing, seed, patience,
                                             attempt);
     }

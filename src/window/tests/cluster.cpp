@@ -1,5 +1,6 @@
 #include "window/tests/cluster.h"
 
+#include "feed/relay.h"
 #include "partition/clock/client.h"
 #include "window/demands.h"
 
@@ -130,6 +131,7 @@ void ClusterTest::start(size_t node) {
   auto& groups = machine.emplace<consensus::Host>(routes.rpc());
   auto& scheduler = machine.emplace<lsm::Scheduler>(machine.runtime(), lsm::Tuning());
   auto& partitions = machine.emplace<partition::Host>(routes, groups, scheduler);
+  machine.emplace<feed::Relay>(routes);
   auto& copy = machine.emplace<CatalogCopy>(machine.runtime(), *catalog, partitions);
   nodes[node].windows = &machine.emplace<Service>(routes.rpc(), copy, partitions, routes);
 }

@@ -1,0 +1,154 @@
+// Views that are large for their nodes, and history that is long.
+#include "partition/clock/client.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Timestamp kStart = sim::World::kStart;
+
+class LargeViews : public ClusterTest {
+ protected:
+  // One record for each meter, spread over `time`.
+  void write_meters(int64_t count, TimeRange time) {
+    for (int64_t first = 0; first < count; first += 2000) {
+      std::vector<Record> many;
+      for (int64_t meter = first; meter < first + 2000; ++meter)
+        many.push_back({meter, time.begin + (time.end - time.begin) * meter / count, 0, {}, meter % 7});
+      write(many, {});
+    }
+  }
+
+  size_t shard_count() const { return catalog::find(catalog->state()->tables, table->id)->shards.size(); }
+};
+
+TEST_F(LargeViews, AWindowTooLargeToSendAtOnceComesInPagesAndInOrderThoughItsMergerDies) {
+  form(4, 1, {}, size_t{128} << 20);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  write({}, kStart - 20s);
+  world->run_for(2s);
+  const size_t merger = merger_of(view.def);
+  const size_t home = (merger + 1) % 4;
+  SubscribeRequest request = all_views();
+  request.finals_only = true;
+  is_reading = false;
+  subscribe(home, request);
+  write_meters(120'000, {kStart - 20s, kStart - 10s});
+  write({}, kStart - 10s);
+  world->run_for(5s);
+  // The subscriber has stalled in the middle of the window.
+  nodes[merger].machine->kill();
+  is_reading = true;
+  world->run_for(5s);
+  expect_finals(view);
+
+  std::vector<int64_t> meters;
+  for (const EventPtr& event : told[view.def->id].events) {
+    if (event->rows.rows > 0)
+      std::ranges::copy(event->rows.columns[0].as<int64_t>(), std::back_inserter(meters));
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(meters));
+  EXPECT_GT(read(home, {.view = view.def, .ends = {.begin = kStart - 10s}, .in_parts = true}).size(), 2);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+}
+
+TEST_F(LargeViews, ATableGainsShardsUntilItsMergersHoldAViewThatNoNodeCould) {
+  form(8, 1, {}, size_t{32} << 20);
+  const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
+  const TestView& alarm = create({.window = {1min, 10s}, .keys = {"meter"}, .skipped = 1});
+  SubscribeRequest request = all_views();
+  request.finals_only = true;
+  request.from = kStart - 1h;
+  subscribe(0, request);
+  const size_t before = shard_count();
+  Timestamp time = kStart - 5min;
+  write({}, time);
+  for (int64_t step = 0; step < 12; ++step, time += 10s) {
+    // Each meter reports once, apart from a few that trip the alarm.
+    for (int64_t first = step * 20'000; first < (step + 1) * 20'000; first += 2000) {
+      std::vector<Record> many = {{first, time + 5s}};
+      for (int64_t meter = first; meter < first + 2000; ++meter) many.push_back({meter, time});
+      write(many, {});
+    }
+    write({}, time + 10s);
+    expect_finals(small);
+    world->run_for(1s);
+  }
+  expect_finals(alarm);
+  EXPECT_GT(shard_count(), before);
+}
+
+TEST_F(LargeViews, NewShardsInheritTheirPanes) {
+  form(6);
+  const TestView& view = create({.window = {5min, 10s}, .keys = {"meter"}});
+  subscribe(0, all_views());
+  feed_for(200s);
+  const int64_t before = metric("window_records_scanned_total");
+  or_throw(world->run(catalog->change(catalog::AddShards{table->id, 8})));
+  for (int round = 0; round < 4; ++round) {
+    feed_for(5s);
+    expect_finals(view);
+  }
+  // The window has 4,000 records, and 400 are new.
+  EXPECT_LT(metric("window_records_scanned_total") - before, 1000);
+  EXPECT_EQ(world->run(nodes[1].windows->shards()).size(), 8);
+}
+
+TEST_F(LargeViews, AWatermarkThatWasHeldForAQuarterOfAnHourGivesItsFinalsFromPanes) {
+  form();
+  const TestView& view = create({.window = {1min, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  feed_for(20s);
+  for (int i = 0; i < 300; ++i, world->run_for(3s))
+    write(std::vector{random_record(world->random(), world->wall_time())}, {});
+  const int64_t before = metric("window_records_scanned_total");
+  const int64_t recomputations = metric("window_recomputations_total");
+  write({}, world->wall_time());
+  expect_finals(view);
+  EXPECT_LT(metric("window_records_scanned_total") - before, 10);
+  EXPECT_EQ(metric("window_recomputations_total"), recomputations);
+}
+
+TEST_F(LargeViews, SubscribersShareTheirHistory) {
+  form();
+  std::vector<Record> old;
+  old.reserve(2000);
+  for (int i = 0; i < 2000; ++i) old.push_back(random_record(world->random(), kStart - 2h + i * 1s));
+  write(old, kStart);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  SubscribeRequest request = all_views();
+  request.from = kStart - 3h;
+  std::vector<std::unique_ptr<Subscription>> others(20);
+  for (std::unique_ptr<Subscription>& other : others) other = nodes[0].windows->subscribe(request);
+  subscribe(0, request);
+  expect_finals(view);
+  EXPECT_EQ(metric("window_history_reads_total"), 1);
+  EXPECT_LE(metric("window_records_scanned_total"), records.size());
+}
+
+TEST_F(LargeViews, ManySmallWindowsOfHistoryAreReadInFewPulls) {
+  form();
+  std::vector<Record> old;
+  old.reserve(3000);
+  for (int i = 0; i < 3000; ++i) old.push_back(random_record(world->random(), kStart - 2h + i * 1700ms));
+  write(old, kStart);
+  const expr::Expr recent = expr::call(
+      ">=", {col("ts"),
+             expr::call("-", {col("window_end"), expr::cast(expr::literal("7 seconds"), expr::kInterval)})});
+  const ModelView::Term term{recent, [](const Record& r, TimeRange w) { return r.time >= w.end - 7s; }};
+  for (const WindowSpec& window : std::vector<WindowSpec>{{10s, 10s}, {25s, 10s}, {4s, 10s}}) {
+    create({.window = window, .keys = {"tariff"}, .skipped = 1});
+    create({.window = window, .terms = {term}, .keys = {"district"}});
+  }
+  for (const TestView& view : views) {
+    const int64_t before = metric("window_recomputations_total");
+    std::map<Timestamp, Lines> found;
+    for (const WindowResult& result : read(0, {.view = view.def, .descending = view.def->id % 3 == 0}))
+      found[result.window.end] = lines_of(result.rows);
+    EXPECT_EQ(found, view.model.results(records, {})) << view.def->name;
+    EXPECT_LT(metric("window_recomputations_total") - before, 10);
+  }
+}
+
+}  // namespace
+}  // namespace millrace::window
