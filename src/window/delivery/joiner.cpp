@@ -37,7 +37,11 @@ Joiner::Joiner(const Context& context, partition::TableId table, For audience)
     : context_(context),
       table_(table),
       audience_(audience),
-      board_(context, [this] { has_new_demand_ = true, wake(); }),
+      board_(context,
+             [this] {
+               has_new_demand_ = true;
+               wake();
+             }),
       woken_(context.runtime),
       demand_(context.runtime),
       charge_(context) {

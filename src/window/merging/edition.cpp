@@ -31,9 +31,10 @@ Edition Edition::decode(Reader& in) {
 }
 
 size_t Edition::memory_bytes() const {
-  size_t bytes = kOverheadBytes + result.rows.memory_bytes() + result.keys.memory_bytes();
-  for (const Piece& piece : pieces) bytes += piece.result.size();
-  return bytes;
+  if (known_bytes > 0) return known_bytes;
+  known_bytes = kOverheadBytes + result.rows.memory_bytes() + result.keys.memory_bytes();
+  for (const Piece& piece : pieces) known_bytes += piece.result.size();
+  return known_bytes;
 }
 
 WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {

@@ -30,12 +30,13 @@ struct Edition {
   static Edition decode(Reader& in);
 
   bool is_paged() const { return std::ranges::any_of(pieces, &Piece::pages); }
-  size_t memory_bytes() const;
+  size_t memory_bytes() const;  // Only on the event loop.
 
   // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
   WindowResult result;
   Basis basis;
   std::vector<Piece> pieces;  // By shard.
+  mutable size_t known_bytes = 0;
 };
 
 using SharedEdition = std::shared_ptr<const Edition>;

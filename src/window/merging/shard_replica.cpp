@@ -83,8 +83,9 @@ Task<> ShardReplica::follow_group() {
 
 void ShardReplica::start_tenure() {
   const auto on_sealed = [this](PaneSetId id, PaneCopy copy) { absorb(*sets_.at(id), std::move(copy)); };
-  const auto on_outgrown = [this] { tenure_tasks_.spawn(ask_for_more_shards()); };
-  tenure_ = std::make_shared<Tenure>(context_, table_, shard_, Tenure::Listener{on_sealed, on_outgrown});
+  const auto on_short_of_memory = [this] { tenure_tasks_.spawn(ask_for_more_shards()); };
+  tenure_ =
+      std::make_shared<Tenure>(context_, table_, shard_, Tenure::Listener{on_sealed, on_short_of_memory});
   assign();
   tenure_tasks_.spawn(restore_sets());
 }
@@ -97,7 +98,7 @@ void ShardReplica::end_tenure() {
 Task<> ShardReplica::ask_for_more_shards() {
   const uint32_t count = 2 * shard_.count;
   if (count > catalog::shard_count_max(*context_.catalog.state())) co_return;
-  spdlog::info("asking for {} shards, since a pane set has outgrown one of {}", count, shard_.count);
+  spdlog::info("asking for {} shards, since a pane set is large for one of {}", count, shard_.count);
   std::ignore = co_await context_.catalog.change(catalog::AddShards{table_, count});
 }
 

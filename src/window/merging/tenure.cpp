@@ -41,7 +41,11 @@ Tenure::Tenure(const Context& context, partition::TableId table, Shard shard, Li
       clock_(context.partitions.clock(table)),
       piece_bytes_max_(std::min(kEditionBytesMax, context.memory->limit_bytes / 8) / shard.count),
       merger_(table, shard),
-      board_(context, [this] { has_new_demand_ = true, wake(); }),
+      board_(context,
+             [this] {
+               has_new_demand_ = true;
+               wake();
+             }),
       paged_charge_(context),
       woken_(context.runtime),
       progressed_(context.runtime),
@@ -247,6 +251,8 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
     co_return shed(set, Edit::Kind::kSeal);
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
+  if (kind == Edit::Kind::kSeal && set.holding.panes->memory_bytes > memory.limit_bytes / 4)
+    listener_.on_short_of_memory();
   if (set.charge.is_excessive() && !set.holding.panes->list.empty()) shed(set, kind);
 }
 
@@ -260,7 +266,7 @@ void Tenure::note_start(Set& set) {
   if (!is_current(set) || merger_.phase(set.set->id) != Merger::Phase::kSuspended) return;
   spdlog::warn("pane set {} has outgrown its memory, so its views are computed one by one", set.set->name());
   ++context_.runtime.metrics()["window_pane_sets_suspended_total"];
-  listener_.on_outgrown();
+  listener_.on_short_of_memory();
 }
 
 void Tenure::shed(Set& set, Edit::Kind kind) {

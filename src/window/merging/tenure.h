@@ -19,7 +19,7 @@ class Tenure {
   // What it tells the replica. Neither is called after stop().
   struct Listener {
     std::function<void(PaneSetId, PaneCopy)> on_sealed;
-    std::function<void()> on_outgrown;
+    std::function<void()> on_short_of_memory;
   };
 
   Tenure(const Context& context, partition::TableId table, Shard shard, Listener listener);

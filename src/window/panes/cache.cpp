@@ -8,8 +8,11 @@ namespace {
 using partition::PartitionId;
 using Purpose = PullTerms::Purpose;
 
-// A seal then has few records left to read, and they are still in memory.
-constexpr Duration kFillEvery = 2s;
+// Each scan brings the sets' tables into the cache anew, so records are left for a merger's refresh unless a
+// seal would be slow: by reading many itself, or by waiting for a scan that takes longer than kFillTime.
+constexpr Duration kFillPeriodMin = 2s;
+constexpr Duration kFillPeriodMax = 12s;
+constexpr Duration kFillTime = 60ms;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
 constexpr Duration kSealedKeptWhenShort = 2s;
@@ -276,6 +279,8 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     for (Pass& pass : job.update.passes) passes.push_back(&pass);
   }
   try {
+    const Instant began = context_.runtime.now();
+    const Timestamp reached = event_time(table);
     Turns::Turn turn;
     if (priority == Priority::kScan) turn = co_await long_scans_.take();
     co_await run_passes(context_, table, std::move(passes), views, priority);
@@ -287,7 +292,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
       }
     }
     co_await when_all(context_.runtime, std::move(takings));
-    for (Job& job : jobs) finish(std::move(job));
+    for (Job& job : jobs) finish(std::move(job), began, reached);
     done.set({});
   } catch (const Error& error) {
     for (const Job& job : jobs) {
@@ -299,7 +304,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   updated_.notify();
 }
 
-void PaneCache::finish(Job job) {
+void PaneCache::finish(Job job, Instant began, Timestamp event_time) {
   const Instant now = context_.runtime.now();
   Entry& entry = *job.entry;
   const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
@@ -310,7 +315,11 @@ void PaneCache::finish(Job job) {
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
-    entry.filled_at = now;
+    const Duration period = std::min(began - entry.filled_at, kFillPeriodMax);
+    const Duration fitting = period * kFillTime.count() / ((now - began).count() + 1);
+    entry.fill_period = std::clamp(fitting, kFillPeriodMin, kFillPeriodMax);
+    entry.filled_at = began;
+    entry.filled_through = event_time;
     entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);
   }
   entry.charge.set(entry.panes.memory_bytes());
@@ -318,7 +327,7 @@ void PaneCache::finish(Job job) {
 
 Task<> PaneCache::tend() {
   while (true) {
-    co_await sleep(context_.runtime, kFillEvery / 2);
+    co_await sleep(context_.runtime, kFillPeriodMin / 2);
     trim();
     // Large sets go alone, so that no other's seal waits for them.
     std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
@@ -333,7 +342,9 @@ Task<> PaneCache::tend() {
       }
     }
     const auto is_fresh = [&](const SharedEntry& entry) {
-      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
+      const bool has_next_pane = entry->filled_through > entry->panes.sealed_through() + kLivePaneMax;
+      const Duration period = has_next_pane ? entry->fill_period : kFillPeriodMin;
+      return context_.runtime.now() - entry->filled_at < period - kFillPeriodMin / 4;
     };
     for (auto& [alike, entries] : due) {
       if (!std::ranges::all_of(entries, is_fresh)) tasks_.spawn(fill(std::get<0>(alike), std::move(entries)));

@@ -41,7 +41,10 @@ class PaneCache {
     };
 
     Entry(const Context& context, LocalPanes panes);
-    void enter(State next, Instant now) { state = next, state_since = now; }
+    void enter(State next, Instant now) {
+      state = next;
+      state_since = now;
+    }
 
     LocalPanes panes;
     State state = State::kResting;
@@ -50,6 +53,8 @@ class PaneCache {
     Instant made_at;
     Instant used_at;
     Instant filled_at;
+    Timestamp filled_through = kBeginningOfTime;  // Where the feeds then were.
+    Duration fill_period{};
     Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
     Charge charge;
@@ -86,7 +91,7 @@ class PaneCache {
   Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
              Priority priority, Future<Result<>> done);
   Task<Turns::Turn> take_long_turn();
-  void finish(Job job);
+  void finish(Job job, Instant began, Timestamp event_time);
 
   Task<> tend();
   void trim();

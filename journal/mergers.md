@@ -1,0 +1,70 @@
+# Mergers that a failure cannot multiply
+
+This replaces the control that [views.md](views.md) describes. Its arithmetic stays.
+
+## The problem
+
+On 320 one-core machines, the death of the node that merged 410 of the grid's 600 views stopped all writes for over two minutes: 29 billion records
+were scanned for 299 million saved. The cause was one rule: whoever was asked acted as a merger, and whoever got no answer did the work itself. That keeps
+answers right, and makes every timeout add load. Each earlier overload had added a timer to it.
+
+The new rule is that a failure may move work, and never adds any. On 200 simulated machines with [costs](simulated-costs.md), 120 views and 400 subscribers,
+the busiest merger is paused for 10 s just as a window closes. Over the next 20 s:
+
+| | scans, against calm | links opened | slowest final |
+|---|--:|--:|--:|
+| Before | 21 times | 3,200 | 5.4 s |
+| After | 1.02 times | 110 | 2.8 s |
+
+## Choices
+
+**Changes, not whole panes.** The plan was that a leader's answer is a whole pane and replaces the last, which needs no state at the merger. But stragglers touch all four of
+the grid's open panes in every round, so each pane would travel five times, and ninety times under a watermark held for 15 minutes. That was estimated and never built. Telling a
+leader "what I have" by counts of records is unsound, since one leader's surplus can cancel another's lack. So a leader numbers the parts that it makes, and a merger shows a receipt.
+When any receipt is void, as after a change of leader, all leaders send their open panes again from memory. Cells merged on the grid: 8.68 million, against 8.56 before.
+
+**A leader sums its partitions together.** Panes for each partition would make any change of leadership free, and multiply the cells by ten. Instead, partitions that are gained
+get panes of their own, and are read again with the rest once leadership has been still for a minute. A request lists every partition that the node might lead, not only those
+that the caller guesses, or each wrong guess would split a sum.
+
+**A seal leaves the positions alone.** It reads only the stragglers of its own range. If it advanced them, sets with different slides would drift apart, and could share no scan.
+
+**Followers keep panes packed.** The old standby decoded and merged all that it copied. Two followers doing so would cost more than before. Bytes are warm enough: a
+takeover decodes a window's panes once. The merger keeps the same packed copy, so any replica can fill another, or the disk, without work.
+
+**The first shard plans the pane sets.** Planning as a pure function of the catalog needs no agreement, but then dropping one view changes a set, and rereads an hour of records.
+A plan in the catalog would leave a view without panes if the catalog lost its majority just after creating it. Every view needs the first shard anyway.
+
+**Shards live with partitions.** Placed freely, they would add a second condition to the promise of finals within 5 s. They have groups of their own, so that their number can
+exceed the partitions' when memory calls for it. Doubling splits a shard by one more bit of the hash, so new shards filter their parent's archive and read no sealed record.
+
+**Joiners pass pieces on unopened.** Only the subscriber's node decodes and merges by key. A top N would be taken in `united`, and a filter in `decoded`.
+
+**An agent is named by a partition.** Taking "the next node of the branch" has no bound, and taking three fails when a zone is cut off: with 256 gatherers, some have all three in one zone.
+A partition's replicas are in three zones, and the router already keeps to one until it fails. Gatherers, joiners, the clock's heads and writes' relays now all work so.
+
+**Incomplete is a label.** The subscriber's node puts it on. Before, each change of status made mergers assemble and send every open window again.
+
+## History
+
+A year of hourly windows over 368,000 records, on three nodes of a busy host:
+
+| | window by window | unrolled | ad hoc |
+|---|--:|--:|--:|
+| A sum | 1.15 s | 0.13 s | 0.04 s |
+| With `window_end` in an aggregate's filter | 35 s | 0.20 s | 0.06 s |
+
+Unrolling makes the window's end one more key, with one scan for each window that holds a record. A chunk with an error is done again window by window, so that the error stays in its own.
+
+## Wrong guesses
+
+- That 15% more messages after a fault were probes of suspected peers. Making those lazy changed nothing. A count by kind showed confirmations of leadership: each shard
+  confirmed every partition in every round, and an ordinary election added rounds. Only readers and troubled tables confirm now, and a partition must lack a leader for 2 s to cause a round.
+- That a leader should scan every 2 s, to keep seals short. Each scan brings all the sets' tables into the cache again. It now waits for the merger's refresh, unless the
+  seal is close behind the feeds or that scan would be long.
+- That sets nobody asks for can be left to expire. Creating 600 views passes through dozens of layouts, whose sets were all filled for 45 s, at six times the CPU. A refresh now names the sets that its merger keeps.
+- That a piece's encoded size says when to page it. Integers pack so well that the decoded rows are the limit.
+
+## Cost on six nodes
+
+COST
