@@ -65,7 +65,9 @@ Merged readings took 4.82 bytes, two thirds of it load, time and voltage. Choosi
 its outliers exactly saved 0.9 bits on voltage. A width for every eight differences saved 2.3 on load, where small and
 large meters share a block. That gives 4.44, before the index.
 
-## Where a record's time goes now
+## Where a record's time went in 0.2.0
+
+[flush-and-merge.md](flush-and-merge.md) carries on from here.
 
 The aim was 130 ns over all replicas, and it is missed. On three nodes at 750,000 records a second, on the same loaded
 machine, flushing and copying took 195 ns and merging 90. A profile of a slower run put admission at about 215. No one
@@ -80,7 +82,5 @@ step dominates: most is waiting for memory, as in the identity probe (51 ns) and
 
 ## Known to be slow
 
-Resending a whole period that has been merged costs a block's decoding for each record: 13 µs when looked up a
-request at a time. A leader searches for all waiting records at once, so the cost falls as its queue grows. With fewer than four
-matches in a block it now reads just their values, which has not been timed at that size. A text key
+A resend of a few of a busy table's keys ([searches.md](searches.md)). A text key
 takes about three times a number's CPU.

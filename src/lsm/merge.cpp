@@ -1,11 +1,13 @@
 #include "lsm/merge.h"
 
+#include "column/prefetch.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
 namespace {
 
 constexpr size_t kStepBlocks = 8;
+constexpr size_t kPrefetchedPieces = 2;
 // A read costs as much as merging a thousand rows, whatever its size.
 constexpr size_t kReadBytesInAll = 16 << 20;
 constexpr size_t kReadBytesMin = 128 << 10;
@@ -13,7 +15,19 @@ constexpr size_t kReadBytesMax = 2 << 20;
 
 }  // namespace
 
+Merge::Piece Merge::Piece::copy(std::span<const uint32_t> order) const {
+  const Rows all = consecutive(size());
+  Batch rows{.rows = size()};
+  for (uint32_t column = 0; column < block->columns.size(); ++column)
+    rows.columns.push_back(read(column).take(all));
+  return {std::make_shared<Block>(Block{std::vector<EncodedColumn>(rows.columns.begin(), rows.columns.end()),
+                                        project(rows, order)}),
+          0, size()};
+}
+
 void Merge::Input::read_block(Merge& merge) {
+  // Like inputs reach the ends of their blocks together, so short remainders would double what a merge holds.
+  if (held_.size() == 1 && 3 * held_[0].size() < held_[0].end) held_[0] = held_[0].copy(merge.order_);
   if (!root_) root_ = reader_.root();
   if (!page_ || blocks_read_ == page_->size()) {
     page_ = reader_.page(*root_, pages_read_++);
@@ -98,7 +112,9 @@ size_t Merge::step() {
   for (size_t i = 0; i < pieces.size(); ++i)
     source.pieces.push_back(trims_ ? kept[i].size() : pieces[i].size());
   source.read = [&](size_t i, uint32_t column) {
-    if (i + 1 < pieces.size()) pieces[i + 1].prefetch(column);
+    if (i + 2 * kPrefetchedPieces < pieces.size())
+      millrace::prefetch(&pieces[i + 2 * kPrefetchedPieces].block->columns[column], sizeof(EncodedColumn));
+    if (i + kPrefetchedPieces < pieces.size()) pieces[i + kPrefetchedPieces].prefetch(column);
     return trims_ ? pieces[i].read(column).take(kept[i]) : pieces[i].read(column);
   };
   writer_.add(source);

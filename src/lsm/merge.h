@@ -5,9 +5,9 @@
 
 namespace millrace::lsm {
 
-// Each step takes the rows that come next in key order from every input, and sorts them. Unlike a heap's, its
-// cost per row does not grow with the number of inputs. Rows stay encoded until their step, and a step is
-// small enough for a column of it to stay in the processor's cache.
+// Each step takes the rows that come next in key order from every input, and deals them into order. Unlike a
+// heap's, its cost per row does not grow with the number of inputs. Rows stay encoded until their step, and a
+// step is small enough for a column of it to stay in the processor's cache.
 class Merge {
  public:
   // Rows before `cutoff` are left out.
@@ -38,6 +38,8 @@ class Merge {
 
     size_t size() const { return end - begin; }
     Column read(uint32_t column) const { return block->columns[column].slice(begin, end); }
+    // In a block of its own.
+    Piece copy(std::span<const uint32_t> order) const;
     void prefetch(uint32_t column) const { block->columns[column].prefetch(begin, end); }
   };
 

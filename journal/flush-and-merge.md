@@ -1,0 +1,80 @@
+# What a flush, a merge and a copy cost
+
+In 0.2.0 they took about 44, 50 and 46 ns a record, and the aim was 35, 28 and 20. **The merge misses that by far.**
+
+The harness flushes and merges one partition of the full fleet on one thread and a real disk. The host was at a load of 70 to 90, and one binary's time moved by half
+between runs. So variants ran side by side, and were compared by their profiles, with the unchanged encoder as the yardstick.
+
+## The roofline
+
+On these guests a line that is not in the core's own 1 MiB comes at the speed of memory, about 5 ns, however many are in flight. The shared cache is of no use. And one
+scalar step for each value, such as a gather or a count, costs 0.5 to 0.7 ns even within it. With ten columns:
+
+| ns a row (estimated) | read and unpack | sort | gather | encode | sum, copy, system calls | in all |
+|---|--:|--:|--:|--:|--:|--:|
+| Flush | 4 | 5 | 5 | 7 | 4 | 25 |
+| Merge | 9 | 3 | 5 | 7 | 5 | 29 |
+
+Choosing encodings once a column was dropped unbuilt: the sampling is under 3% of either. So was a cheap encoding for flushes. It would save 4 ns of 7, and add 2.5
+bytes to three writes and two sends.
+
+## Gathers
+
+A third of a flush was gathering: 13 arrays, with the NULL flags, most of them larger than the cache.
+
+| tried | outcome |
+|---|---|
+| Bundling a row's values into a few 64-bit words, an array for each | Worse. The four gathers took 23 ns, as much as the 13 had, since each array was 1.9 MB. The guess had been that the shared cache would hold them |
+| The same words side by side, for one miss a row | The gather halved, but bundling and its scratch memory took most of that back. Flushes gained 7%, and merges lost 16% |
+| **One column at a time, in 1, 2 or 4 bytes a row, with its NULL flag in the top bit** | A flush went from 5.6 to 4.7 times its encoding; 33 ns against 43 at their best. Nothing for merges, whose steps were in the cache already |
+| With that: vector gathers, reading the array through first, or keeping the row numbers out of the cache | Nothing, each |
+
+A narrow column keeps just a value's lowest bits, so it can be filled before the least value is known. Only its width is guessed, from the first piece.
+
+Not tried: dealing rows into blocks by key first, and sorting each block within the cache. It might save 6 ns more.
+
+## Merging without sorting
+
+Inputs that follow each other in time need only the leading key sorted, stably. Dealing packed (key, row) words into buckets does that in two passes. The old way dealt
+row numbers, and then gathered both keys to check them.
+
+| share of a merge that is sorting | 8 inputs | 60 inputs |
+|---|--:|--:|
+| 0.2.0 | | 15% |
+| Dealing words; Highway sorts each bucket that got two keys | 24% | 12% |
+| **The same, with insertion for small buckets** | 15% | 11% |
+| A true merge: pairs of runs through a vectorised bitonic network | 15% | 17% |
+
+So the sort was never the cost. A step used to end at the first input's end of block, and like inputs reach those together, so a step was many rounds of tiny pieces. Looking
+into the next block cured that, and gained less than expected. It also doubled the memory (71 MB), until short remainders were copied out (42 MB). Steps of twice the size were
+no quicker.
+
+**For all this, a merge of 60 inputs is no quicker than in 0.2.0, within the noise.** Its profile is flat: reading, checking and opening blocks 28%, unpacking pieces 22%, encoding 16%, gathering 13%, sorting 12%. Six
+of the ten columns never change for a meter, and are still unpacked, gathered and found to be runs. Skipping them would need the inputs to say so.
+
+Comparing sizes found a fault. With over 2,048 distinct strings in a step, every block stored the whole step's dictionary. Merged readings with a text key went from 5.57 bytes to 4.38.
+
+## Copies and manifests
+
+The first rows of each period and those of fast clocks stayed strays for good, so every manifest carried more of them, up to 16,384, and every follower decoded them again at each
+flush. Then they became a component that spanned buckets. They now join their period's slice when it is flushed.
+
+Files are padded to whole pages, which saves a second open and a buffered write on each replica. They are fetched 4 MiB at a time, and the latest are served without a worker. These went in together, and
+the host's noise is larger than any one of them. In two runs of six nodes, before and after:
+
+| for each 100 samples in the encoder | before | after |
+|---|--:|--:|
+| Writing manifests | 46 | 37 |
+| Fetching and writing copies | 90 | 58 |
+| Followers decoding carried strays | 10 | 5 |
+
+Those were runs of 80 s, in which few strays have gathered. In the second, flushes took 36 ns a record, the closing merges 41, and manifests, copies and serving them 24, without socket time.
+
+A manifest still takes three syncs, about a millisecond. Two slots that are overwritten in turn would take two, but a damaged newer slot could not be told from a torn one, and the log
+behind it is gone. That was not built.
+
+## Pace
+
+A bucket closes in every partition at once, and its merges ran at full speed on half of the workers: for the full fleet, 13 GB read and 12 GB written in one burst, on the disks that the log
+syncs to. They now take rows four times as fast as the node has lately flushed them, which follows any load without a setting. Its effect on acknowledgements could not be measured on the
+loaded host.
