@@ -55,7 +55,7 @@ class IntakeTest : public testing::Test {
     saved = 0;
     longest = {};
     world.run_for(10s);
-    return {saved / 10 / bytes_per_second, longest};
+    return {saved / 10.0 / bytes_per_second, longest};
   }
 
   sim::World world;
