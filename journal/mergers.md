@@ -45,6 +45,20 @@ A partition's replicas are in three zones, and the router already keeps to one u
 
 **Incomplete is a label.** The subscriber's node puts it on. Before, each change of status made mergers assemble and send every open window again.
 
+## A zone cut off
+
+On 80 real machines, cutting off a third of them made finals 6.4 s late, where the old design took 3.5. A dead gatherer was found only when a seal asked it, the dead leaders behind its
+successor only after that, and each new link was slow to open. Now all three replicas of a shard keep its gatherers probed, which also keeps their links open, and a merger that loses
+one refreshes at once. The worst of four cuts on 45 simulated nodes, from when the window was due:
+
+| a link opens in | found by the seal | probed |
+|---|--:|--:|
+| 20 ms | 4.1 s | 3.3 s |
+| 100 ms | 4.1 s | 2.4 s |
+| 300 ms | 9.6 s | 2.2 s |
+
+The price is five small messages a second for each replica and branch. Asking a second gatherer after a short silence was not built: on a loaded node that is a timeout which adds work.
+
 ## History
 
 A year of hourly windows over 368,000 records, on three nodes of a busy host:
@@ -60,8 +74,8 @@ Unrolling makes the window's end one more key, with one scan for each window tha
 
 - That 15% more messages after a fault were probes of suspected peers. Making those lazy changed nothing. A count by kind showed confirmations of leadership: each shard
   confirmed every partition in every round, and an ordinary election added rounds. Only readers and troubled tables confirm now, and a partition must lack a leader for 2 s to cause a round.
-- That a leader should scan every 2 s, to keep seals short. Each scan brings all the sets' tables into the cache again. It now waits for the merger's refresh, unless the
-  seal is close behind the feeds or that scan would be long.
+- That scanning every 2 s, with cold caches, is why views cost more than before. Leaving the records for the merger's refresh, every 10 s, gave 97 ns against 100, which is within the
+  noise, and lets one scan hold up a seal for five times as long. It was taken out again.
 - That sets nobody asks for can be left to expire. Creating 600 views passes through dozens of layouts, whose sets were all filled for 45 s, at six times the CPU. A refresh now names the sets that its merger keeps.
 - That a piece's encoded size says when to page it. Integers pack so well that the decoded rows are the limit.
 

@@ -92,6 +92,10 @@ Edit Merger::restore(PaneSetId id, PaneCopy sealed, const Moment& moment) {
   return start(progress, std::move(sealed), marks.seal());
 }
 
+void Merger::refresh_now() {
+  for (auto& [id, progress] : sets_) progress.refresh_at = {};
+}
+
 Edit Merger::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
   progress.phase = is_warm(*progress.set, sealed.range.end, watermark) ? Phase::kLive : Phase::kCatchingUp;
   progress.sealed_through = sealed.range.end;

@@ -97,6 +97,8 @@ class Merger {
   void remove(PaneSetId id) { sets_.erase(id); }
   Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
   void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
+  // Has every live set's open panes pulled out of turn.
+  void refresh_now();
 
   // Call after any change, and at `wake_at`.
   Effects step(const Moment& moment);

@@ -14,6 +14,7 @@ constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
 constexpr Duration kShelvingPause = 5s;
+constexpr Duration kWatchEvery = 100ms;
 constexpr Duration kBequestKeptFor = 2min;
 
 std::vector<ViewId> ids_of(std::span<const SharedView> views) {
@@ -54,6 +55,7 @@ ShardReplica::ShardReplica(const Context& context, partition::TableId table, Sha
   tasks_.spawn(follow_group());
   tasks_.spawn(follow_layout());
   tasks_.spawn(tend());
+  tasks_.spawn(watch_gatherers());
 }
 
 void ShardReplica::stop() {
@@ -216,6 +218,24 @@ Task<> ShardReplica::tend() {
         tasks_.spawn(shelve(set));
     }
     if (bequest_ && now >= bequest_->until) bequest_.reset();
+  }
+}
+
+// A dead gatherer, and then the dead leaders behind it, each take a second to find out, and a new link can
+// take as long. So all three replicas keep their gatherers probed, and the merger goes the new way before a
+// seal has to.
+Task<> ShardReplica::watch_gatherers() {
+  std::vector<Address> known;
+  for (Duration pause = kWatchEvery;;) {
+    co_await sleep(context_.runtime, pause);
+    const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
+    const bool has_any = table && !sets_.empty() && !context_.router.branches(*table).is_flat();
+    pause = has_any ? kWatchEvery : kCopyEvery;
+    if (!has_any) continue;
+    const std::vector<Address> before = std::exchange(known, gatherers_of(context_.router, *table, shard_));
+    for (const Address& gatherer : known) context_.rpc.suspects(gatherer);
+    const auto is_gone = [&](const Address& gatherer) { return !context_.rpc.can_reach(gatherer); };
+    if (tenure_ && known != before && std::ranges::any_of(before, is_gone)) tenure_->refresh_now();
   }
 }
 

@@ -66,6 +66,7 @@ class ShardReplica {
   void assign();
 
   Task<> tend();
+  Task<> watch_gatherers();
   Task<> load(SharedSet set);
   Task<> shelve(SharedSet set);
   static void absorb(Set& set, PaneCopy copy);

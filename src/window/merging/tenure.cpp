@@ -104,6 +104,11 @@ void Tenure::restore(const Archive& archive) {
   wake();
 }
 
+void Tenure::refresh_now() {
+  merger_.refresh_now();
+  wake();
+}
+
 Task<> Tenure::follow_clock() {
   for (uint32_t restated = marks().restatements_done();;) {
     co_await clock_->changed().wait();
@@ -469,15 +474,11 @@ Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, Desc
       standing.final_through = closed_through(member.view->windows, set->holding.sealed.end);
     }
   }
-  const partition::TablePtr table = context_.router.table(table_);
-  const partition::Branches& branches = context_.router.branches(*table);
+  answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);
   for (const auto& [id, outlet] : board_.outlets()) {
     answer.views[id].subscribers = outlet->subscribers();
     for (const auto& [node, audience] : outlet->audiences) answer.joiners.insert(node);
   }
-  for (size_t branch = 0; branch < branches.size() && !branches.is_flat(); ++branch)
-    answer.gatherers.push_back(
-        context_.router.leader(*table, branches.agent(branch, partition::gatherer_seed(shard_.index))));
   co_return answer;
 }
 

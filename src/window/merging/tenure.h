@@ -32,6 +32,7 @@ class Tenure {
     return merger_.has(id) && merger_.phase(id) == Merger::Phase::kRestoring;
   }
   void restore(const Archive& archive);
+  void refresh_now();
 
   // These give nothing if it has stopped.
   Task<std::optional<Newsletter>> answer(Address node, Follow request);

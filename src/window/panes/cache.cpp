@@ -8,11 +8,8 @@ namespace {
 using partition::PartitionId;
 using Purpose = PullTerms::Purpose;
 
-// Each scan brings the sets' tables into the cache anew, so records are left for a merger's refresh unless a
-// seal would be slow: by reading many itself, or by waiting for a scan that takes longer than kFillTime.
-constexpr Duration kFillPeriodMin = 2s;
-constexpr Duration kFillPeriodMax = 12s;
-constexpr Duration kFillTime = 60ms;
+// A seal then has few records left to read, they are still in memory, and no scan holds it up for long.
+constexpr Duration kFillEvery = 2s;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
 constexpr Duration kSealedKeptWhenShort = 2s;
@@ -279,8 +276,6 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     for (Pass& pass : job.update.passes) passes.push_back(&pass);
   }
   try {
-    const Instant began = context_.runtime.now();
-    const Timestamp reached = event_time(table);
     Turns::Turn turn;
     if (priority == Priority::kScan) turn = co_await long_scans_.take();
     co_await run_passes(context_, table, std::move(passes), views, priority);
@@ -292,7 +287,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
       }
     }
     co_await when_all(context_.runtime, std::move(takings));
-    for (Job& job : jobs) finish(std::move(job), began, reached);
+    for (Job& job : jobs) finish(std::move(job));
     done.set({});
   } catch (const Error& error) {
     for (const Job& job : jobs) {
@@ -304,7 +299,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   updated_.notify();
 }
 
-void PaneCache::finish(Job job, Instant began, Timestamp event_time) {
+void PaneCache::finish(Job job) {
   const Instant now = context_.runtime.now();
   Entry& entry = *job.entry;
   const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
@@ -315,11 +310,7 @@ void PaneCache::finish(Job job, Instant began, Timestamp event_time) {
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
-    const Duration period = std::min(began - entry.filled_at, kFillPeriodMax);
-    const Duration fitting = period * kFillTime.count() / ((now - began).count() + 1);
-    entry.fill_period = std::clamp(fitting, kFillPeriodMin, kFillPeriodMax);
-    entry.filled_at = began;
-    entry.filled_through = event_time;
+    entry.filled_at = now;
     entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);
   }
   entry.charge.set(entry.panes.memory_bytes());
@@ -327,7 +318,7 @@ void PaneCache::finish(Job job, Instant began, Timestamp event_time) {
 
 Task<> PaneCache::tend() {
   while (true) {
-    co_await sleep(context_.runtime, kFillPeriodMin / 2);
+    co_await sleep(context_.runtime, kFillEvery / 2);
     trim();
     // Large sets go alone, so that no other's seal waits for them.
     std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
@@ -342,9 +333,7 @@ Task<> PaneCache::tend() {
       }
     }
     const auto is_fresh = [&](const SharedEntry& entry) {
-      const bool has_next_pane = entry->filled_through > entry->panes.sealed_through() + kLivePaneMax;
-      const Duration period = has_next_pane ? entry->fill_period : kFillPeriodMin;
-      return context_.runtime.now() - entry->filled_at < period - kFillPeriodMin / 4;
+      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
     };
     for (auto& [alike, entries] : due) {
       if (!std::ranges::all_of(entries, is_fresh)) tasks_.spawn(fill(std::get<0>(alike), std::move(entries)));

@@ -53,8 +53,6 @@ class PaneCache {
     Instant made_at;
     Instant used_at;
     Instant filled_at;
-    Timestamp filled_through = kBeginningOfTime;  // Where the feeds then were.
-    Duration fill_period{};
     Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
     Charge charge;
@@ -91,7 +89,7 @@ class PaneCache {
   Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
              Priority priority, Future<Result<>> done);
   Task<Turns::Turn> take_long_turn();
-  void finish(Job job, Instant began, Timestamp event_time);
+  void finish(Job job);
 
   Task<> tend();
   void trim();

@@ -164,6 +164,14 @@ std::vector<PartitionId> without(std::span<const PartitionId> partitions,
   return rest;
 }
 
+std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard) {
+  const partition::Branches& branches = router.branches(table);
+  std::vector<Address> gatherers(branches.is_flat() ? 0 : branches.size());
+  for (size_t branch = 0; branch < gatherers.size(); ++branch)
+    gatherers[branch] = router.leader(table, branches.agent(branch, partition::gatherer_seed(shard.index)));
+  return gatherers;
+}
+
 void fit_in_message(std::span<PanesFound> sets) {
   while (bytes_of(sets) > kReplyBytesMax) give_up_largest(sets);
 }

@@ -32,6 +32,9 @@ Task<Pulled> pull(const Context& context, Pull request, std::vector<partition::P
 Task<PullPanes::Reply> gather(const Context& context, Pull request,
                               std::vector<partition::PartitionId> partitions, Duration patience);
 
+// By branch, as this node would ask them now. None in a small cluster.
+std::vector<Address> gatherers_of(partition::Router& router, const partition::TableDef& table, Shard shard);
+
 // Gives up the largest sets until the rest fit in one message.
 void fit_in_message(std::span<PanesFound> sets);
 

@@ -306,6 +306,33 @@ TEST_F(Faults, ALargeClusterCombinesPanesOnTheWay) {
   expect_finals(view);
 }
 
+// Every triple of replicas loses one, silently, so that each dead node must be found out by a timeout.
+// New links are slow to open.
+TEST_F(Faults, FinalsAreOnTimeWhenAThirdOfALargeClusterIsCutOff) {
+  costs = {.opening = 300ms};
+  form(45);
+  const TestView& view = create({.window = {20s, 10s}, .keys = {"district"}});
+  world->run_for(10s);
+  subscribe(1, all_views());
+  feed_for(30s, 200);
+  Duration worst{};
+  for (const Duration before_due : {3s, 0s}) {
+    const Timestamp end = floor_to(world->wall_time() - 4s, 10s) + 10s;
+    const Duration cut_in = end + 8s - before_due - world->wall_time();
+    world->schedule(cut_in, [&] {
+      for (size_t node = 0; node < nodes.size(); node += 3) world->isolate(nodes[node].machine->address());
+    });
+    while (world->wall_time() < end + 8s) feed_for(1us, 200);
+    write({}, end);
+    ASSERT_TRUE(world->run_until([&] { return told[view.def->id].final_through >= end; }, 20s));
+    worst = std::max(worst, world->wall_time() - end - 8s);
+    world->heal();
+    feed_for(40s, 200);
+  }
+  EXPECT_LT(worst, 5s);
+  expect_finals(view);
+}
+
 class RandomFaults : public ClusterTest, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(RandomFaults, EveryFinalComesOnceInOrderAndRight) {
