@@ -1,39 +1,34 @@
 // One row of packed columns, in a form that can be compared, without an allocation for each row.
 #pragma once
 
+#include <array>
+
 #include "column/column.h"
 
 namespace millrace {
 
-// Room for one value.
+// One value. What it does not need is zero or empty, so that identical values are equal cells.
 struct Cell {
-  Int128 slot;
-  uint32_t offsets[2];  // Of a string, if it needs a dictionary of its own.
-  uint8_t null;
+  Int128 slot = 0;  // In its low bytes.
+  std::string_view text;
+  bool null = false;
 
-  // A column of one row, which borrows from this.
-  Column as_column(Type type, Strings strings) const {
-    return {type,
-            {nullptr, {reinterpret_cast<const char*>(&slot), type.width()}},
-            {nullptr, {reinterpret_cast<const char*>(&null), 1}},
-            std::move(strings)};
-  }
+  static Cell of(const Column& column, size_t row);
+
+  bool operator==(const Cell&) const = default;
 };
 
 // Valid until it is loaded again, or what it was loaded from changes.
-struct BorrowedRow {
+class BorrowedRow {
+ public:
   std::vector<Cell> cells;
-  Batch batch;
-  size_t row = 0;  // Of `batch`.
 
-  // Empties it, for `columns` columns that are made from `cells`.
-  void start(size_t columns) {
-    cells.resize(columns);
-    batch.columns.clear();
-    batch.columns.reserve(columns);
-    batch.rows = 1;
-    row = 0;
-  }
+  // The cells as a batch of one row, which borrows from this. They have the first of `types`.
+  const Batch& as_batch(std::span<const Type> types);
+
+ private:
+  std::vector<std::array<uint32_t, 2>> offsets_;
+  Batch batch_{.rows = 1};
 };
 
 }  // namespace millrace

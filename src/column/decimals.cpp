@@ -45,6 +45,10 @@ Decimals Decimals::convert(std::span<const double> values, bool single, int64_t*
   return decimals;
 }
 
+uint64_t Decimals::restored(uint64_t slot) const {
+  return places == kNone ? slot : restored_bits(static_cast<int64_t>(slot), kPowersOfTen[places], single);
+}
+
 void Decimals::restore(std::span<int64_t> slots) const {
   if (places == kNone) return;
   vectorized([slots, power = kPowersOfTen[places], single = single] {

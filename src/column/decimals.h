@@ -20,6 +20,7 @@ struct Decimals {
   bool convert_exactly(std::span<const double> values, int64_t* integers) const;
   // Turns integers back into doubles, in place.
   void restore(std::span<int64_t> slots) const;
+  uint64_t restored(uint64_t slot) const;
 };
 
 }  // namespace millrace

@@ -50,9 +50,9 @@ PackedColumn::PackedColumn(const Column& column, Arena& arena) : type_(column.ty
   });
 }
 
-Strings PackedColumn::strings_in(const Bytes& bytes) const {
+Strings PackedColumn::strings() const {
   if (chars_at_ == offsets_at_) return {};
-  return {bytes.slice(offsets_at_, chars_at_ - offsets_at_), bytes.slice(chars_at_)};
+  return {bytes_.slice(offsets_at_, chars_at_ - offsets_at_), bytes_.slice(chars_at_)};
 }
 
 Column PackedColumn::unpack() const {
@@ -64,7 +64,7 @@ Column PackedColumn::unpack() const {
   decimals_.restore(elements<int64_t>(values));
   Buffer nulls;
   if (has_nulls()) Flags::unpack(bytes_.data() + nulls_at_, 0, 1, {nulls.extend<uint8_t>(rows_), rows_});
-  return {type_, values.share(), nulls.share(), strings_in(bytes_)};
+  return {type_, values.share(), nulls.share(), strings()};
 }
 
 void PackedColumn::prefetch() const {
@@ -82,16 +82,29 @@ void PackedColumn::prefetch(size_t row) const {
   if (chars_at_ > offsets_at_) __builtin_prefetch(bytes_.data() + offsets_at_);
 }
 
-Column PackedColumn::at(size_t row, Cell& cell) const {
-  with_packed_type(type_, [&]<class T>(T, size_t n) {
-    T parts[2] = {};
-    for (size_t i = 0; i < n; ++i)
-      parts[i] = BitPacking<std::make_unsigned_t<T>>::at(bytes_.data(), base_, width_, row * n + i);
-    if constexpr (std::is_same_v<T, int64_t>) decimals_.restore({parts, 1});
-    std::memcpy(&cell.slot, parts, sizeof(parts));
-  });
-  cell.null = has_nulls() ? Flags::at(bytes_.data() + nulls_at_, 0, 1, row) : 0;
-  return cell.as_column(type_, strings_in({nullptr, bytes_.view()}));
+Cell PackedColumn::at(size_t row) const {
+  if (has_nulls() && Flags::at(bytes_.data() + nulls_at_, 0, 1, row) != 0) return {.null = true};
+  const auto value = [this]<class U>(U, size_t index) {
+    return BitPacking<U>::at(bytes_.data(), base_, width_, index);
+  };
+  switch (type_.layout()) {
+    case Layout::kUint8:
+      return {value(uint8_t{}, row)};
+    case Layout::kInt32:
+      return {value(uint32_t{}, row)};
+    case Layout::kInt64:
+      return {value(uint64_t{}, row)};
+    case Layout::kDouble:
+      return {decimals_.restored(value(uint64_t{}, row))};
+    case Layout::kInt128:
+      return {Int128{static_cast<int64_t>(value(uint64_t{}, 2 * row + 1))} << 64 |
+              value(uint64_t{}, 2 * row)};
+    case Layout::kString:
+      uint32_t ends[2];
+      std::memcpy(ends, bytes_.data() + offsets_at_ + sizeof(uint32_t) * value(uint32_t{}, row), sizeof ends);
+      return {.text = {bytes_.data() + chars_at_ + ends[0], ends[1] - ends[0]}};
+  }
+  std::unreachable();
 }
 
 size_t PackedColumn::memory_bytes() const { return sizeof(*this) + bytes_.size(); }

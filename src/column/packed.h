@@ -17,13 +17,12 @@ class alignas(64) PackedColumn {
   // Before unpack(), and before at().
   void prefetch() const;
   void prefetch(size_t row) const;
-  // A column of one row, which borrows from `cell` and from this.
-  Column at(size_t row, Cell& cell) const;
+  Cell at(size_t row) const;
   size_t memory_bytes() const;
 
  private:
   bool has_nulls() const { return offsets_at_ > nulls_at_; }
-  Strings strings_in(const Bytes& bytes) const;
+  Strings strings() const;
 
   // All this fills one cache line, since comparing a row reads it for every column.
   Type type_;

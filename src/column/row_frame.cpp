@@ -33,6 +33,27 @@ struct FrameColumn {
     return traits.entry_for_each_row ? row : std::min(static_cast<uint32_t>(values[row]), entries - 1);
   }
 
+  [[gnu::always_inline]] Cell at(size_t row, Type type, Layout layout) const {
+    if (is_null(row)) return {.null = true};
+    switch (layout) {
+      case Layout::kUint8:
+        return {values[row] & 1};
+      case Layout::kInt32:
+        return {static_cast<uint32_t>(values[row])};
+      case Layout::kInt64:
+        return {values[row]};
+      case Layout::kDouble:
+        return {decimals(type).restored(values[row])};
+      case Layout::kInt128:
+        return {Int128{static_cast<int64_t>(high[row])} << 64 | values[row]};
+      case Layout::kString:
+        const uint32_t code = code_at(row);
+        const uint32_t begin = code == 0 ? 0 : end_of(code - 1);
+        return {.text = {chars.data() + begin, end_of(code) - begin}};
+    }
+    std::unreachable();
+  }
+
   template <class Visit>
   void for_each_null(size_t rows, Visit visit) const {
     for (size_t first = 0; first < rows; first += 64) {
@@ -231,27 +252,24 @@ void RowFrame::check(std::span<const Type> types, std::span<uint8_t> nulls) cons
 
 void RowFrame::load(size_t row, std::span<const Type> types, BorrowedRow& out) const {
   check_encoding(columns_ <= types.size());
-  out.start(columns_);
+  out.cells.resize(columns_);
   Columns columns(bytes_, rows_);
-  for (size_t i = 0; i < columns_; ++i) {
-    const Layout layout = types[i].layout();
-    const FrameColumn column = columns.next(layout);
-    Cell& cell = out.cells[i] = {.null = column.is_null(row)};
-    Strings strings;
-    if (layout == Layout::kString) {
-      const uint32_t code = column.code_at(row);
-      cell.offsets[0] = code == 0 ? 0 : column.end_of(code - 1);
-      cell.offsets[1] = column.end_of(code);
-      strings = {{nullptr, {reinterpret_cast<const char*>(cell.offsets), sizeof cell.offsets}},
-                 {nullptr, column.chars}};
-    } else if (cell.null == 0) {
-      auto low = static_cast<int64_t>(column.values[row]);
-      if (layout == Layout::kUint8) low &= 1;
-      if (layout == Layout::kDouble) column.decimals(types[i]).restore({&low, 1});
-      const auto high = static_cast<int64_t>(layout == Layout::kInt128 ? column.high[row] : 0);
-      cell.slot = Int128{high} << 64 | static_cast<uint64_t>(low);
+  for (size_t i = 0; Cell& cell : out.cells) {
+    const Type type = types[i++];
+    // With the layout known, what is not needed of the column is never stored.
+    const auto read = [&] [[gnu::always_inline]] (Layout layout) {
+      cell = columns.next(layout).at(row, type, layout);
+    };
+    switch (const Layout layout = type.layout()) {
+      case Layout::kInt32:
+        read(Layout::kInt32);
+        break;
+      case Layout::kInt64:
+        read(Layout::kInt64);
+        break;
+      default:
+        read(layout);
     }
-    out.batch.columns.push_back(cell.as_column(types[i], std::move(strings)));
   }
 }
 

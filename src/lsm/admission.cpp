@@ -96,12 +96,16 @@ class Admission {
 
   bool compare_with_held(uint32_t row) {
     offered_.load(row, shape_.types, suspect_);
-    for (const uint32_t column : shape_.key) {
-      if (compare_values(suspect_.batch.columns[column], suspect_.row, held_.batch.columns[column],
-                         held_.row) != 0)
-        return false;
+    if (suspect_.cells == held_.cells) {
+      offered_.verdicts[row] = Verdict::kSame;
+      return true;
     }
-    offered_.verdicts[row] = compare_records(shape_, suspect_.batch, suspect_.row, held_.batch, held_.row);
+    const Batch& suspect = suspect_.as_batch(shape_.types);
+    const Batch& held = held_.as_batch(shape_.types);
+    for (const uint32_t column : shape_.key) {
+      if (compare_values(suspect.columns[column], 0, held.columns[column], 0) != 0) return false;
+    }
+    offered_.verdicts[row] = compare_records(shape_, suspect, 0, held, 0);
     return true;
   }
 

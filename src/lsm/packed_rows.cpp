@@ -176,15 +176,14 @@ void PackedRows::prefetch(size_t row, int depth) const {
 
 void PackedRows::load(size_t row, BorrowedRow& record) const {
   if (row >= packed_rows_) {
-    record.batch = tail_.borrow();
-    record.row = row - packed_rows_;
-    for (const Column& column : record.batch.columns) column.prefetch(record.row, record.row + 1);
+    record.cells.clear();
+    for (const Batch tail = tail_.borrow(); const Column& column : tail.columns)
+      record.cells.push_back(Cell::of(column, row - packed_rows_));
     return;
   }
   const Chunk& chunk = chunk_of(chunks(), packed_rows_, row);
-  record.start(chunk.column_count);
-  for (size_t i = 0; i < chunk.column_count; ++i)
-    record.batch.columns.push_back(chunk.columns[i].at(row - chunk.begin, record.cells[i]));
+  record.cells.resize(chunk.column_count);
+  for (size_t i = 0; i < chunk.column_count; ++i) record.cells[i] = chunk.columns[i].at(row - chunk.begin);
 }
 
 }  // namespace millrace::lsm

@@ -30,9 +30,9 @@ void set_aside(const Part& part, AsideWriter& aside) {
     if (!is_set_aside(outcome)) continue;
     part.packed().load(row - write.rows.first_row(part.frame), write.types, record);
     if (outcome == Outcome::kInvalid) {
-      aside.add_unparsed(record.batch.columns[0].string(record.row), write.feeds[row]);
+      aside.add_unparsed(record.cells[0].text, write.feeds[row]);
     } else {
-      aside.add_record(record.batch, record.row, outcome, write.feeds[row]);
+      aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row]);
     }
   }
 }

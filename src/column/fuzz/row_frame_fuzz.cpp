@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       const Batch again = unpack_frames(RowFrame::all_in(anew.view()), types);
       frame.load(row, types, loaded);
       for (size_t i = 0; i < types.size(); ++i) {
-        invariant(identical_values(all.columns[i], done, loaded.batch.columns[i], loaded.row),
+        invariant(identical_values(all.columns[i], done, loaded.as_batch(types).columns[i], 0),
                   "readers agree");
         invariant(identical_values(all.columns[i], done, again.columns[i], 0), "values survive");
       }

@@ -140,9 +140,7 @@ TEST(PackedColumn, ReturnsAllRowsOrAnyOne) {
     const Column column = random_column(random, random_type(random), 1 + random() % 700);
     const PackedColumn packed(column, arena);
     expect_identical(column, packed.unpack());
-    Cell cell;
-    for (size_t row = 0; row < column.size(); ++row)
-      ASSERT_TRUE(identical_values(column, row, packed.at(row, cell), 0));
+    for (size_t row = 0; row < column.size(); ++row) ASSERT_TRUE(packed.at(row) == Cell::of(column, row));
   }
 }
 

@@ -49,7 +49,9 @@ TEST(RowFrame, EveryValueSurvivesBothWaysOfReading) {
       for (size_t row = 0; row < frame.rows(); ++row, ++done) {
         expect_row(unpacked, done, batch, all[done]);
         frame.load(row, kAllTypes, loaded);
-        expect_row(loaded.batch, loaded.row, batch, all[done]);
+        expect_row(loaded.as_batch(kAllTypes), 0, batch, all[done]);
+        for (size_t i = 0; i < loaded.cells.size(); ++i)
+          ASSERT_TRUE(loaded.cells[i] == Cell::of(batch.columns[i], all[done]));
       }
     }
     for (size_t i = 0; i < nulls.size(); ++i)
@@ -90,7 +92,7 @@ TEST(RowFrame, AChangedFrameIsRefusedOrReadAlikeBothWays) {
     BorrowedRow loaded;
     for (size_t row = 0; row < std::min<size_t>(frames[0].rows(), 8); ++row) {
       frames[0].load(row, kAllTypes, loaded);
-      expect_row(loaded.batch, loaded.row, unpacked, row);
+      expect_row(loaded.as_batch(kAllTypes), 0, unpacked, row);
     }
   }
   EXPECT_GT(accepted, 100);
