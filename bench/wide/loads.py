@@ -69,7 +69,8 @@ class Loads(Site):
             elif way == "`INSERT`, 1,000 rows":
                 for _ in range(0, len(lines), 1000):
                     tuples = ",".join("('" + "','".join(row) + "')" for row in islice(rows, 1000))
-                    connection.execute(("INSERT INTO readings VALUES " + tuples.replace("''", "NULL")).encode())
+                    tuples = tuples.replace("''", "NULL")
+                    connection.execute(b"INSERT INTO readings VALUES " + tuples.encode())
             elif way == "`executemany`":
                 places = ", ".join(["%s"] * len(header.split(b",")))
                 values = ([value or None for value in row] for row in rows)

@@ -13,6 +13,7 @@ JOBS: dict[str, dict[str, object]] = {
     "100 more columns": {"--extra-columns": 100, "--meters": 1_000_000},
     "A group for every meter": {"--meter-view": None},
     "One hot group": {"--hot-group": None},
+    "Hot keys": {"--hot-keys": None},
     "20% resends": {"--resent-percent": 20},
     "2,000 feeds": {"--feeds": 2000, "--tick-ms": 1000},
     "One row a request": {"--request-rows": 1, "--meters": 100_000, "--speed": 1, "--queries": 1,
