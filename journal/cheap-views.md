@@ -60,10 +60,12 @@ CPU in panes and windows, with 0.2.0 running beside on the same six cores. One p
 | | meters, nodes | 0.2.0 | now | records scanned for each saved |
 |---|---|--:|--:|---|
 | `grid` | 30M, 6 | 131 | 119 | 1.25, now 1.04 |
+| `grid`, when 0.2.0 kept up | 15M, 3 | 100 | 108 | 1.00, now 1.03 |
 | `hard` | 10M, 3 | 1,362 | 697 | 5.5, now 1.00 |
 | `mixed` | 6M, 3 | 8,076 | 1,135 | 7.3, now 1.00 |
 
-The aim was a half for `grid`, and a third for the others. The grid had little to share, and its profile is flat. Of its CPU, 50 to 68% is the
+The aim was a half for `grid`, and a third for the others. **The grid has gained nothing:** its scan had little to share, and
+what rendering saved has probably gone into sharding. Its profile is flat. Of its CPU, 50 to 68% is the
 scan: adding blocks is a sixth of that, finding groups a quarter, choosing records a sixth and decoding a tenth. Assembling is 7 to 13%,
 rendering 5 to 9% and merging 5%. Waking workers and allocating for the many small jobs is about 7%.
 

@@ -45,3 +45,15 @@ simulated table holds a minute of records, and the storm ends once they have bee
 
 At 20 ms, 200 followers that turn to one standby keep it silent for longer than they wait, so they all move on again. At 50 ms the
 cluster scans more even while calm, probably because the subscribers' first arrival has already scattered them over several mergers.
+
+## With elected mergers
+
+| stretch | records scanned | links opened | messages | busiest node, ms | slowest write | slowest final |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm | 12,146 | 0 | 330,000 | 176 | under 0.1 s | 0.3 s |
+| Paused | **14,557** | 68 | 349,000 | 187 | 1.1 s | 2.6 s |
+| Cut off | 12,058 | 375 | 356,000 | **463** | 1.1 s | 2.6 s |
+| Power lost | 12,038 | 78 | 340,000 | 187 | 0.6 s | 1.4 s |
+
+The cascade is gone. Two bounds are still missed: 12,566 records, and twice the calm load of the busiest node. The extra records are read in the
+first 2 s of the pause, and not by the paused node.
