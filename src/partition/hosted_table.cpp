@@ -99,10 +99,10 @@ Redirect HostedTable::redirect(PartitionId partition) const {
   if (replica != replicas_.end()) return replica->second->redirect();
   // All its replicas may have moved since the caller last saw the catalog.
   if (partition != kClock && partition >= table()->partitions.size()) return {partition, {}};
-  const auto& nodes = table()->replicas(partition);
-  const auto up =
-      std::ranges::find_if(nodes, [&](const Address& node) { return router_.rpc().can_reach(node); });
-  return {partition, up == nodes.end() ? "" : *up};
+  // Any one of them may be too new, or too far gone, to know the leader, so not always the same is named.
+  std::vector<Address> nodes = table()->replicas(partition);
+  std::erase_if(nodes, [&](const Address& node) { return !router_.rpc().can_reach(node); });
+  return {partition, nodes.empty() ? "" : nodes[router_.runtime().random() % nodes.size()]};
 }
 
 Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {

@@ -30,7 +30,7 @@ Router::Guess& Router::guess(const TableDef& table, PartitionId partition) {
 
 const Address& Router::leader(const TableDef& table, PartitionId partition) {
   Guess& current = guess(table, partition);
-  if (!rpc_.can_reach(current.leader)) try_next_replica(current, table.replicas(partition));
+  if (!rpc_.can_reach(current.leader)) try_next_replica(current, table.holders(partition));
   return current.leader;
 }
 
@@ -43,7 +43,7 @@ void Router::redirect(const TableDef& table, const Address& asked, const Redirec
   if (!redirect.leader.empty() && rpc_.can_reach(redirect.leader)) {
     current.leader = redirect.leader;
   } else {
-    try_next_replica(current, table.replicas(redirect.partition));
+    try_next_replica(current, table.holders(redirect.partition));
   }
 }
 

@@ -23,5 +23,18 @@ TEST(RouterTest, AWrongHintDoesNotKeepTheThirdReplicaFromBeingAsked) {
   EXPECT_EQ(asked, (std::vector<Address>{"b:1", "a:1", "b:1", "c:1"}));
 }
 
+// The one that is leaving is still a voter, and its successor may not know the leader yet.
+TEST(RouterTest, AReplicaThatIsLeavingIsAskedToo) {
+  sim::World world;
+  sim::Machine& machine = world.add_client();
+  const auto table = std::make_shared<TableDef>();
+  table->partitions = {{"a:1", "b:1", "c:1"}};
+  table->relocations[0].leaving = {"d:1"};
+  Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; });
+
+  for (const char* node : {"a:1", "b:1", "c:1"}) router.redirect(*table, node, {0, ""});
+  EXPECT_EQ(router.leader(*table, 0), "d:1");
+}
+
 }  // namespace
 }  // namespace millrace::partition
