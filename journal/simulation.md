@@ -150,6 +150,14 @@ The new rule then passed 9,000 seeds without a loss or a wrong answer. What fail
 Seeds 40,000,000 to 40,100,199 on commit 36f65e9, which had neither fix, lost nothing and gave no wrong answer. Ten writes were slow, five for each of
 those two causes, and in 16 a full log outgrew its allowance.
 
+Of 101,200 more from 50,000,000, on 1d98f14 with the sharded mergers, two failed, and one of 15,500 others. All were writes of 2.3 to 2.6 s, during a move:
+
+| seed | cause | fix |
+|---|---|---|
+| 90671 (352d666) | A sender cut off from the leader needs a voter to carry its call. The catalog had just replaced that voter by a node that knew nothing yet | The router also asks replicas that are leaving |
+| 50031349 | A client with an old placement asked a former replica, which always named the same new one, itself not yet a member | It names any of them |
+| 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | **Not mended.** A mild cut is from one peer or from all, so it now covers nodes that join. Wild seeds still have this cut, without the bound on time |
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was
