@@ -24,7 +24,8 @@ leader "what I have" by counts of records is unsound, since one leader's surplus
 When any receipt is void, as after a change of leader, all leaders send their open panes again from memory. Cells merged on the grid: 8.68 million, against 8.56 before.
 
 **A leader sums its partitions together.** Panes for each partition would make any change of leadership free, and multiply the cells by ten. Instead, partitions that are gained
-get panes of their own, and are read again with the rest once leadership has been still for a minute. A request lists every partition that the node might lead, not only those
+get panes of their own, and are put with the rest once leadership has been still for a minute. At first that read them again, which the test of a fault's work
+caught as a fifth more scans; parts and positions can simply be put side by side. A request lists every partition that the node might lead, not only those
 that the caller guesses, or each wrong guess would split a sum.
 
 **A seal leaves the positions alone.** It reads only the stragglers of its own range. If it advanced them, sets with different slides would drift apart, and could share no scan.
@@ -77,6 +78,7 @@ Unrolling makes the window's end one more key, with one scan for each window tha
 - That scanning every 2 s, with cold caches, is why views cost more than before. Leaving the records for the merger's refresh, every 10 s, gave 97 ns against 100, which is within the
   noise, and lets one scan hold up a seal for five times as long. It was taken out again.
 - That sets nobody asks for can be left to expire. Creating 600 views passes through dozens of layouts, whose sets were all filled for 45 s, at six times the CPU. A refresh now names the sets that its merger keeps.
+- That the followers' two copies on disk are enough. After a restart of all, the merger asks them before they have loaded theirs, and reads the window again.
 - That a piece's encoded size says when to page it. Integers pack so well that the decoded rows are the limit.
 
 ## Cost on six nodes

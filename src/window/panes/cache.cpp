@@ -16,7 +16,7 @@ constexpr Duration kSealedKeptWhenShort = 2s;
 // Mergers refresh several times within this.
 constexpr Duration kOpenKeptFor = 45s;
 constexpr Duration kCrowdedFor = 1min;
-// Partitions that were gained one by one are read again as one when leadership has been still this long.
+// Partitions that were gained one by one are made one when leadership has been still this long.
 constexpr Duration kUniteAfter = 1min;
 constexpr size_t kLongScansMax = 2;
 constexpr size_t kLongScansWaitingMax = 256;
@@ -146,12 +146,6 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
     chosen.push_back(entry);
     left = without(left, entry->panes.partitions());
   }
-  const auto is_old = [&](const SharedEntry& entry) { return now - entry->made_at > kUniteAfter; };
-  if (terms.purpose == Purpose::kRefresh && chosen.size() > 1 && left.empty() &&
-      std::ranges::all_of(chosen, is_old)) {
-    chosen.clear();
-    left = partitions_of(views);
-  }
   if (!left.empty()) {
     LocalPanes panes(known.set, known.recipe, terms.shard.count, left, range.begin,
                      context_.runtime.random());
@@ -235,6 +229,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
   std::vector<PanesFound> all(sets.size());
   for (size_t set = 0; set < sets.size(); ++set) {
     const PanesWanted& wanted = request.sets[set];
+    if (terms.purpose == Purpose::kRefresh) unite(key_of(terms, wanted.set), chosen[set]);
     for (const SharedEntry& entry : chosen[set]) {
       const LocalPanes& panes = entry->panes;
       const bool is_seal = terms.purpose == Purpose::kSeal;
@@ -246,6 +241,23 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     }
   }
   co_return all;
+}
+
+// They stay as they are, since other requests may have chosen them.
+void PaneCache::unite(const Key& key, std::span<const SharedEntry> entries) {
+  const Instant now = context_.runtime.now();
+  const auto is_ready = [&](const SharedEntry& entry) {
+    return entry->state == Entry::State::kFilling && !entry->is_updating &&
+           now - entry->made_at > kUniteAfter && entry->panes.can_unite_with(entries[0]->panes);
+  };
+  if (entries.size() < 2 || !std::ranges::all_of(entries, is_ready)) return;
+  Entry& whole = *entries_[key].emplace_back(std::make_shared<Entry>(context_, entries[0]->panes));
+  for (const SharedEntry& entry : entries.subspan(1))
+    whole.panes.unite_with(entry->panes, context_.runtime.random());
+  for (const SharedEntry& entry : entries) entry->enter(Entry::State::kResting, now);
+  whole.enter(Entry::State::kFilling, now);
+  whole.used_at = now;
+  whole.seals = entries[0]->seals;
 }
 
 // Other sets that can share the scans of `jobs`.

@@ -83,6 +83,7 @@ class PaneCache {
   std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
                                   std::span<const partition::View> views);
   static bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading);
+  void unite(const Key& key, std::span<const SharedEntry> entries);
   void add_companions(partition::TableId table, std::span<const partition::View> views,
                       std::vector<Job>& jobs);
   Timestamp event_time(partition::TableId table) const;

@@ -75,7 +75,7 @@ bool LocalPanes::has_parts_of(std::span<const partition::View> views) const {
          });
 }
 
-// Where new records cannot be told from old ones any more, widened to edges, since no pane crosses those.
+// Where new records cannot be told from old ones any more, widened to times that no pane crosses.
 TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition::View> views) const {
   const auto is_in_memory = [&](TimeRange time) {
     return std::ranges::all_of(positions_, [&](const auto& reached) {
@@ -88,8 +88,14 @@ TimeRange LocalPanes::flushed_within(TimeRange range, std::span<const partition:
   const Timestamp first =
       first_passing(range, [&](Timestamp time) { return !is_in_memory({range.begin, time + 1us}); });
   const Timestamp end = first_passing(range, [&](Timestamp time) { return is_in_memory({time, range.end}); });
-  return intersection(range, {first > range.begin ? set_->between_edges(first).begin : range.begin,
-                              end < range.end ? set_->between_edges(end - 1us).end : range.end});
+  const auto pane_at = [&](Timestamp time) {
+    const Timestamp start = floor_to(time, kLivePaneMax);
+    const TimeRange wide = intersection(set_->between_edges(time), range);
+    const TimeRange narrow = intersection(wide, {start, start + kLivePaneMax});
+    return is_cut_at(narrow.begin) && is_cut_at(narrow.end) ? narrow : wide;
+  };
+  return {first > range.begin ? pane_at(first).begin : range.begin,
+          end < range.end ? pane_at(end - 1us).end : range.end};
 }
 
 void LocalPanes::plan_pass(Update& update, TimeRange range, bool is_whole,
@@ -187,6 +193,22 @@ PanesFound LocalPanes::answer(const PanesWanted& wanted, uint32_t shard) const {
   }
   if (wanted.range.end == kEndOfTime) found.receipts.push_back({partitions_.front(), series_, parts_made_});
   return found;
+}
+
+bool LocalPanes::can_unite_with(const LocalPanes& other) const {
+  return knows_all() && other.knows_all() && !filler_ && !other.filler_ &&
+         sealed_through_ == other.sealed_through_;
+}
+
+void LocalPanes::unite_with(const LocalPanes& other, uint64_t series) {
+  invariant(can_unite_with(other), "united panes have all their records in parts");
+  for (const auto& reached : other.positions_) {
+    invariant(positions_.insert(reached).second, "united panes have each partition once");
+    partitions_.insert(std::ranges::upper_bound(partitions_, reached.first), reached.first);
+  }
+  for (const Part& part : other.parts_) add_parts({part.pane});
+  begin_ = std::max(begin_, other.begin_);
+  series_ = series;
 }
 
 void LocalPanes::add_parts(std::vector<SplitPane> panes) {

@@ -60,6 +60,10 @@ class LocalPanes {
 
   PanesFound answer(const PanesWanted& wanted, uint32_t shard) const;
 
+  // Takes in the panes of other partitions, so that new records of all go into one filler.
+  bool can_unite_with(const LocalPanes& other) const;
+  void unite_with(const LocalPanes& other, uint64_t series);
+
   // Nobody is going to ask for the panes before `time` again.
   void forget_before(Timestamp time);
   void forget_open() { forget_from(sealed_through_); }

@@ -333,6 +333,20 @@ TEST_F(Faults, FinalsAreOnTimeWhenAThirdOfALargeClusterIsCutOff) {
   expect_finals(view);
 }
 
+TEST_F(Faults, ALeaderThatKeepsPartitionsWhichItGainedReadsThemOnce) {
+  form(4);
+  const TestView& view = create({.window = {30s, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  feed_for(30s);
+  nodes[3].machine->kill();
+  feed_for(20s);
+  const int64_t before = metric("window_records_scanned_total");
+  const size_t saved = records.size();
+  feed_for(100s);
+  expect_finals(view);
+  EXPECT_LE(metric("window_records_scanned_total") - before, records.size() - saved + 40);
+}
+
 class RandomFaults : public ClusterTest, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(RandomFaults, EveryFinalComesOnceInOrderAndRight) {
