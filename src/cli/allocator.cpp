@@ -85,6 +85,11 @@ std::jthread keep_within_memory(Runtime& runtime) {
   });
 }
 
+Task<> report_resident(Runtime& runtime, std::function<void(size_t)> listener) {
+  // The sanitizers keep far more than they are asked for.
+  for (; mallctl != nullptr; co_await sleep(runtime, time_to_fill(runtime))) listener(resident_bytes());
+}
+
 void trim_thread_cache() {
   if (memory_is_tight) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
 }

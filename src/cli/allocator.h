@@ -21,4 +21,7 @@ void trim_thread_cache();
 // reserve of free memory ahead of it.
 Task<> keep_pages_ready(Runtime& runtime);
 
+// Tells `listener` the process's resident bytes, the more often the nearer they are to the limit.
+Task<> report_resident(Runtime& runtime, std::function<void(size_t)> listener);
+
 }  // namespace millrace::cli

@@ -135,6 +135,7 @@ size_t threads_for(const Options& options) {
   const std::jthread purging = keep_within_memory(runtime);
   TaskScope tasks;
   tasks.spawn(keep_pages_ready(runtime));
+  tasks.spawn(report_resident(runtime, [&](size_t bytes) { node.scheduler.note_resident(bytes); }));
   tasks.spawn(node::keep_gauges(node));
   if (!options.key_file.empty())
     tasks.spawn(keep_certificate_current(runtime, tls, options.certificate_file, options.key_file));

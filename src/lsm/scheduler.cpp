@@ -22,7 +22,8 @@ Scheduler::Scheduler(Runtime& runtime, Tuning tuning)
     : runtime_(runtime),
       storage_(std::make_shared<Storage>(runtime, tuning)),
       scrubber_(runtime, storage_->tuning),
-      slices_memory_(runtime.memory()) {
+      slices_memory_(runtime.memory()),
+      slices_bytes_max_(runtime.memory().slices_bytes_max()) {
   for (const std::string& name : runtime.disk().list(Storage::kTrash))
     storage_->discard(fmt::format("{}/{}", Storage::kTrash, name));
   tick();
@@ -30,9 +31,7 @@ Scheduler::Scheduler(Runtime& runtime, Tuning tuning)
 
 Scheduler::~Scheduler() { invariant(members_.empty(), "the scheduler outlives its trees"); }
 
-bool Scheduler::has_room() const {
-  return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() && has_disk_room();
-}
+bool Scheduler::has_room() const { return slices_memory_.bytes() < slices_bytes_max_ && has_disk_room(); }
 
 bool Scheduler::overflows() const {
   return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 4 * 5;
@@ -42,8 +41,17 @@ bool Scheduler::has_memory_to_spare() const {
   return slices_memory_.bytes() < runtime_.memory().slices_bytes_max() / 4 * 3;
 }
 
-bool Scheduler::short_of_memory() const {
-  return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 8 * 7;
+bool Scheduler::short_of_memory() const { return slices_memory_.bytes() > slices_bytes_max_ / 8 * 7; }
+
+void Scheduler::note_resident(size_t bytes) {
+  const MemoryBudget& memory = runtime_.memory();
+  slices_bytes_max_ = memory.slices_bytes_max();
+  // Below this, much of what is resident may be free.
+  const size_t resident_max = memory.limit_bytes() / 100 * 85;
+  if (bytes <= resident_max) return;
+  const size_t affordable = slices_memory_.bytes() - std::min(slices_memory_.bytes(), bytes - resident_max);
+  slices_bytes_max_ = std::clamp(affordable, slices_bytes_max_ / 4, slices_bytes_max_);
+  poke();
 }
 
 size_t Scheduler::flush_rows_max() const {

@@ -31,6 +31,10 @@ class Scheduler {
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 
+  // Near the node's limit, unflushed rows give up as much of their share as all else has taken beyond its
+  // own.
+  void note_resident(size_t bytes);
+
   // No merge starts for this long from now, whatever was asked before.
   void pause_merges(Duration time);
 
@@ -88,6 +92,7 @@ class Scheduler {
   std::vector<Member*> members_;
   size_t next_member_ = 0;
   MemoryCharge slices_memory_;
+  size_t slices_bytes_max_;
   uint64_t free_disk_bytes_ = UINT64_MAX;
   // A table's trees all fall due together, and each flush that runs beside another needs memory of its own.
   // So only a few run at once, and twice as many for each tick that finds them still running.

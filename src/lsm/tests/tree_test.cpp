@@ -276,6 +276,34 @@ TEST_F(TreeTest, HasNoRoomWhileMemoryCannotBeFlushed) {
   EXPECT_TRUE(replica.scheduler->has_room());
 }
 
+TEST_F(TreeTest, RowsGiveUpMemoryThatTheProcessLacks) {
+  constexpr int kLimit = 4 << 20;
+  Replica replica(world, "c:1", tuning(), {.memory_bytes = kLimit});
+  for (int64_t second = 0; replica.metric("lsm_memory_bytes") < kLimit / 5; second += 10) {
+    replica.write(readings(second, 2000));
+    world.run_for(500ms);
+  }
+  replica.scheduler->note_resident(kLimit / 2);
+  EXPECT_TRUE(replica.scheduler->has_room());
+  replica.scheduler->note_resident(size_t{2} * kLimit);
+  EXPECT_FALSE(replica.scheduler->has_room());
+  world.run_for(5s);
+  EXPECT_TRUE(replica.scheduler->has_room());
+}
+
+TEST_F(TreeTest, WhatALeadingFeedBringsStaysInMemoryUntilTheStreamStops) {
+  Replica replica(world, "c:1", {});
+  replica.write(readings(0, 10'000));
+  for (int64_t step = 0; step < 200; ++step) {
+    replica.write(readings(100 + 10 * step, 200));
+    replica.tree->flush_before(timestamp((step - 300) * kSecond));
+    world.run_for(1s);
+  }
+  EXPECT_EQ(replica.component_files(), 0);
+  world.run_for(2min);
+  EXPECT_GT(replica.component_files(), 0);
+}
+
 TEST_F(TreeTest, HeldMergesShowAsBacklogAndDoNotDelayFlushes) {
   leader.scheduler->pause_merges(24h);
   stream(1300);
