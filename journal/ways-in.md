@@ -39,6 +39,20 @@ takes only 5 ns more than with a warm cache. It would take 28 ns a record off th
 
 **A wrong belief.** `[[gnu::flatten]]` was taken to inline everything below a function. Clang inlines one level, so the readers of decimals and times were calls.
 
+## The whole job
+
+`bench grid --meters 10000000 --speed 3 --seconds 45`, with six nodes that were not pinned and 600 views. One run each, both releases at once, in ns a record:
+
+| way in | 0.2.0 | now | of which the event loop | and parsing's workers |
+|---|--:|--:|--:|--:|
+| Native, each feed with its own connections | 1,222 | 1,023 | 640, now 498 | |
+| CSV | 1,632 | 1,358 | 893, now 813 | 249, now 155 |
+| `COPY` | 1,743 | 1,475 | 1,034, now 942 | 217, now 147 |
+| NDJSON | 1,901 | 1,607 | 970, now 885 | 323, now 203 |
+
+**That is 1.2 times 0.2.0, and the aim was twice.** Parsing is a ninth of what is left. The loops are three fifths, and their profile is flat: sending takes 11% of all CPU,
+proposing 7%, waiting and waking 6%, applying 6%, and routing and packing 6%. A node that takes text also does a native feed's work: it sends each request's frames to five others, and hears their answers.
+
 ## Other inputs
 
 Three nodes, 12 views, runs of 6 to 12 s beside 0.2.0, in ns of server CPU a record. Runs so short and small are mostly fixed costs, so they show
