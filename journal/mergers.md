@@ -58,6 +58,7 @@ one refreshes at once. The worst of four cuts on 45 simulated nodes, from when t
 | 100 ms | 4.1 s | 2.4 s |
 | 300 ms | 9.6 s | 2.2 s |
 
+Those figures are with the RPC layer's own probes, which go on for 10 s: a merger that was itself cut off kept dialling, at 2.6 times its usual CPU. It now makes an empty call every 400 ms, and every 5 s while none is answered.
 The price is five small messages a second for each replica and branch. Asking a second gatherer after a short silence was not built: on a loaded node that is a timeout which adds work.
 
 ## History
@@ -83,4 +84,22 @@ Unrolling makes the window's end one more key, with one scan for each window tha
 
 ## Cost on six nodes
 
-COST
+The aim was to cost less than before, and that was missed. `millrace bench grid --meters 15000000`, side by side with the old control and the same arithmetic, on a host at a load of 70 to 110:
+
+| two pairs | before | after |
+|---|--:|--:|
+| Views, ns a record | 84 and 88 | 98 and 100 |
+| Messages of all kinds | 296,000 | 291,000 |
+| Finals from the watermark, p99 | 204 ms | 182 ms |
+
+That is about 1% of the node's CPU. In the profile it is spread over joining two shards' rows, splitting cells, and scans. Not tried: one shard on so few nodes, which would need neither
+of the first two, and would double when memory called for it.
+
+## Large views and held watermarks
+
+On six nodes of 6 GiB, an alarm on 6 million meters that went silent gave its finals 0.5 s after the seal, and a small view beside it within 0.4 s. With 1 GiB nodes the table
+went from two shards to four, the set was suspended all the same, and the small view stayed within 0.15 s. An hour of panes by meter is large however it is spread, and is held four times: once
+unpacked, and three times packed. Thirty million meters have not been run.
+
+With a million meters at ten times the clock's speed, a watermark held for 15 minutes gave all its 49,000 finals within 2.6 s, on three nodes. At that speed records are flushed between
+scans. Reading again as far as the next window edges made 2.8 scans a record, and took 3.9 s; as far as the next multiple of 10 s makes 1.6.

@@ -14,7 +14,8 @@ constexpr Duration kCopyEvery = 2s;
 constexpr size_t kCopyBytesMax = size_t{16} << 20;
 // Event time may run far faster than the clock.
 constexpr Duration kShelvingPause = 5s;
-constexpr Duration kWatchEvery = 100ms;
+constexpr Duration kProbeEvery = 400ms;
+constexpr Duration kIdleProbeEvery = 5s;
 constexpr Duration kBequestKeptFor = 2min;
 
 std::vector<ViewId> ids_of(std::span<const SharedView> views) {
@@ -225,17 +226,23 @@ Task<> ShardReplica::tend() {
 // take as long. So all three replicas keep their gatherers probed, and the merger goes the new way before a
 // seal has to.
 Task<> ShardReplica::watch_gatherers() {
+  Rpc& rpc = context_.rpc;
   std::vector<Address> known;
-  for (Duration pause = kWatchEvery;;) {
+  for (Duration pause = kProbeEvery;;) {
     co_await sleep(context_.runtime, pause);
+    std::erase(known, rpc.self());
+    co_await for_each_index(context_.runtime, known.size(), known.size(), [&](size_t i) -> Task<> {
+      std::ignore = co_await rpc.call(known[i], SurveyRecords{.table = table_}, kWaitMax);
+    });
+    const size_t lost =
+        std::ranges::count_if(known, [&](const Address& node) { return !rpc.can_reach(node); });
     const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
-    const bool has_any = table && !sets_.empty() && !context_.router.branches(*table).is_flat();
-    pause = has_any ? kWatchEvery : kCopyEvery;
-    if (!has_any) continue;
-    const std::vector<Address> before = std::exchange(known, gatherers_of(context_.router, *table, shard_));
-    for (const Address& gatherer : known) context_.rpc.suspects(gatherer);
-    const auto is_gone = [&](const Address& gatherer) { return !context_.rpc.can_reach(gatherer); };
-    if (tenure_ && known != before && std::ranges::any_of(before, is_gone)) tenure_->refresh_now();
+    pause = kIdleProbeEvery;
+    // A node that hears none of them is itself cut off, and would only dial their other replicas in vain.
+    if (!table || (lost > 0 && lost == known.size())) continue;
+    known = sets_.empty() ? std::vector<Address>() : gatherers_of(context_.router, *table, shard_);
+    if (!known.empty()) pause = kProbeEvery;
+    if (tenure_ && lost > 0) tenure_->refresh_now();
   }
 }
 
