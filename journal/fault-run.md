@@ -95,6 +95,14 @@ beside its plain drains. Each was run on 0.2.0 with seed 1:
 - **A table that gains columns is not made again under its old name.** A `DROP` that timed out on a paused node would drop its successor.
 
 The new rule passed 5.6 minutes with all 33 kinds on five nodes (seed 1, at the commit that brought it): 515,984 acknowledged records, and the slowest timed final took 0.9 s.
+So did these, on a host at a load of 40 to 90. The last three had `--enforce-delay`:
+
+| commit | with | nodes | seed | minutes | acknowledged records | slowest timed final |
+|---|---|--:|--:|--:|--:|--:|
+| b633b5b | Frames in the log | 6 | 2 | 7.2 | 619,884 | 2.5 s |
+| 6ab7489 | The new links and the sharded mergers | 6 | 3 | 5.6 | 412,558 | 0.9 s |
+| 352d666 | The oldest event time first | 5 | 4 | 5.7 | 505,571 | 2.4 s |
+| 89ac94e | | 6 | 5 | 5.2 | 468,403 | 0.5 s |
 
 ## Separate machines
 

@@ -93,6 +93,8 @@ nothing of time or memory at scale, and nothing in it runs short of memory. Its 
 wall clock, so it does not notice a cluster clock that is a few seconds off. Retention deletes a component in only
 about one seed in 25.
 
+It has at most seven nodes, so the trees of gatherers and joiners stay shallow, and it never runs `recover`.
+
 **A check that had been loosened.** When partial cuts joined the mild faults, the 2 s bound on writes was switched off for the
 rest of any seed that had one, which also excused later kills and pauses. It now holds throughout, for partial cuts too, and
 adds up a record's tries. Partial cuts had also halved the share of the other three mild faults; mild seeds went from a fifth to a third
@@ -157,6 +159,8 @@ Of 101,200 more from 50,000,000, on 1d98f14 with the sharded mergers, two failed
 | 90671 (352d666) | A sender cut off from the leader needs a voter to carry its call. The catalog had just replaced that voter by a node that knew nothing yet | The router also asks replicas that are leaving |
 | 50031349 | A client with an old placement asked a former replica, which always named the same new one, itself not yet a member | It names any of them |
 | 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | **Not mended.** A mild cut is from one peer or from all, so it now covers nodes that join. Wild seeds still have this cut, without the bound on time |
+
+Seeds 100,000 to 101,499 and 110,000 to 116,999 then passed.
 
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
