@@ -16,6 +16,8 @@ the busiest merger is paused for 10 s just as a window closes. Over the next 20 
 | Before | 21 times | 3,200 | 5.4 s |
 | After | 1.02 times | 110 | 2.8 s |
 
+`WorkOfAFault` keeps those bounds, for a pause, a cut and a loss of power.
+
 ## Choices
 
 **Changes, not whole panes.** The plan was that a leader's answer is a whole pane and replaces the last, which needs no state at the merger. But stragglers touch all four of

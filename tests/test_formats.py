@@ -13,7 +13,7 @@ import pytest
 
 import stored_cluster as stored
 import stored_move
-from cluster import Cluster, millrace
+from cluster import Cluster, eventually, millrace
 from stored_cluster import ADMIN, READER, Row
 
 NEWER = 1000
@@ -58,6 +58,8 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster) -> None:
     assert ask("SELECT aside_reason, id, aside_raw FROM readings_aside ORDER BY 1") == [
         ("conflict", 0, None), ("invalid", None, "nonsense,,"), ("late", 0, None)]
 
+    # A view that is older than shards is given some, and their mergers catch up.
+    eventually(lambda: ask("SELECT 1 FROM millrace.views WHERE merger <> '' AND final_through IS NOT NULL"))
     finals = f"SELECT * FROM by_site WHERE window_end <= '{stored.SEAL}' ORDER BY window_end, site"
     assert node.sql(finals, **READER) == expected_windows()
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
