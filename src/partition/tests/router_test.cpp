@@ -27,7 +27,7 @@ TEST(RouterTest, AWrongHintDoesNotKeepTheThirdReplicaFromBeingAsked) {
 TEST(RouterTest, AReplicaThatIsLeavingIsAskedToo) {
   sim::World world;
   sim::Machine& machine = world.add_client();
-  const auto table = std::make_shared<TableDef>();
+  auto table = std::make_shared<TableDef>();
   table->partitions = {{"a:1", "b:1", "c:1"}};
   table->relocations[0].leaving = {"d:1"};
   Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; });
