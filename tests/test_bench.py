@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from cluster import millrace
+from cluster import Port, millrace
 
 # 100 s of event time in 4 s.
 SMALL = ["--meters", "20000", "--feeds", "4", "--queries", "60", "--seconds", "4", "--speed", "25",
@@ -17,8 +17,14 @@ def run(*arguments: Any) -> str:
     return millrace(*arguments).stdout
 
 
+def run_with_own_nodes(*arguments: Any) -> str:
+    """Keeps other tests off the nodes' ports, also before they are open and while a node is dead."""
+    ports = Port.block(100)
+    return run(*arguments, "--base-port", ports[0].number)
+
+
 def bench(*arguments: Any) -> dict[str, Any]:
-    figures: dict[str, Any] = json.loads(run("bench", *arguments, "--json").splitlines()[-1])
+    figures: dict[str, Any] = json.loads(run_with_own_nodes("bench", *arguments, "--json").splitlines()[-1])
     assert figures["windows_checked"] > 0 and figures["windows_wrong"] == 0
     return figures
 
@@ -33,7 +39,7 @@ def test_gen_writes_the_same_records_in_both_formats() -> None:
 
 
 def test_demo_shows_revisions_and_checks_its_finals(tmp_path: Path) -> None:
-    output = run("demo", "--seconds", "6", "--meters", "20000", "--data", tmp_path, "--base-port", "27400")
+    output = run_with_own_nodes("demo", "--seconds", "6", "--meters", "20000", "--data", tmp_path)
     assert "provisional #" in output and "they match" in output
     assert list(tmp_path.iterdir()) == []
 
