@@ -74,8 +74,9 @@ void PackedColumn::prefetch() const {
 void PackedColumn::prefetch(size_t row) const {
   with_packed_type(type_, [&]<class T>(T, size_t n) {
     using Packing = BitPacking<std::make_unsigned_t<T>>;
+    if (width_ == 0) return;
     const char* const first = bytes_.data() + Packing::offset_of(row * n, width_);
-    if (width_ > 0) __builtin_prefetch(first);
+    __builtin_prefetch(first);
     if (Packing::straddles(row * n, width_)) __builtin_prefetch(first + Packing::kWordBytes);
   });
   if (has_nulls()) __builtin_prefetch(bytes_.data() + nulls_at_ + Flags::offset_of(row, 1));
