@@ -158,7 +158,7 @@ Of 101,200 more from 50,000,000, on 1d98f14 with the sharded mergers, two failed
 |---|---|---|
 | 90671 (352d666) | A sender cut off from the leader needs a voter to carry its call. The catalog had just replaced that voter by a node that knew nothing yet | The router also asks replicas that are leaving |
 | 50031349 | A client with an old placement asked a former replica, which always named the same new one, itself not yet a member | It names any of them |
-| 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | **Not mended.** A mild cut is from one peer or from all, so it now covers nodes that join. Wild seeds still have this cut, without the bound on time |
+| 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | **Not mended.** Making mild cuts cover nodes that join would hide it. That was tried, and undone as a weaker test |
 
 Seeds 100,000 to 101,499 and 110,000 to 116,999 then passed.
 

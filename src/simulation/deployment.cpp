@@ -17,7 +17,7 @@ Deployment::Deployment(sim::World& world, const Scenario& scenario) : world_(wor
 }
 
 void Deployment::add_node() {
-  addresses_.push_back(address_of(size()));
+  addresses_.push_back(fmt::format("n{}:1", size()));
   world_.add_node(addresses_.back(), {.memory_bytes = scenario_.memory_bytes});
   nodes_.emplace_back();
   start(size() - 1);

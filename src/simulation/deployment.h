@@ -13,9 +13,6 @@ class Deployment {
   // Starts the nodes, empty.
   Deployment(sim::World& world, const Scenario& scenario);
 
-  static constexpr size_t kNodesMax = 7;
-  static Address address_of(size_t index) { return fmt::format("n{}:1", index); }
-
   size_t size() const { return nodes_.size(); }
   const std::vector<Address>& addresses() const { return addresses_; }
   sim::Machine& machine(size_t index) const { return world_.machine(addresses_[index]); }

@@ -270,7 +270,7 @@ void Faults::pause(size_t node) {
 void Faults::apply_cuts() {
   stage_.world.heal();
   for (const auto& [from, to] : cuts_)
-    stage_.world.cut(Deployment::address_of(from), Deployment::address_of(to));
+    stage_.world.cut(stage_.nodes.addresses()[from], stage_.nodes.addresses()[to]);
 }
 
 // Clients outside the cluster still reach the node, which makes a deposed leader dangerous.
@@ -284,26 +284,21 @@ void Faults::cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std:
   afflict(node, mend, length);
 }
 
-// A mild cut is from one peer or from all, and so also from those that join while it lasts.
-size_t Faults::nodes_to_cut_from() const {
-  return stage_.scenario.mild ? Deployment::kNodesMax : stage_.nodes.size();
-}
-
 void Faults::isolate(size_t node) {
   std::vector<std::pair<size_t, size_t>> links;
-  for (size_t other = 0; other < nodes_to_cut_from(); ++other)
+  for (size_t other = 0; other < stage_.nodes.size(); ++other)
     links.insert(links.end(), {{node, other}, {other, node}});
   cut(std::move(links), node);
 }
 
 void Faults::deafen(size_t node) {
-  std::vector<std::pair<size_t, size_t>> links(nodes_to_cut_from());
+  std::vector<std::pair<size_t, size_t>> links(stage_.nodes.size());
   for (size_t other = 0; other < links.size(); ++other) links[other] = {other, node};
   cut(std::move(links), node);
 }
 
 void Faults::mute(size_t node) {
-  std::vector<std::pair<size_t, size_t>> links(nodes_to_cut_from());
+  std::vector<std::pair<size_t, size_t>> links(stage_.nodes.size());
   for (size_t other = 0; other < links.size(); ++other) links[other] = {node, other};
   cut(std::move(links), node);
 }

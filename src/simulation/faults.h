@@ -72,7 +72,6 @@ class Faults {
   void wake_to_reads(size_t node);
   void skew_clock(size_t node);
   void cut(std::vector<std::pair<size_t, size_t>> links, size_t node, std::optional<Duration> length = {});
-  size_t nodes_to_cut_from() const;
   void apply_cuts();
 
   // disk_faults.cpp

@@ -10,6 +10,7 @@ namespace {
 
 using catalog::NodeState;
 
+constexpr size_t kNodesMax = 7;
 constexpr Duration kStep = 50ms;
 constexpr Duration kMovePatience = 8s;
 
@@ -18,7 +19,7 @@ bool has(const auto& range, const auto& value) { return std::ranges::count(range
 }  // namespace
 
 void Faults::grow(size_t /*node*/) {
-  if (stage_.nodes.size() == Deployment::kNodesMax) return;
+  if (stage_.nodes.size() == kNodesMax) return;
   spdlog::warn("n{} joins", stage_.nodes.size());
   stage_.nodes.add_node();
   stage_.sound_since.emplace_back(stage_.world.elapsed());
