@@ -103,3 +103,30 @@ each feed now gets 47 to 50% of its load through, where some got none.
 decoding, regrouping and encoding a leader's rows, 130; identity, 70, half of it for the 1% of repeats; filling and packing slices, 50;
 Raft and the copies for three logs, 130; flushes, 175; and the first touch of memory, 100 or more while a node grows. Passing clients'
 encoded rows through to the log would save an estimated 110, but needs a second decoder, and does worse when a request has few rows for each partition.
+
+## A third look: frames, an heir, and small slots
+
+**Problem.** A row was decoded, regrouped, encoded for the log, decoded again and packed, and both followers held every entry in memory.
+On an 8-core machine with 4 server cores, 0.2.0's loop took 551 to 637 ns a record, of which that path was 181, and 25 more for followers.
+These are single profiles, on a host that was slower than the ones above.
+
+| step | the rows' path, ns a record | what the profile said |
+|---|---|---|
+| 0.2.0 | 181 and 25 | |
+| Senders pack a frame for each partition, and it is logged as it is | 195 to 197 | **No gain.** Unpacking was scalar (14), repeats took 35 and identity 37. The work that went had been warming the cache for the work that stayed |
+| Unpacking with `__builtin_shufflevector` and indices from memory | | The compiler made it scalar: 65 ns. It uses intrinsics now |
+| One table of 8-byte identities for every 250 ms, or 62 ms, of event time | identity 43, at 11 bytes a row | Worse than 0.2.0's 32 to 35, at 6 bytes |
+| One array of 4-byte slots, placed in bands by time | identity 18 | A beat's rows fall in a few bands, which stay warm |
+| All of it, with only the heir holding entries | 146 and 10 | Filling slices 34, arrival 26. The loop took 418 to 434, with the [new links](links-and-beats.md) and one view |
+
+**A wrong guess: that the guest's guard against speculative store bypass slowed the loop.** A test program showed that it did not.
+
+**Followers.** Keeping entries only in the log would make every takeover a read of up to a minute of log. So one follower, the heir, keeps them, and the other
+rereads its log if it must lead. A node's resident memory went from 1.54 to 1.35 GB.
+
+**Not built.** Fewer leaders would make requests fatter, but triple a leader's memory and a takeover's work, and put scans on fewer nodes. One Raft group for each
+leader is still known only by the proxy above.
+
+**Why the whole moved so little.** The roofline of 330 ns counts work on rows. Work for each request was about 130 ns a record, 72 of it in 2,400 replies a second,
+and it grows when feeds have connections of their own. The first touch of memory, 2.7 ns a byte, was 177 to 390 ns in short runs. On 80 machines a request brings a partition
+six rows, and a node's profile is flat: of 8,300 ns a record, 2,500 were system calls and no function of ours had 1%. The next gain is in fewer requests and replies, not in cheaper rows.
