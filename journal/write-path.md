@@ -130,3 +130,21 @@ leader is still known only by the proxy above.
 **Why the whole moved so little.** The roofline of 330 ns counts work on rows. Work for each request was about 130 ns a record, 72 of it in 2,400 replies a second,
 and it grows when feeds have connections of their own. The first touch of memory, 2.7 ns a byte, was 177 to 390 ns in short runs. On 80 machines a request brings a partition
 six rows, and a node's profile is flat: of 8,300 ns a record, 2,500 were system calls and no function of ours had 1%. The next gain is in fewer requests and replies, not in cheaper rows.
+
+## The whole, on an idle machine
+
+`millrace bench grid --seconds 60 --json` on 32 idle AMD EPYC cores, in this order, after touching 48 GiB of memory once and with no warm-up run.
+0.2.0 (93cf613) ran its own benchmark, whose feeds share connections. Every run was right. The kinds of work are in ns a record.
+
+| commit | seed | records per CPU-second | second half | loop | flush | log | pane | revision | scan | merge | ack p50, p99, worst (ms) | final p99, worst (ms) | largest node (GB) |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|---|--:|
+| 0.2.0 | 2796975912 | 1,056,690 | 1,287,219 | 546.0 | 129.2 | 38.0 | 31.1 | 82.5 | 108.0 | 9.1 | 18.8, 37.7, 72.1 | 116.5, 120.6 | 1.69 |
+| 8aae501 | 2513562681 | 1,205,767 | 1,566,377 | 458.1 | 116.5 | 27.3 | 85.9 | 27.6 | 103.7 | 8.2 | 24.1, 43.6, 119.9 | 117.5, 125.7 | 1.48 |
+| 0.2.0 | 920066809 | 1,068,634 | 1,296,717 | 544.0 | 125.6 | 37.3 | 33.1 | 78.5 | 105.1 | 9.9 | 19.1, 37.5, 73.4 | 114.0, 120.1 | 1.73 |
+| 8aae501 | 504037913 | 1,205,813 | 1,487,895 | 463.9 | 115.5 | 27.9 | 76.7 | 34.2 | 100.5 | 8.3 | 24.6, 44.7, 135.9 | 115.7, 121.8 | 1.47 |
+| 0.2.0 | 2965137656 | 1,044,017 | 1,319,022 | 558.2 | 126.1 | 39.2 | 25.9 | 87.8 | 108.5 | 9.6 | 19.4, 38.3, 78.3 | 110.5, 116.3 | 1.62 |
+| 8aae501 | 2198904669 | 1,251,480 | 1,553,923 | 449.3 | 110.0 | 27.0 | 72.4 | 34.2 | 95.2 | 8.5 | 24.6, 46.2, 121.9 | 120.8, 130.7 | 1.47 |
+
+The medians give **1.14 times 0.2.0, against a target of 2.5.** Of the 117 ns saved, 88 are the loop's, which is still 55% of the whole. Panes and
+revisions traded places, and their sum hardly moved. Acknowledgements got slower, by 7 ms at p99; these runs do not say why.
+In both releases 20 to 22 CPU-seconds came after the load ended, of 71 to 74 in all now and 83 to 85 before. ClickHouse was not run.
