@@ -94,3 +94,83 @@ over; and each successor is swamped in turn, by them and by reading whole window
 reproduced, and is not fixed. What to try: another gatherer in place of the leaders, more patience with a merger that is slow but alive,
 results sent through the branches, and then split groupings. The simulation missed it because its large clusters have no views, and its
 nodes have CPU without limit.
+
+## The figures of 0.2.0
+
+One node merged each grouping then.
+
+The machines were AMD EPYC virtual machines with 4 GiB a core, on shared hosts whose speeds differ by up to a factor of 2. Their
+network was a tunnel that uses their own cores, with a round trip of 2 ms. TLS and syncs were on. The load was
+[`millrace bench grid`](../docs/benchmark.md#on-many-machines), spread over other machines. **Each figure is from one run,** the runs were of several commits, and a delay is the worst
+of the load machines'. "From due" means from the window's end plus the lateness.
+
+### The utility's load
+
+1.5M records/s, 600 views and 400 subscribers, away from faults. The cores are those of the `millrace` processes, from `/proc`.
+
+| machines | 80 of two cores | 960 of one core, and 40 for the load |
+|---|---|---|
+| Partitions | 640 | 3,840 |
+| From `init` until healthy | 0.7 s | 20 s |
+| Acknowledgement: the p99 of a typical second | 54 ms | 131 ms |
+| Worst final, from the watermark and from due | 0.9 s, 1.9 s | 2.4 s, 3.4 s |
+| Cores, in all | 10.6 | 41 |
+| Cores of the median node, and of the busiest | 0.13, 0.22 | 0.039, 0.17 |
+| Messages that they send a second | 660, 1,320 | 118, 1,130 |
+| Their links | 47, 91 | 46, 1,040 (the catalog's leader) |
+| Their memory | 340 MB, 630 MB | 130 MB, 600 MB |
+
+The run on 1,000 had no analyst, and the column is from its first 100 s. Then three nodes were killed, 20 s apart, one by losing power.
+Writes went on, the slowest taking 4.4 s, and the table held exactly the 224M saved records. But about two thirds of the views stopped
+publishing in time. Of 8,123 windows, 2,633 failed the check, which waits for 120 s after the load. It listed 370 of them, and for each
+of those no final had come. An earlier run on the same machines began with a backlog of 130 s, stalled within 20 s, and was ended.
+
+### The peak rate
+
+Machines of two cores, with `--speed` raised, for 40 to 60 s. A rate holds if all of it is saved and finals come within 5 s.
+
+| machines | views | records/s | a core | holds | records per CPU-second | worst final, from due |
+|---|---|---|---|---|---|---|
+| 8 | 600 | 5.9M | 371k | Yes | 1.12M | 3.1 s |
+| 80 | 600 | 11.9M | 74k | Yes | 404k | 1.8 s |
+| 80 | 600 | 21.6M of 24M | 135k | No | | 44 s |
+| 8 | 1 | 5.0M | 311k | Yes | 1.15M | 1.4 s |
+| 80 | 1 | 25.0M, for 410 s | 156k | Yes | 871k | 2.3 s |
+
+So with 600 views 80 machines peak at between 20% and 36% of the rate a core that 8 held. No run with one view reached its peak:
+the last used 18% of the cores. Its fleet was 100M meters, and that of the one before 20M.
+
+OpenSSL took 6% of one node's CPU time in the third run (`perf`, 4 s).
+
+### Faults and growth
+
+80 machines in three zones, under the utility's load:
+
+| event | slowest acknowledgement | worst final, from due | |
+|---|---|---|---|
+| A machine loses power, and is back after 20 s | 0.8 s | 1.8 s | |
+| A machine vanishes, and an empty one takes its name | 1.5 s | 1.9 s | Healthy 3 s after it started |
+| A zone is cut off for 25 s | 2.7 s | 3.5 s | Subscribers moved to another zone |
+| 20 machines join | 0.4 s | 6.1 s | All moves done in 15 s, with 60M records stored |
+
+The first two are from a run of 15 minutes, and the others from runs of 180 s and 100 s. The long run had a zone cut too, before
+the fixes that [the journal](#what-real-machines-showed) describes, which delayed finals by 44 s; it was not repeated. The late finals during growth came when a
+new node became a merger. Nodes now stay with the old merger while the new one copies its panes, which has not been timed.
+
+### Ten billion records
+
+10.24 billion records of 100M meters on 80 machines took 4.8 bytes each in each replica, and 1.77 to 1.92 GB on each node. The times are
+a client's, for a first and a second run on an idle cluster just after the load, so the files were probably cached.
+
+| query | first | second |
+|---|---|---|
+| Count and sum | 0.56 s | 0.21 s |
+| A filtered count | 0.23 s | 0.22 s |
+| Sum by feeder | 1.79 s | 1.01 s |
+| Sum by district and hour | 0.97 s | 0.61 s |
+| The top 10 of 100M meters | 0.56 s | 0.55 s |
+| Count of distinct meters | 0.84 s | 0.63 s |
+| One meter | 29 ms | 34 ms |
+
+The benchmark's checker recomputed the counts and sums by district and tariff over all the records. Of the queries above, the count
+equals the number acknowledged; the rest were only compared between the two runs.
