@@ -131,6 +131,7 @@ Task<> Replica::restore_machine() {
       co_await machine_.install(std::move(snapshot));
       applied_ = index;
       known_durable_ = 0;
+      if (unreadable_ > applied_) unreadable_ = 0;  // The machine needs that part of the log again.
       break;
     } catch (const Error& error) {
       snapshot_failure_ = error.message();
