@@ -194,7 +194,7 @@ void Leadership::send_rebase(const Address& address, Follower& follower) {
 
 Quorum Leadership::start_quorum(uint64_t own) const {
   Quorum quorum;
-  if (votes_) quorum.add({own, recognised_});
+  if (votes_) quorum.add({own, recognised_, world_.has_state()});
   return quorum;
 }
 
