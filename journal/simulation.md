@@ -162,6 +162,13 @@ Of 101,200 more from 50,000,000, on 1d98f14 with the sharded mergers, two failed
 
 Seeds 100,000 to 101,499 and 110,000 to 116,999 then passed.
 
+Of 100,280 from 60,000,000, on 0172105, two failed. In both a partition never worked again:
+
+| seed | cause | fix |
+|---|---|---|
+| 60088832 | A leader that awaited a snapshot counted itself as a copy, which no follower may. It committed an entry with one follower and dropped it from its own log, and the follower lost its disk. No client had been answered | The leader is counted by the same rule |
+| 60010175 | A replica ignored damage in entries that it had applied. Then a rebuild took its machine back before them | A snapshot that goes back forgets that. Only this seed tests it |
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was

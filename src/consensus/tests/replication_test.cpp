@@ -202,6 +202,26 @@ TEST(Replication, AFollowerThatAwaitsASnapshotIsNoSecondCopy) {
   EXPECT_TRUE(cluster.write("after the snapshot", 0, 60s)) << cluster.describe();
 }
 
+TEST(Replication, ALeaderThatAwaitsASnapshotIsNoSecondCopy) {
+  Cluster cluster(
+      {.host = {.log_bytes_max = 64 << 10, .segment_bytes = 16 << 10, .snapshot_bytes_per_second = 1'000}});
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(std::string(2000, 'x')));
+  cluster.start(2);
+  cluster.world.run_for(5s);
+  // Node 2 gets the longer log, so only it can be elected.
+  cluster.world.isolate(Cluster::address(1));
+  ASSERT_FALSE(cluster.write("not on node 1", 0, 200ms));
+  const LogIndex committed = cluster.group(0).status().commit_index;
+  ASSERT_GT(cluster.group(2).status().last_index, cluster.group(1).status().last_index);
+  cluster.machine(0).kill();
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  ASSERT_GT(cluster.metric(2, "raft_elections_won_total"), 0);
+  EXPECT_LE(cluster.group(2).status().commit_index, committed);
+}
+
 TEST(Replication, ADeadReplicaIsReplacedOnASpareNode) {
   Cluster cluster({.nodes = 4});
   ASSERT_TRUE(cluster.write("a"));
