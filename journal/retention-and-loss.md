@@ -33,6 +33,12 @@ So a table that has been deleting steadily cannot take history from before that.
 row itself would have moved the records'. The first test failed for another reason: `ALTER` returned before the leaders knew the new
 retention. It is now fenced, as a new column is.
 
+The fence covers partitions, and not the clock. A test later lost two acknowledged records: its nodes were killed before the clock's next
+round, and came back to report those records as due under the old retention. A node now reports only what its own definition of the table
+lets go, and nothing while a log is ahead of that definition. One gap is left, found by reading: a deletion that is under way as `ALTER`
+returns can still take a record that is saved just then, if it is older than the newest one being deleted. Closing it needs the fence to
+wait for the clock, and then for the partitions to log its cutoff.
+
 ## An accepted loss
 
 Nothing told mergers, so panes kept what the table had lost. A loss is now a restatement that moves no records.

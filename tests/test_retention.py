@@ -46,3 +46,20 @@ def test_a_longer_retention_takes_older_records_but_none_that_it_may_have_delete
     emptied.create_view(emptied.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
     node.sql(f"CALL seal('{emptied.table}', '{at(30)}')")
     assert emptied.finals() == [(at(30), 1, 1)]
+
+
+def test_older_records_stay_though_the_clock_has_yet_to_hear_of_a_longer_retention(cluster: Cluster) -> None:
+    """The clock hears within a round, so it takes several tries to kill it sooner."""
+    node = cluster[0]
+    changes = ["SET (retention = '1 day')", "RESET (retention)"] * 5
+    tables = [Meters(node, ", retention = '2 seconds'", view=False) for _ in changes]
+    for meters in tables:
+        assert meters.send(reading(1, 0)).json()["aside"] == [{"row": 1, "reason": "expired"}]
+    eventually(lambda: all(meters.aside() == [] for meters in tables))
+
+    for meters, change in zip(tables, changes):
+        node.sql(f"ALTER TABLE {meters.table} {change}")
+        assert meters.send(reading(1, 0)).json()["saved"] == 1
+        cluster.restart()
+    assert node.sql("SELECT DISTINCT retained_from FROM millrace.tables") == [(None,)]
+    assert [meters.count() for meters in tables] == [1] * len(tables)

@@ -113,19 +113,26 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
   return all;
 }
 
+// The clock may not yet know of a longer retention, under which this node has already taken older records.
+Timestamp HostedTable::expiring_before() const {
+  const std::optional<Duration> retention = table()->options.retention;
+  if (!context_.clock || !retention) return kBeginningOfTime;
+  return std::min(context_.clock->reading().marks.expiring_before, context_.clock->now() - *retention);
+}
+
 NodeReport HostedTable::describe() const {
   NodeReport report{
       .restated = UINT32_MAX, .views = views_, .slowdowns = context_.intake.slowdowns(table()->id)};
-  const Timestamp expiring_before =
-      context_.clock ? context_.clock->reading().marks.expiring_before : kBeginningOfTime;
+  const Timestamp edge = expiring_before();
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
     report.leads.push_back(id);
     const Header& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
-    if (header.cutoff >= expiring_before) continue;
-    if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, expiring_before}))
+    // A log that is ahead of this node's catalog may have been written under a longer retention.
+    if (header.cutoff >= edge || header.epoch > table()->epoch) continue;
+    if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);
   }
   // The next restatement starts only when the clock has heard all of this one, so a mix is never used.

@@ -44,6 +44,7 @@ class HostedTable {
   Leader* leader_of(PartitionId partition) const;
   Task<Intake::Place> await_turn(WriteRows& request, const Address& sender, size_t rows);
   void submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions);
+  Timestamp expiring_before() const;
   NodeReport describe() const;
   Task<> follow_clock();
 
