@@ -169,6 +169,13 @@ Of 100,280 from 60,000,000, on 0172105, two failed. In both a partition never wo
 | 60088832 | A leader that awaited a snapshot counted itself as a copy, which no follower may. It committed an entry with one follower and dropped it from its own log, and the follower lost its disk. No client had been answered | The leader is counted by the same rule |
 | 60010175 | A replica ignored damage in entries that it had applied. Then a rebuild took its machine back before them | A snapshot that goes back forgets that. Only this seed tests it |
 
+Of 100,280 from 70,000,000, with those two fixes, two failed again. None of these four runs lost an acknowledged record or gave a wrong answer, and none was clean.
+
+| seed | cause | fix |
+|---|---|---|
+| 70002582 | A table was placed, and logged after the removal of one of its nodes. Planning moves then crashed the catalog's leader | The change is refused |
+| 70074109 | A write took 2.3 s, against a bound of 2. A node went deaf just after it had become leader of the catalog and of a moving partition | **Not traced further, and not mended** |
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was

@@ -70,8 +70,19 @@ void forget_grants_on_dropped(State& state) {
   }
 }
 
+std::vector<NodeDef>::iterator existing_node(State& state, const Address& address) {
+  const auto found = std::ranges::find(state.nodes, address, &NodeDef::address);
+  if (found == state.nodes.end())
+    throw Error(sqlstate::kUndefinedObject, "the cluster has no node {}", address);
+  return found;
+}
+
 void apply_change(State& state, CreateTable create) {
   invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
+  // A node may have been removed in between.
+  for (const Replicas& replicas : create.table.partitions) {
+    for (const Address& node : replicas) existing_node(state, node);
+  }
   create.table.first_lineages = state.lineages();
   add_relation(state, state.tables, std::move(create.table));
 }
@@ -252,13 +263,6 @@ void apply_change(State& state, const Grant& grant) {
   }
   put(state.users, std::move(user));
   check_admin_remains(state);
-}
-
-std::vector<NodeDef>::iterator existing_node(State& state, const Address& address) {
-  const auto found = std::ranges::find(state.nodes, address, &NodeDef::address);
-  if (found == state.nodes.end())
-    throw Error(sqlstate::kUndefinedObject, "the cluster has no node {}", address);
-  return found;
 }
 
 void apply_change(State& state, PutNode put) {

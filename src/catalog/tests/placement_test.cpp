@@ -112,5 +112,18 @@ TEST(PlacementTest, ANewTableAvoidsLostNodesUnlessItWouldLackReplicas) {
   EXPECT_EQ(Census(place_groups(nodes, 8, 0)).holds.size(), 3);
 }
 
+TEST(PlacementTest, ATablePlacedOnANodeThatHasSinceBeenRemovedIsRefused) {
+  State state;
+  state.nodes = make_nodes(4, 1);
+  CreateTable create;
+  create.table.name = "readings";
+  ASSERT_TRUE(place_table(state.nodes, 0, create));
+  EXPECT_TRUE(changed(state, create));
+  state.nodes.pop_back();
+  const Result<State> refused = changed(state, create);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().message(), "the cluster has no node 0:3");
+}
+
 }  // namespace
 }  // namespace millrace::catalog
