@@ -91,3 +91,17 @@ for them would also let one heavy view, or a merger without a leader, slow a tab
 
 Feeds stayed within 25 to 80 s of event time of each other in those bursts, and their shares were 0.44 to 0.54 in the longest and 0.05 to 0.22 in the shortest.
 One request of the smallest feed is 10 s there. Stalls of the host, after which senders retry, seem to make the rest, but that is a guess.
+
+## The full fleet on two cores
+
+Six nodes on two cores of an otherwise idle 8-core machine, at 8aae501, with 600 views. Each burst was a minute of event time. One run each, and all were right.
+The steady peak was not searched for. At 1.5M/s on four cores of a like machine a record took 890 ns, which would be 2.3M/s on two.
+
+| offered | through, until the backlog was gone | its worst second | feeds' shares | worst final, from the watermark |
+|---|--:|--:|--:|--:|
+| 4.5M/s | 2.8M/s | 1.1M | 0.52 to 0.75 | 5.3 s |
+| 9M/s | 3.5M/s | 1.5M | 0.36 to 0.43 | 3.4 s |
+| 22.5M/s | 3.3M/s | 2.0M | 0.11 to 0.20 | 1.7 s |
+
+So overload no longer lowers the rate. Shares are within a fifth of each other in only one of the three.
+With `--memory=1GiB` the utility's load ran right on six nodes, the largest taking 872 MB. `--hot-keys` gave 961k records per CPU-second, against 899k without.
