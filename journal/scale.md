@@ -179,11 +179,11 @@ equals the number acknowledged; the rest were only compared between the two runs
 
 [The manual](../docs/scale.md) has the figures. The cascade is gone: on 959 machines, five failures in turn moved the worst final from 1.7 to 2.1 s. What did not get better:
 
-- **CPU on 80 machines.** The target was 3 cores. Three runs at ee9d03d took 7 to 9 between flushes, with acknowledgements' p99 near 65 ms. One at 8aae501 took 11.4, with 270 ms.
-  Between them lie admission by event time and probes of gatherers, but also an hour on shared hosts, and no control ran beside either. So a loss is possible, and not shown.
+- **CPU on 80 machines.** The target was 3 cores. Three runs at ee9d03d took 7 to 9 between flushes, with acknowledgements' p99 near 65 ms. Two at 8aae501 took 11.4 and 10.7, with 270 and 210 ms.
+  Between them lie admission by event time and probes of gatherers, but also an hour on shared hosts, and no control ran beside either. So a loss is likely, and not shown.
   [The profile](write-path.md#a-third-look-frames-an-heir-and-small-slots) is flat. Relays would gather requests, at 100 ms for each acknowledgement.
-- **A zone cut off** made finals 6.4 s late on 80 machines and 6.8 s on 320, each time cut shortly before a window was due. [Probes](mergers.md#a-zone-cut-off) came after that. The one
-  run with them was cut just after a window, so it does not show that they suffice. On 959 the cut took effect only after the load had ended.
+- **A zone cut off** made finals 6.4 s late on 80 machines and 6.8 s on 320, each time cut shortly before a window was due. [Probes](mergers.md#a-zone-cut-off) came after that. With
+  them, two such cuts on 80 machines gave 3.1 and 5.0 s, and one just after a window 2.4 s. Most of that is writes, which stop for 3 s and hold the watermark. On 959 the cut took effect only after the load had ended.
 - **60M records/s.** One load machine's share started at 4M to 5M a second and sank to 2M, with the nodes on 30 to 60 of their 160 cores and their memory rising to 3 GB each.
   Whether the senders' 32 cores, the disks or the nodes set that limit is not known. The run was ended before its answers were checked.
 - **Growth** cost the slowest acknowledgement 3.1 s, against 0.4 s before, though the newcomers had one core and not two. Finals improved from 6.1 to 3.3 s.

@@ -176,6 +176,13 @@ Of 100,280 from 70,000,000, with those two fixes, two failed again. None of thes
 | 70002582 | A table was placed, and logged after the removal of one of its nodes. Planning moves then crashed the catalog's leader | The change is refused |
 | 70074109 | A write took 2.3 s, against a bound of 2. A node went deaf just after it had become leader of the catalog and of a moving partition | **Not traced further, and not mended** |
 
+Of 98,580 from 80,000,000, on a8bf7a8, two failed. Neither is mended:
+
+| seed | what happened |
+|---|---|
+| 80057358 | A write took 2.01 s, under mild faults and moves |
+| 80060290 | **A partition and its clock elect nobody, for the 60 s that the test waits.** During moves one voter rebooted, so all three are needed, and another was wiped. The wiped node reports no replica of either group. The likely cause, not confirmed: the catalog no longer places them there, though the group still counts it |
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was
