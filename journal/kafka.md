@@ -20,3 +20,6 @@ dangerous names would not have been enough.
 first test helper counted uncommitted messages with `kcat -o stored`, after which the subscription skipped those messages.
 The helper now only asks for the committed offsets. Setting a SASL mechanism on every connection drew a warning from
 librdkafka, which showed each healthy reader as failing for its first second.
+
+**A backlog, on a busy machine.** On one 32-core virtual machine that other work kept at a load of about 60, three nodes read a backlog of 2.4 million
+four-field messages in 48 partitions from the mock at 1.1 million a second, with 1.9 µs of CPU for each. That is one run.
