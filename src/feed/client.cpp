@@ -1,28 +1,14 @@
 #include "feed/client.h"
 
 #include <fmt/ranges.h>
-#include <simdjson.h>
 
 #include "column/builder.h"
 #include "feed/channel.h"
+#include "format/printable.h"
 #include "partition/clock/client.h"
 #include "partition/protocol.h"
 
 namespace millrace::feed {
-namespace {
-
-// A text column holds valid UTF-8 without NUL. In a row that is anything else, such bytes become \xNN.
-std::string as_text(std::string raw) {
-  if (simdjson::validate_utf8(raw) && !raw.contains('\0')) return raw;
-  std::string text;
-  for (const char c : raw) {
-    const auto byte = static_cast<unsigned char>(c);
-    text += byte == 0 || byte >= 0x80 ? fmt::format("\\x{:02x}", byte) : std::string(1, c);
-  }
-  return text;
-}
-
-}  // namespace
 
 void check_resend(Progress progress) {
   if (progress.is_stated()) throw Error(sqlstate::kInvalidParameter, "a resend cannot state progress");
@@ -67,7 +53,7 @@ Task<std::vector<Outcome>> Request::write(Batch records, Duration patience) {
 Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience,
                                                   bool has_unknown_fields) {
   ColumnBuilder texts({TypeId::kText});
-  for (std::string& raw : raw_rows) texts.add_string(as_text(std::move(raw)));
+  for (const std::string& raw : raw_rows) texts.add_string(format::printable(raw, SIZE_MAX));
   co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience, has_unknown_fields);
 }
 

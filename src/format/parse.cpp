@@ -1,11 +1,11 @@
 // The choice of parser for a column, and the types that need little parsing.
 #include "format/parse.h"
 
-#include <absl/strings/escaping.h>
 #include <simdjson.h>
 
 #include <bit>
 
+#include "format/printable.h"
 #include "format/scan.h"
 
 namespace millrace::format {
@@ -94,10 +94,7 @@ ValueParser::ValueParser(Type type, Options options) : append_(choose_parser(typ
 
 std::string excerpt(std::string_view text) {
   constexpr size_t kBytesMax = 100;
-  const std::string_view head = text.substr(0, kBytesMax);
-  const bool printable = simdjson::validate_utf8(head.data(), head.size()) && !head.contains('\0');
-  return (printable ? std::string(head) : absl::CHexEscape(to_absl(head))) +
-         (text.size() > kBytesMax ? "..." : "");
+  return printable(text, kBytesMax) + (text.size() > kBytesMax ? "..." : "");
 }
 
 void throw_syntax(std::string_view type, std::string_view text, std::string_view code) {

@@ -1,6 +1,7 @@
 #include "query/activity.h"
 
 #include "column/builder.h"
+#include "format/printable.h"
 #include "query/command/command.h"
 #include "query/errors.h"
 
@@ -160,10 +161,7 @@ void Activity::start(const Statement& statement, Timestamp now) {
       query = "ALTER SUBSCRIPTION ...";
       break;
     default:
-      const std::string_view text = statement.text();
-      size_t size = std::min(text.size(), kQueryBytesMax);
-      while (size < text.size() && (text[size] & 0xC0) == 0x80) --size;  // Not within a character.
-      query = text.substr(0, size);
+      query = format::whole_characters(statement.text(), kQueryBytesMax);
   }
 }
 

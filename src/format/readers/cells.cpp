@@ -73,21 +73,6 @@ std::string advice_on(std::string_view text, Type type, const ReadOptions& optio
 
 }  // namespace
 
-std::string printable(std::string_view raw, size_t bytes_max) {
-  raw = raw.substr(0, bytes_max);
-  if (simdjson::validate_utf8(raw) && !raw.contains('\0')) return std::string(raw);
-  std::string text;
-  for (const char c : raw) {
-    if (text.size() + 4 > bytes_max) break;
-    if (c != '\0' && absl::ascii_isascii(c)) {
-      text += c;
-    } else {
-      fmt::format_to(std::back_inserter(text), "\\x{:02x}", static_cast<uint8_t>(c));
-    }
-  }
-  return text;
-}
-
 Cells::Cells(const ReadOptions& options)
     : options_(options),
       width_(options.schema.size()),

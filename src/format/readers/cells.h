@@ -7,6 +7,7 @@
 #include "base/simd.h"
 #include "column/builder.h"
 #include "format/parse.h"
+#include "format/printable.h"
 #include "format/readers/field_names.h"
 #include "format/readers/local_times.h"
 #include "format/readers/plain_values.h"
@@ -21,10 +22,6 @@ inline constexpr std::string_view kRepeatedField = "42701";
 
 inline bool is_integer(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kBigint; }
 inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble; }
-
-// The start of `raw`, as text that a column or a message can hold. If it is not that already, its odd bytes
-// become \xNN.
-std::string printable(std::string_view raw, size_t bytes_max = 400);
 
 class Cells {
  public:

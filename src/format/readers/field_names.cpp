@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "format/printable.h"
 #include "format/scan.h"
 
 namespace millrace::format {
@@ -34,11 +35,8 @@ std::string fold(std::string_view name) {
   return folded;
 }
 
-// As SQL cuts an identifier: between two characters.
 std::string_view cut_as_identifier(std::string_view name) {
-  size_t size = std::min(name.size(), kIdentifierBytesMax);
-  while (size > 0 && size < name.size() && (name[size] & 0xC0) == 0x80) --size;
-  return name.substr(0, size);
+  return whole_characters(name, kIdentifierBytesMax);
 }
 
 }  // namespace
