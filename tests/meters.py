@@ -11,7 +11,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Any
 from urllib.parse import urlencode
 
-from cluster import Node, Response
+from cluster import Node, Response, eventually
 
 # On a minute's edge, and well in the past.
 START = datetime.now(timezone.utc).replace(second=0, microsecond=0) - timedelta(hours=1)
@@ -60,6 +60,15 @@ class Meters:
 
     def send(self, *records: object, **parameters: str) -> Response:
         return self.post(ndjson(records), "application/x-ndjson", **parameters)
+
+    def save(self, *records: object, **parameters: str) -> None:
+        """Sends them again for as long as a partition is electing its leader."""
+        def is_saved() -> bool:
+            response = self.send(*records, **parameters)
+            assert response.status in (200, 503), response.json()
+            return response.status == 200
+
+        eventually(is_saved)
 
     def count(self) -> int:
         return int(self.node.sql(f"SELECT count(*) FROM {self.table}")[0][0])

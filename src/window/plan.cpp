@@ -4,10 +4,14 @@
 
 namespace millrace::window {
 
-void check_format(uint32_t format) {
-  if (format != ViewPlan().format) {
+ViewPlan parse_plan(const Bytes& stored) {
+  const auto format = from_bytes<uint32_t>(stored);
+  if (format > kLayout)
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
-  }
+  Reader in(stored, format);
+  ViewPlan plan = decode<ViewPlan>(in);
+  plan.format = kLayout;
+  return plan;
 }
 
 bool shows_groups(const ViewPlan& plan) {

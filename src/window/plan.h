@@ -6,8 +6,8 @@
 
 namespace millrace::window {
 
-// Store it with to_bytes() in catalog::ViewDef::plan. ViewDef::columns describes `outputs`, without
-// window_status.
+// Store it with to_bytes() in catalog::ViewDef::plan, and read it with parse_plan(). ViewDef::columns
+// describes `outputs`, without window_status.
 struct ViewPlan {
   static constexpr Duration kSlideMin = 1ms;
 
@@ -16,7 +16,7 @@ struct ViewPlan {
   static constexpr uint32_t kWindowEnd = 1;
   static constexpr uint32_t kFirstKey = 2;
 
-  uint32_t format = 1;
+  uint32_t format = kLayout;
   WindowSpec window;
 
   // `filter`, `keys` and `states` see the table's columns as they were when the view was created, followed by
@@ -34,11 +34,13 @@ struct ViewPlan {
   std::optional<Duration> revise_every;
 };
 
+// Throws kUnsupported if a later release stored it.
+ViewPlan parse_plan(const Bytes& stored);
+
 // Whether the outputs include every key as it is, so that a row tells which group it is of.
 bool shows_groups(const ViewPlan& plan);
 
 // Throws if a view cannot have this plan.
 void check(const ViewPlan& plan);
-void check_format(uint32_t format);
 
 }  // namespace millrace::window

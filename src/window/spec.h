@@ -6,20 +6,35 @@
 #include <algorithm>
 #include <string>
 
+#include "base/codec.h"
 #include "base/time.h"
 
 namespace millrace::window {
 
-// Windows are [start, start + size), starting at multiples of the slide since the Unix epoch.
+// Windows are [start, start + size), starting at multiples of the slide since the Unix epoch, plus the
+// offset.
 struct WindowSpec {
   static constexpr Duration kSizeMax = std::chrono::days(3660);
   static constexpr int64_t kOverlapMax = 100'000;  // Windows that hold any one record.
 
+  // Whether all windows have exactly the size, and are exactly a slide apart. Otherwise the size is a
+  // multiple of the slide, and a window ends where the one that many slides later starts.
+  bool is_even() const { return zone.empty() && !first_month; }
+  // No window is longer.
+  Duration longest() const;
+  // Edges are at multiples of this in local time.
+  Duration grain() const;
+
   Duration size{};
   Duration slide{};  // TUMBLE's is its size. If it is longer, some records are in no window.
-  // Only for TUMBLE: edges are at multiples of the size in this zone's local time, so that a day runs from
-  // midnight to midnight even when it has 23 or 25 hours.
+  // Starts go by this zone's local time, so that a day runs from midnight to midnight even when it has 23 or
+  // 25 hours.
   std::string zone;
+  Since<2> since_2;
+  Duration offset{};
+  // If given, the size and slide are whole std::chrono::months, which stand for the calendar's. One window
+  // starts this many months after the epoch.
+  std::optional<int32_t> first_month;
 
   auto operator<=>(const WindowSpec&) const = default;
 };
@@ -49,7 +64,7 @@ class Windows {
   TimeRange last_ending_by(Timestamp time) const;
   TimeRange first_starting_from(Timestamp time) const;
   TimeRange last_starting_by(Timestamp time) const;
-  TimeRange next(TimeRange window) const { return first_ending_after(window.end); }
+  TimeRange next(TimeRange window) const;
   TimeRange previous(TimeRange window) const { return last_ending_by(window.end - 1us); }
 
   // For a range of window ends: the least range with the same windows, and the time that those cover.
@@ -64,9 +79,13 @@ class Windows {
   TimeRange between_edges(Timestamp time) const;
 
  private:
+  TimeRange ending_at(Timestamp edge) const;
+  Timestamp edge_away(Timestamp edge, int64_t edges) const;
+  TimeRange slide_around(Timestamp local) const;
   Timestamp start_by(Timestamp time) const;
   Timestamp start_after(Timestamp time) const;
   bool is_local_edge(Timestamp time) const;
+  bool is_repeated(Timestamp time) const;
   Duration offset_at(Timestamp time) const;
   Timestamp offset_change(Timestamp before, Timestamp after) const;
 

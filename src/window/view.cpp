@@ -68,7 +68,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   encode(traits, table.id);
   encode(traits, std::set(plan.keys.begin(), plan.keys.end()));
   // Fine panes would multiply the cells of views that don't need them, and most of all those of long windows.
-  const int64_t grain = std::gcd(plan.window.size.count(), plan.window.slide.count());
+  const int64_t grain = plan.window.grain().count();
   const bool is_coarse = plan.window.size > kShortWindowMax && grain > kLivePaneMax.count();
   encode(traits, is_coarse ? grain : std::gcd(grain, kLivePaneMax.count()));
   encode(traits, plan.window.size > 4 * kShortWindowMax);
@@ -120,9 +120,7 @@ Duration View::revise_every() const {
 }
 
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {
-  // The version comes first, and the rest of a newer plan may not decode.
-  check_format(from_bytes<uint32_t>(def->plan));
-  auto plan = from_bytes<ViewPlan>(def->plan);
+  ViewPlan plan = parse_plan(def->plan);
   check(plan);
   return std::make_shared<View>(std::move(def), std::move(plan), table);
 }

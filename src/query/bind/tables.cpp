@@ -1,9 +1,9 @@
 // What a FROM clause can name: tables, views, and functions that give rows.
 #include <fmt/ranges.h>
 
-#include "format/zone.h"
 #include "query/bind/level.h"
 #include "query/bind/stored_query.h"
+#include "query/bind/window_spec.h"
 #include "query/errors.h"
 #include "query/exec/reference_rows.h"
 #include "query/exec/sources.h"
@@ -107,7 +107,7 @@ Relation find_relation(Level& level, std::string_view schema, const std::string&
 
 // The arguments of a call, by the names of the function's parameters. Those not given are null.
 std::vector<const Node*> arrange(const PgQuery__FuncCall& call, std::string_view function,
-                                 std::initializer_list<std::string_view> parameters, size_t required) {
+                                 const std::vector<std::string_view>& parameters, size_t required) {
   std::vector<const Node*> args(parameters.size());
   const auto misused = [&] {
     return Error(code::kUndefinedFunction, "the arguments of {} are ({})", function,
@@ -133,33 +133,39 @@ std::vector<std::string> name_argument(Binder& binder, const Node& node) {
   return {name->value.value_or("")};
 }
 
-Duration duration_argument(Binder& binder, const Node& node) {
-  const std::optional<Expr> length = binder.constant(node, expr::kInterval, "the length of a window");
-  if (!length) return 1s;  // Any will do for describing the statement.
-  if (length->is_null()) throw Error(code::kNullNotAllowed, "the length of a window must not be null");
-  return duration_of(length->as<Interval>(), "a window");
-}
-
 std::optional<std::string> text_argument(Binder& binder, const Node* node) {
   const std::optional<Expr> text = node ? binder.constant(*node, expr::kText, "an argument") : std::nullopt;
   return text ? text->value : std::nullopt;
 }
 
-// Other systems take an offset in this place.
-std::string zone_argument(Binder& binder, const Node& node) {
+std::optional<Interval> interval_argument(Binder& binder, const Node& node, std::string_view what) {
+  const std::optional<Expr> given = binder.constant(node, expr::kInterval, what);
+  if (given && given->is_null()) throw Error(code::kNullNotAllowed, "{} must not be null", what);
+  return given.transform(&Expr::as<Interval>);
+}
+
+bool is_interval(Binder& binder, const Node& node) {
   Level level{.binder = binder};
-  const std::string zone = text_argument(binder, &node).value_or("");
-  const bool is_interval = bind_expr(level, node, {"an argument"}).type == expr::kInterval;
-  refuse_if(is_interval ||
-                (!format::try_find_zone(zone) && expr::cast(expr::text(zone), expr::kInterval).is_constant()),
-            "an offset for TUMBLE, which takes a time zone,");
-  return zone;
+  return !is(&node, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) &&
+         bind_expr(level, node, {"an argument"}).type == expr::kInterval;
+}
+
+// Those of HOP. An interval after the size is the offset, as in other systems.
+std::vector<const Node*> window_arguments(Binder& binder, const PgQuery__FuncCall& call, bool hops) {
+  std::vector<std::string_view> parameters{"table", "time", "size", "zone", "offset"};
+  if (hops) parameters.insert(parameters.begin() + 2, "slide");
+  const size_t zone = parameters.size() - 2;
+  const bool offset_first = call.n_args > zone && is_interval(binder, *call.args[zone]);
+  if (offset_first) std::swap(parameters[zone], parameters[zone + 1]);
+  std::vector<const Node*> args = arrange(call, hops ? "HOP" : "TUMBLE", parameters, zone);
+  if (offset_first) std::swap(args[zone], args[zone + 1]);
+  if (!hops) args.insert(args.begin() + 3, args[2]);
+  return args;
 }
 
 Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
   Binder& binder = level.binder;
-  const std::vector<const Node*> args = hops ? arrange(call, "HOP", {"table", "time", "slide", "size"}, 4)
-                                             : arrange(call, "TUMBLE", {"table", "time", "size", "zone"}, 3);
+  const std::vector<const Node*> args = window_arguments(binder, call, hops);
   const std::vector<std::string> table = name_argument(binder, *args[0]);
   Relation rows =
       find_relation(level, table.size() > 1 ? table[table.size() - 2] : "", table.back(), nullptr);
@@ -171,10 +177,14 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
                 column);
   }
 
-  window::WindowSpec spec{.slide = duration_argument(binder, *args[2])};
-  spec.size = hops ? duration_argument(binder, *args[3]) : spec.slide;
-  if (!hops && args[3]) spec.zone = zone_argument(binder, *args[3]);
-  rows.plan.add(Hop{time->value, window::Windows(spec).spec()});
+  const std::optional<Interval> slide = interval_argument(binder, *args[2], "the length of a window");
+  const std::optional<Interval> size = interval_argument(binder, *args[3], "the length of a window");
+  const std::optional<Interval> offset =
+      args[5] ? interval_argument(binder, *args[5], "the offset of a window") : Interval{};
+  const std::string zone = text_argument(binder, args[4]).value_or("");
+  // Any windows will do for describing a statement whose parameters have no values yet.
+  rows.plan.add(Hop{time->value, slide && size && offset ? window_spec(*size, *slide, zone, *offset)
+                                                         : window::WindowSpec{1s, 1s}});
 
   std::vector<std::string> columns;
   columns.reserve(rows.plan.width());

@@ -65,8 +65,7 @@ void check_open_fields(const catalog::State& state, const partition::TableDef& b
   if (!loss.of_all && loss.new_columns.empty()) return;
   std::vector<std::string_view> readers;
   for (const auto& [name, view] : state.views) {
-    if (view->table == before.id && loss.is_read_by(from_bytes<window::ViewPlan>(view->plan)))
-      readers.push_back(name);
+    if (view->table == before.id && loss.is_read_by(window::parse_plan(view->plan))) readers.push_back(name);
   }
   if (readers.empty()) return;
   throw Error(

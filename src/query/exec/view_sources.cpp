@@ -80,7 +80,7 @@ class SubscriptionStream : public Stream {
  public:
   SubscriptionStream(Run& run, window::SubscribeRequest request)
       : run_(run),
-        outputs_(from_bytes<window::ViewPlan>(request.views.front()->plan).outputs),
+        outputs_(window::parse_plan(request.views.front()->plan).outputs),
         subscription_(run.engine.windows.subscribe(std::move(request))) {}
 
   Task<std::optional<Batch>> next() override {

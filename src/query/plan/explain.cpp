@@ -141,7 +141,15 @@ class Explainer {
   }
 
   void step(const Hop& hop) {
-    line("Windows: {} s long, every {} s", hop.spec.size / 1.0s, hop.spec.slide / 1.0s);
+    const window::WindowSpec& spec = hop.spec;
+    const auto length = [&](Duration length) {
+      return spec.first_month ? fmt::format("{} months", length / std::chrono::months(1))
+                              : fmt::format("{} s", length / 1.0s);
+    };
+    line("Windows: {} long, every {}{}{}{}", length(spec.size), length(spec.slide),
+         spec.first_month > 0 ? fmt::format(", from month {}", *spec.first_month + 1) : "",
+         spec.offset == 0us ? "" : fmt::format(", offset by {} s", spec.offset / 1.0s),
+         spec.zone.empty() ? "" : ", in " + spec.zone);
     names_.insert(names_.end(), {"window_start", "window_end"});
   }
 

@@ -9,15 +9,25 @@ namespace {
 
 using Kind = expr::State::Kind;
 
+// The start of the pane that a row of `width` columns is in, once it has passed what this adds to `ops`.
+Expr pane_start(uint32_t width, Hop hop, std::vector<Op>& ops) {
+  if (hop.spec.is_even()) {
+    const Interval pane{std::gcd(hop.spec.size.count(), hop.spec.slide.count()), 0, 0};
+    const Expr origin = expr::constant(expr::kTimestamp, hop.spec.offset.count());
+    return expr::call("date_bin", {expr::constant(expr::kInterval, pane), hop.time, origin});
+  }
+  hop.spec.size = hop.spec.slide;
+  ops.emplace_back(std::move(hop));
+  return expr::column(width, expr::kTimestamp);
+}
+
 // The operators that replace `hop`, `filter` and `aggregate`. The hop's input has `width` columns.
 std::optional<std::vector<Op>> by_panes(uint32_t width, const Hop& hop, const Filter* filter,
                                         const Aggregate& aggregate) {
   if (hop.spec.size <= hop.spec.slide || (filter && !uses_only(filter->condition, width, UINT32_MAX)))
     return std::nullopt;
-  const Interval pane{std::gcd(hop.spec.size.count(), hop.spec.slide.count()), 0, 0};
-  const Expr epoch = expr::constant(expr::kTimestamp, int64_t{0});
-  Aggregate panes{{expr::call("date_bin", {expr::constant(expr::kInterval, pane), hop.time, epoch})},
-                  aggregate.states};
+  std::vector<Op> ops;
+  Aggregate panes{{pane_start(width, hop, ops)}, aggregate.states};
   for (const Expr& key : aggregate.keys) {
     if (uses_only(key, 0, width)) panes.keys.push_back(key);
   }
@@ -42,7 +52,7 @@ std::optional<std::vector<Op>> by_panes(uint32_t width, const Hop& hop, const Fi
         expr::assign(expr::column(results.values.size(), windows.states.back().type()), state.type()));
   }
 
-  std::vector<Op> ops{std::move(panes), Hop{expr::column(0, expr::kTimestamp), hop.spec}};
+  ops.insert(ops.end(), {std::move(panes), Hop{expr::column(0, expr::kTimestamp), hop.spec}});
   if (filter) ops.emplace_back(Filter{shift_columns(filter->condition, to_new_edges)});
   ops.insert(ops.end(), {std::move(windows), std::move(results)});
   return ops;

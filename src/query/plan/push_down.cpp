@@ -57,8 +57,7 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   const std::optional<expr::Bound> bound = expr::as_bound(term);
   if (!bound || bound->column < width || bound->values.empty()) return std::nullopt;
   const auto [low, high] = std::ranges::minmax(bound->values, {}, &Expr::as<int64_t>);
-  // A window in local time is longer when the clocks go back.
-  const int64_t longest = (hop.spec.size + (hop.spec.zone.empty() ? 0h : 48h)).count();
+  const int64_t longest = hop.spec.longest().count();
   const bool on_end = bound->column > width;
   const auto compare = [&](std::string_view name, const Expr& edge, int64_t margin) {
     return expr::call(name, {hop.time, expr::constant(expr::kTimestamp, edge.as<int64_t>() + margin)});

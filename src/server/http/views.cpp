@@ -29,7 +29,7 @@ std::string describe_columns(const catalog::ViewDef& view, const window::ViewPla
 
 std::string describe(const catalog::ViewDef& view, const partition::TableDef& table) {
   using Seconds = std::chrono::duration<double>;
-  const auto plan = from_bytes<window::ViewPlan>(view.plan);
+  const window::ViewPlan plan = window::parse_plan(view.plan);
   return fmt::format(
       R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"shows_groups":{},"columns":[{}]}})",
       format::to_json_string(view.name), format::to_json_string(table.name),

@@ -24,10 +24,11 @@ Expr plus(Expr time, Duration length) {
 
 // The plan for the window that is `back` slides before each record's last, with its end as the first key.
 ViewPlan layer_of(ViewPlan plan, int64_t back, uint32_t event_time) {
-  const auto [size, slide, zone] = plan.window;
+  const Duration size = plan.window.size;
+  const Duration slide = plan.window.slide;
   const Expr time = expr::column(event_time, expr::kTimestamp);
-  const Expr last_start =
-      expr::call("date_bin", {interval(slide), time, expr::constant(expr::kTimestamp, int64_t{0})});
+  const Expr last_start = expr::call(
+      "date_bin", {interval(slide), time, expr::constant(expr::kTimestamp, plan.window.offset.count())});
   const Expr end = plus(last_start, size - back * slide);
   plan = with_bounds(std::move(plan), plus(last_start, -back * slide), end);
   plan.keys.insert(plan.keys.begin(), end);
@@ -58,7 +59,7 @@ std::vector<uint32_t> first_numbers(size_t count) {
 }  // namespace
 
 bool UnrolledView::suits(const View& view) {
-  return view.plan.window.zone.empty() &&
+  return view.plan.window.is_even() &&
          overlap(view.plan.window) <= (view.depends_on_window ? kOverlapMaxWithoutPanes : kOverlapMax);
 }
 

@@ -11,7 +11,7 @@ enum class PaneSetId : uint64_t {};
 
 // Raise it with any change to PaneSetDef, PackedPane, how groups are split or a saved aggregate state. What
 // was stored with another is ignored, and computed again.
-inline constexpr uint32_t kPaneFormat = 2;
+inline constexpr uint32_t kPaneFormat = 3;
 
 // Complete in itself, so that a request which carries it needs no catalog.
 struct PaneSetDef {

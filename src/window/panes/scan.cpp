@@ -38,7 +38,7 @@ Duration common_step(std::span<const std::shared_ptr<Filler>> fillers) {
   Duration step = kLivePaneMax;
   for (const auto& filler : fillers) {
     for (const WindowSpec& spec : filler->recipe().def.windows) {
-      const Duration finer(std::gcd(step.count(), std::gcd(spec.size.count(), spec.slide.count())));
+      const Duration finer(std::gcd(step.count(), spec.grain().count()));
       if (finer >= kPoolStepMin) step = finer;
     }
   }

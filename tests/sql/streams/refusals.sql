@@ -71,7 +71,3 @@ SELECT timestamp '4714-11-24 BC';
 > ERROR 0A000: a year before 4713 BC or after 99999, as in "4714-11-24 BC", is not supported
 SET TIME ZONE 'PST8PDT,M3.2.0,M11.1.0';
 > ERROR 0A000: a POSIX time zone with summer time, as in "pst8pdt,m3.2.0,m11.1.0", is not supported: name a place instead
-SELECT * FROM TUMBLE(t, ts, INTERVAL '1 day', INTERVAL '6 hours');
-> ERROR 0A000: an offset for TUMBLE, which takes a time zone, is not supported
-SELECT * FROM TUMBLE(t, ts, '1 day', '6 hours');
-> ERROR 0A000: an offset for TUMBLE, which takes a time zone, is not supported
