@@ -88,6 +88,30 @@ def test_and_so_is_an_http_body(node: Node) -> None:
     assert rows(node) == [(3, "east"), (4, "west")]
 
 
+def test_settings_follow_the_transaction_of_a_query(node: Node) -> None:
+    with node.connect() as connection:
+        def zone_after(statements: str) -> str:
+            with suppress(psycopg.errors.DivisionByZero):
+                connection.execute(statements.encode())
+            return str(connection.execute("SHOW TimeZone").fetchall()[0][0])
+
+        assert zone_after("SET LOCAL TimeZone = 'Asia/Tokyo'; "
+                          "INSERT INTO topo VALUES (3, current_setting('TimeZone'))") == "UTC"
+        assert rows(node) == [*BEFORE, (3, "Asia/Tokyo")]
+        assert zone_after("SET TimeZone = 'Asia/Tokyo'; SELECT 1 / 0") == "UTC"
+        assert zone_after("SET TimeZone = 'Asia/Tokyo'; BEGIN; ROLLBACK") == "UTC"
+        assert zone_after("SET TimeZone = 'Asia/Tokyo'; COMMIT; RESET ALL; SELECT 1 / 0") == "Asia/Tokyo"
+        assert zone_after("SET TimeZone = 'Asia/Seoul'; SELECT 1") == "Asia/Seoul"
+
+
+@pytest.mark.parametrize("guard", [
+    "SET TRANSACTION READ ONLY", "BEGIN; BEGIN READ ONLY", "BEGIN READ ONLY; RESET ALL"])
+def test_a_transaction_that_was_made_read_only_writes_nothing(node: Node, guard: str) -> None:
+    with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+        node.sql(f"{guard}; DELETE FROM topo; COMMIT")
+    assert rows(node) == BEFORE
+
+
 def test_concurrent_changes_all_count(node: Node, shared_cluster: Cluster) -> None:
     def change(client: int) -> None:
         with shared_cluster[client].connect() as connection:

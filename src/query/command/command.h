@@ -34,11 +34,15 @@ struct Session::State {
     };
 
     Timestamp began;
-    Settings settings_at_begin;
-    Settings settings_at_commit;  // Without what SET LOCAL has changed.
     uint64_t writes = 0;
     Health health = Health::kSound;
     std::vector<Savepoint> savepoints;
+  };
+
+  // What a transaction leaves the settings as.
+  struct SettingsAfter {
+    Settings rollback;
+    Settings commit;  // Without what SET LOCAL has changed.
   };
 
   void warn(Error warning);
@@ -55,6 +59,9 @@ struct Session::State {
   void check_may_change() const;
   // Records have been saved. From here on, ROLLBACK fails.
   void note_write();
+  bool in_transaction() const { return block || grouping; }
+  // Call before a transaction changes a setting.
+  SettingsAfter& save_settings();
   // The draft is gone afterwards, whether or not it could be saved.
   Task<> commit();
   Task<> commit_unless_in_transaction();
@@ -67,6 +74,7 @@ struct Session::State {
   Draft draft{engine};
   bool grouping = false;  // See Session::group_statements().
   std::optional<Block> block;
+  std::optional<SettingsAfter> settings_after;
   std::map<std::string, Prepared> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
   std::vector<Error> warnings;

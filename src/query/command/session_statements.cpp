@@ -24,8 +24,11 @@ void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
   switch (set.kind) {
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE:
       return settings.set(name, setting_value(set));
-    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL:
-      return settings.reset_all();
+    case PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL: {
+      const std::string read_only = settings.show("transaction_read_only");
+      settings.reset_all();
+      return settings.set("transaction_read_only", read_only);
+    }
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
       refuse_if(name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT");
       return set_characteristics(settings, MILLRACE_LIST(set, args), name == "TRANSACTION" ? "" : "default_");
@@ -39,11 +42,14 @@ void apply(Settings& settings, const PgQuery__VariableSetStmt& set) {
 std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) {
   const bool local = set.is_local || std::string_view(set.name).starts_with("TRANSACTION") ||
                      std::string_view(set.name).starts_with("transaction_");
-  if (local && !session.block) {
+  if (session.in_transaction()) {
+    SessionState::SettingsAfter& after = session.save_settings();
+    apply(session.settings, set);
+    if (!local) apply(after.commit, set);
+  } else if (local) {
     session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
   } else {
     apply(session.settings, set);
-    if (session.block && !local) apply(session.block->settings_at_commit, set);
   }
   const bool resets = set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ||
                       set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
@@ -75,6 +81,7 @@ std::string run_discard(SessionState& session, const PgQuery__DiscardStmt& disca
   session.cursors.clear();
   session.prepared.clear();
   session.settings.reset_all();
+  session.settings_after.reset();
   return "DISCARD ALL";
 }
 

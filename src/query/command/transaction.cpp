@@ -17,29 +17,45 @@ Error cannot_undo() {
 }
 
 void begin(SessionState& session, Nodes characteristics) {
+  Settings inside = session.settings;
+  if (!session.block && inside.show("default_transaction_read_only") == "on")
+    inside.set("transaction_read_only", "on");
+  set_characteristics(inside, characteristics, "");
+  session.save_settings();
+  session.settings = std::move(inside);
   if (session.block)
     return session.warn(Error(code::kActiveTransaction, "there is already a transaction in progress"));
-  Settings inside = session.settings;
-  inside.set("transaction_read_only", inside.show("default_transaction_read_only"));
-  set_characteristics(inside, characteristics, "");
-  session.block = {session.engine.runtime().wall_time(), session.settings, session.settings};
-  session.settings = std::move(inside);
+  session.block = {session.engine.runtime().wall_time()};
 }
 
-// Leaves the settings as they were before it.
 std::optional<Block> leave_block(SessionState& session) {
   std::optional<Block> block = std::exchange(session.block, std::nullopt);
   if (!block) {
     session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
     return std::nullopt;
   }
-  session.settings = block->settings_at_begin;
   std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_block; });
   return block;
 }
 
+// Returns the settings that a commit would have left.
+Settings roll_back_settings(SessionState& session) {
+  SessionState::SettingsAfter after = std::move(session.save_settings());
+  session.settings_after.reset();
+  session.settings = std::move(after.rollback);
+  return std::move(after.commit);
+}
+
+Task<> commit_with_settings(SessionState& session) {
+  if (!session.settings_after) co_return co_await session.commit();
+  Settings settings = roll_back_settings(session);
+  co_await session.commit();
+  session.settings = std::move(settings);
+}
+
 std::string roll_back(SessionState& session) {
   const std::optional<Block> block = leave_block(session);
+  roll_back_settings(session);
   session.take_draft();
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
@@ -47,9 +63,8 @@ std::string roll_back(SessionState& session) {
 
 Task<std::string> commit(SessionState& session) {
   if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
-  const std::optional<Block> block = leave_block(session);
-  co_await session.commit();
-  if (block) session.settings = block->settings_at_commit;
+  leave_block(session);
+  co_await commit_with_settings(session);
   co_return "COMMIT";
 }
 
@@ -61,7 +76,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
     block.savepoints.push_back(
-        {name, session.draft, session.settings, block.settings_at_commit, block.writes, block.health});
+        {name, session.draft, session.settings, session.settings_after->commit, block.writes, block.health});
     return "SAVEPOINT";
   }
   const auto found =
@@ -75,7 +90,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   if (found->writes != block.writes) throw cannot_undo();
   session.draft = found->draft;
   session.settings = found->settings;
-  block.settings_at_commit = found->settings_at_commit;
+  session.settings_after->commit = found->settings_at_commit;
   block.health = found->health;
   block.savepoints.erase(found.base(), block.savepoints.end());
   return "ROLLBACK";
@@ -120,7 +135,8 @@ void SessionState::check_not_aborted(const Node& statement) const {
 }
 
 void SessionState::check_writable() const {
-  if (settings.show(block ? "transaction_read_only" : "default_transaction_read_only") == "on") {
+  const auto is_on = [&](std::string_view name) { return settings.show(name) == "on"; };
+  if (is_on("transaction_read_only") || (!block && is_on("default_transaction_read_only"))) {
     throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
   }
 }
@@ -136,6 +152,10 @@ void SessionState::note_write() {
   if (block) ++block->writes;
 }
 
+SessionState::SettingsAfter& SessionState::save_settings() {
+  return settings_after ? *settings_after : settings_after.emplace(settings, settings);
+}
+
 Task<> SessionState::commit() {
   Draft taken = take_draft();
   if (!taken.empty()) check_login();
@@ -143,14 +163,14 @@ Task<> SessionState::commit() {
 }
 
 Task<> SessionState::commit_unless_in_transaction() {
-  if (!block && !grouping) co_await commit();
+  if (!in_transaction()) co_await commit();
 }
 
 void Session::group_statements() { state_->grouping = true; }
 
 Task<> Session::commit_group() {
   state_->grouping = false;
-  return state_->commit_unless_in_transaction();
+  if (!state_->block) co_await commit_with_settings(*state_);
 }
 
 void Session::note_failure() {
@@ -158,6 +178,8 @@ void Session::note_failure() {
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
+  } else {
+    roll_back_settings(*state_);
   }
   state_->take_draft();
 }
