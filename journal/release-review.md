@@ -77,3 +77,32 @@ features (<https://github.com/confluentinc/librdkafka/issues/4948>), so that is 
 The `.deb` was installed, upgraded in place and purged in a fresh Debian 12 chroot, and `systemd-analyze verify` passed its unit.
 Its node ran as the package's user from `/etc/millrace/node.toml`, in a cluster with one from the bundle and one from the build.
 It has not been started by systemd itself.
+
+# The review before 0.3.0
+
+**Reading found little, and comparing found more.** The new code of replication, partitions, the catalog, mergers, feeds, links and
+the readers was read for faults. That found one, a value cut in the middle of a character. Guesses that were tried on a cluster
+and proved wrong: that a plain view over `<table>_aside` would read the table, that one over `pg_stat_activity` would show
+other users' queries, and that swapping two views' names would confuse a third. 13,000 random statements that create, alter, drop
+and write inside transactions, from one session and from three, gave no internal error.
+
+**Transactions were then sent at random to PostgreSQL 15 and to Millrace,** as query strings and as pipelines, and the tags, rows
+and statuses compared. Three guards turned out to guard nothing: `SET TRANSACTION READ ONLY` in a query string, `BEGIN READ ONLY`
+inside a block, and any read-only transaction after `RESET ALL`. `SET LOCAL` in a query string was ignored too. The cause of the
+first and last was that settings belonged to `BEGIN`, while drafts belonged to either kind of transaction. Afterwards 1,500 histories of
+14 turns agreed, apart from cursors, which were left out.
+
+| left different | why |
+|---|---|
+| `now()` moves between the statements of a query string | Two `INSERT`s of one key at `now()` would otherwise become one record |
+| `default_transaction_read_only` holds from the next statement of a string | In PostgreSQL the write after it goes ahead |
+| `DECLARE` works outside a block, and a held cursor outlasts `ROLLBACK` | Subscribers rely on the first |
+| A read-only transaction reports a missing relation before refusing the write | Both are errors |
+
+| assumption | found |
+|---|---|
+| `SSL_want_read` after a failed `SSL_read_ex` means that more input is needed | Held, by `ssl3_read_n`, which clears the state once a record's bytes have come |
+| `SSL_read_ex` takes no more than one record from its `BIO` | Held while `read_ahead` is off, as it is by default |
+| librdkafka commits an offset's metadata, gives it back, and frees it with its list | Held for a commit with an explicit list, which ours is (<https://github.com/confluentinc/librdkafka/pull/2393>, <https://github.com/confluentinc/librdkafka/issues/4570>) |
+
+A frame's structure is checked, but not its values: a native client that may write could store text that is no UTF-8. The library never does.
