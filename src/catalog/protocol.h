@@ -97,10 +97,15 @@ struct Administer {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
-// A floor, if a group's leader, knowing the catalog's `version`, confirms exactly these members.
+// Asks a replica how its group's move is going.
 struct CheckMembers {
+  struct Reply {
+    bool has_leader = false;
+    bool is_full = false;
+    // If it leads, knows the catalog's `version`, and confirms exactly these members.
+    std::optional<consensus::EntryId> floor;
+  };
   static constexpr std::string_view kName = "catalog.check_members";
-  using Reply = std::optional<consensus::EntryId>;
 
   uint64_t version = 0;
   consensus::GroupId group;

@@ -49,6 +49,7 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
       run_(runtime_.random()) {
   options_.self.address = rpc.self();
   options_.self.lineage = groups.lineage();
+  groups.note_voters_current_at(Instant::min());
   first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});
 }
@@ -131,7 +132,8 @@ Task<> ReplicatedService::keep_in_touch() {
     if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
       rpc_.send(leader_, due);
     const Duration interval = heartbeat_interval(*state_);
-    co_await sleep(runtime_, interval - Duration(runtime_.random() % (interval / 4).count()));
+    co_await groups_.voters_doubted().wait_for(interval -
+                                               Duration(runtime_.random() % (interval / 4).count()));
   }
 }
 
@@ -183,6 +185,7 @@ Task<> ReplicatedService::run_syncs() {
     if (result) {
       in_touch_until_ = asked_at + heartbeat_interval(*state_) * 3 / 2;
       lease_.renew(asked_at);
+      groups_.note_voters_current_at(asked_at);
     }
     if (result && !std::exchange(has_synced_, true)) {
       if (state_->version != first_version_) doubted_until_ = runtime_.now() + consensus::kAnswerLifetime;
@@ -291,9 +294,12 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
 
 Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   consensus::Group* group = groups_.find(request.group);
-  if (!group || state_->version < request.version || !co_await group->read_index()) co_return std::nullopt;
+  if (!group) co_return {};
+  CheckMembers::Reply reply{.has_leader = group->leader().has_value(), .is_full = groups_.is_full()};
+  if (state_->version < request.version || !co_await group->read_index()) co_return reply;
   group = groups_.find(request.group);
-  co_return group ? group->floor_with(request.members) : std::nullopt;
+  if (group) reply.floor = group->floor_with(request.members);
+  co_return reply;
 }
 
 bool ReplicatedService::is_empty() const {

@@ -27,20 +27,15 @@ std::map<partition::TableId, Placements> moving_groups(const State& state) {
   return moving;
 }
 
-// A move that waits for lost nodes copies nothing, and must not hold up those that could.
-bool is_stalled(const State& state, const Replicas& replicas, const Replicas& leaving) {
+Transfers running_transfers(const State& state, const std::set<consensus::GroupId>& stalled) {
   const auto is_lost = [&](const Address& node) { return state.find_node(node)->state == NodeState::kLost; };
-  return std::ranges::any_of(replicas, is_lost) || std::ranges::count_if(leaving, is_lost) > 1;
-}
-
-Transfers running_transfers(const State& state) {
   Transfers transfers;
   for (const auto& [name, table] : state.tables) {
     for (const auto& [partition, history] : table->relocations) {
       if (history.leaving.empty() || partition >= table->partitions.size()) continue;
       const Replicas& replicas = table->replicas(partition);
+      if (stalled.contains({table->id, partition}) || std::ranges::any_of(replicas, is_lost)) continue;
       const Address& newcomer = history.newcomer;
-      if (is_stalled(state, replicas, history.leaving)) continue;
       ++transfers.by_node[newcomer];
       ++transfers.by_node[replicas.front() == newcomer ? history.leaving.front() : replicas.front()];
     }
@@ -115,6 +110,7 @@ Task<> Steward::run() {
       if (table || id == kKeepers)
         moving[id][partition] = table ? table->replicas(partition) : state->keepers;
     }
+    stalled_.clear();
     for (const auto& [table, groups] : moving) co_await finish_moves(table, state->version, groups);
     busy = co_await start_moves() || !moving.empty();
     busy = busy || co_await add_shards();
@@ -174,11 +170,17 @@ Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placeme
 
 Task<std::optional<consensus::EntryId>> Steward::floor_after_move(consensus::GroupId group, uint64_t version,
                                                                   Replicas replicas) {
+  bool has_leader = false;
+  bool has_room = true;
   for (const Address& node : replicas) {
-    const Result<CheckMembers::Reply> floor =
+    const Result<CheckMembers::Reply> reply =
         co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s);
-    if (floor && *floor) co_return *floor;
+    if (!reply) continue;
+    if (reply->floor) co_return reply->floor;
+    has_leader |= reply->has_leader;
+    has_room &= !reply->is_full;
   }
+  if (!has_leader || !has_room) stalled_.insert(group);
   co_return std::nullopt;
 }
 
@@ -189,7 +191,7 @@ std::vector<Relocate> Steward::next_moves(const State& state) const {
     return Relocate{table, plan_moves(state.nodes, groups, moving[table], transfers)};
   };
   Transfers none;
-  Transfers transfers = running_transfers(state);
+  Transfers transfers = running_transfers(state, stalled_);
   std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
   for (const auto& [name, table] : state.tables) {
     plans.push_back(plan(table->id, table->partitions, transfers));

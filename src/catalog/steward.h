@@ -44,6 +44,8 @@ class Steward {
   std::map<Address, Instant> heard_at_;
   GroupBytes bytes_;
   std::set<consensus::GroupId> floors_due_;
+  // Moves that copy nothing for now, for lack of a leader or of room. They must not hold up those that could.
+  std::set<consensus::GroupId> stalled_;
   uint64_t settled_at_ = 0;  // A version of the catalog in which there was nothing to move.
   TaskScope tasks_;
 };

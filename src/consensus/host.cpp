@@ -33,7 +33,7 @@ class Host::Impl {
         peers_(rpc, {std::bind_front(&Impl::on_messages, this), std::bind_front(&Impl::on_peer_event, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
                    std::bind_front(&Impl::take_snapshot, this)),
-        services_{rpc, log, peers_, snapshots_, [this](GroupId id) { wake(id); }},
+        services_{rpc, log, peers_, snapshots_, voters_doubted, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
         log_full_(runtime.metrics()["log_full"]),
@@ -85,9 +85,13 @@ class Host::Impl {
     return found == replicas_.end() ? nullptr : found->second.get();
   }
 
+  void note_voters_current_at(Instant time) { services_.voters_current_at = time; }
+  bool is_full() const { return services_.room == Room::kNone; }
+
   Runtime& runtime;
   const HostOptions options;
   SharedLog log;
+  Signal voters_doubted{runtime};
 
  private:
   // A machine may open and close other groups when it is called, so no iterator is kept across the call.
@@ -193,7 +197,7 @@ class Host::Impl {
     const bool oversized = log.bytes() > options.log_bytes_max + options.log_headroom_bytes;
     const bool full = (oversized && !awaits_only_commits_) || free_bytes < disk_reserve_bytes(options);
     log_full_ = full ? 1 : 0;
-    const bool was_full = services_.room == Room::kNone;
+    const bool was_full = is_full();
     const bool low = free_bytes < 2 * disk_reserve_bytes(options);
     services_.room = full ? Room::kNone : low ? Room::kLittle : Room::kEnough;
     if (full == was_full) return;
@@ -310,6 +314,12 @@ std::vector<GroupId> Host::groups_needing_floors() const {
   std::erase_if(ids, [&](GroupId id) { return find(id) == nullptr || !impl_->find(id)->needs_floor(); });
   return ids;
 }
+
+void Host::note_voters_current_at(Instant time) { impl_->note_voters_current_at(time); }
+
+Signal& Host::voters_doubted() { return impl_->voters_doubted; }
+
+bool Host::is_full() const { return impl_->is_full(); }
 
 bool Host::has_record_of(GroupId id) const { return impl_->find_log(id) != nullptr; }
 

@@ -78,6 +78,15 @@ class Host {
   // Those with a removal, or an unwanted replica here, that is later than their floor.
   std::vector<GroupId> groups_needing_floors() const;
 
+  // Says that Group::set_voters() has passed on all that was decided by `time`. A leader moves replicas only
+  // once that is after its election, since by older word it could bring back a node that has been let go.
+  // Until the first call, the word counts as current.
+  void note_voters_current_at(Instant time);
+  // Notified while a leader waits for that.
+  Signal& voters_doubted();
+
+  // Whether the log takes no more commands.
+  bool is_full() const;
   // Whether the node holds the group, or has left it.
   bool has_record_of(GroupId id) const;
   // Null unless it is open.

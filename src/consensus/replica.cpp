@@ -64,6 +64,12 @@ bool Replica::is_full() const {
          log_.last_index() >= machine_.awaited_index();
 }
 
+bool Replica::confirm_wanted_voters(Instant since) {
+  if (services_.voters_current_at >= since) return true;
+  services_.voters_doubted.notify();
+  return false;
+}
+
 Task<Result<LogIndex>> Replica::read_index() {
   if (!leading()) co_return fail(sqlstate::kUnavailable, "this node does not lead the group");
   const Read read{raft_.leadership()->start_round(), log_.commit(), Future<bool>(runtime_)};

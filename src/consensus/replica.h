@@ -22,8 +22,10 @@ struct Services {
   SharedLog& log;
   Peers& peers;
   Snapshots& snapshots;
+  Signal& voters_doubted;
   std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
   Room room = Room::kEnough;
+  Instant voters_current_at = Instant::max();
 };
 
 class Replica final : public Group, private Surroundings {
@@ -97,6 +99,7 @@ class Replica final : public Group, private Surroundings {
   Fitness fitness() const override;
   bool has_state() const override { return !restoring_ && !needs_snapshot() && !outruns_disk(); }
   bool is_full() const override;
+  bool confirm_wanted_voters(Instant since) override;
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;
   void on_diverged() override;

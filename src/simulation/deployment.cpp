@@ -171,6 +171,20 @@ void Deployment::check_agreement() const {
   }
 }
 
+void Deployment::check_voters() {
+  const partition::TablePtr readings = table();
+  for (const auto& [partition, moved] : readings->relocations) {
+    const consensus::GroupId id{readings->id, partition};
+    const std::optional<size_t> leader = leader_of(id);
+    if (!leader) continue;
+    const consensus::Group& group = *node(*leader)->groups.find(id);
+    if (consensus::EntryId{group.term(), group.applied()} < moved.floor) continue;  // It has been deposed.
+    for (const Address& voter : group.members().voters)
+      require(readings->is_held_by(voter, partition), "{} votes in group {} unknown to the catalog", voter,
+              partition);
+  }
+}
+
 Counters Deployment::counters() const {
   Counters totals;
   for (const Metrics* metrics : metrics_) {

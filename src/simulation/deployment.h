@@ -46,6 +46,8 @@ class Deployment {
   void check_log_sizes();
   // Throws if a replica has found that its leader lacks entries which were committed.
   void check_agreement() const;
+  // Throws if a group has a voter that the catalog has let go, which would not come back from an empty disk.
+  void check_voters();
   // Summed over all processes, past and present.
   Counters counters() const;
 

@@ -135,6 +135,7 @@ class Run {
       stage_.world.run_until([&] { return (faults_ ? faults_->watch() : void()), false; }, kTick);
       stage_.nodes.check_log_sizes();
       stage_.nodes.check_agreement();
+      stage_.nodes.check_voters();
       require(stage_.failure.empty(), "stopping");
     }
   }

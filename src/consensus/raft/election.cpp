@@ -160,7 +160,7 @@ void Raft::win() {
   }
   leadership_.emplace(world_, log_, Membership(members()), lineage());
   leader_ = world_.self();
-  majority_at_ = world_.now();
+  elected_at_ = majority_at_ = world_.now();
   candidacy_ = Candidacy::kNone;
   elections_failed_ = 0;
   wait_until_ = {};

@@ -126,6 +126,7 @@ class Raft {
 
   std::optional<Leadership> leadership_;
   Instant majority_at_;
+  Instant elected_at_;
 };
 
 }  // namespace millrace::consensus

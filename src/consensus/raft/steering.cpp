@@ -23,7 +23,8 @@ void Raft::steer() {
     return;
   }
   // One change at a time, and none before an entry of this term is committed. That entry is a membership too.
-  if (may_change_members() && change_members(moved_members())) return;
+  const std::optional<Membership> next = may_change_members() ? moved_members() : std::nullopt;
+  if (next && world_.confirm_wanted_voters(elected_at_) && change_members(next)) return;
   find_better_leader();
 }
 

@@ -31,6 +31,9 @@ class Surroundings {
   virtual bool has_state() const = 0;
   // True while there is no room for more entries.
   virtual bool is_full() const = 0;
+  // Whether the wanted voters are known to have been current at some time `since`. If not, it has that
+  // checked.
+  virtual bool confirm_wanted_voters(Instant since) = 0;
 
   // Queues a message, with the current term, until GroupLog::state_synced().
   virtual void send(const Address& to, Message::Body body) = 0;

@@ -19,6 +19,7 @@ class Script final : public Surroundings {
   LogIndex applied() const override { return 0; }
   bool has_state() const override { return true; }
   bool is_full() const override { return false; }
+  bool confirm_wanted_voters(Instant /*since*/) override { return true; }
   void send(const Address& to, Message::Body body) override { sent_.emplace_back(to, std::move(body)); }
   void load_for(const Address& /*follower*/, LogIndex /*first*/, LogIndex /*last*/) override {}
   void on_diverged() override {}

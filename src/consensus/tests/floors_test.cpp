@@ -71,6 +71,15 @@ TEST_F(Floors, ALateOneDoesNotDeleteAVoterThatWasAddedAgain) {
   EXPECT_EQ(cluster.host(2).groups_needing_floors().size(), 1);
 }
 
+TEST_F(Floors, ALeaderMovesNothingByWordFromBeforeItsElection) {
+  cluster.host(0).note_voters_current_at(Instant::min());
+  cluster.set_voters(0, {0, 1, 3});
+  cluster.world.run_for(5s);
+  EXPECT_FALSE(cluster.group(0).members().includes("n3:1"));
+  cluster.host(0).note_voters_current_at(cluster.host(0).runtime().now());
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.group(0).members().votes("n3:1"); }));
+}
+
 TEST_F(Floors, ALeaderAsksForOneAfterARemovalUntilItHasIt) {
   EXPECT_THAT(cluster.host(0).groups_needing_floors(), IsEmpty());
   cluster.set_voters(0, {0, 1, 3});

@@ -154,6 +154,28 @@ TEST_P(MovesTest, PartitionsWhoseEveryNodeIsLostWaitForThemAndAreNotMadeAnew) {
   expect_all_stored(0);
 }
 
+TEST_P(MovesTest, MovesOfGroupsThatHaveNoLeaderHoldUpNoOthers) {
+  found_with_records(6);
+  ASSERT_TRUE(cluster.change(0, cluster.table("wide", 64)));
+  ASSERT_TRUE(cluster.change(0, catalog::SetNodeState{"n5:1", NodeState::kDraining}));
+  ASSERT_TRUE(cluster.settle());
+  // Every group on n3 now lacks one voter and has another with an empty disk.
+  for (const size_t node : {2, 3}) cluster.machine(node).lose_power();
+  cluster.machine(2).wipe_disk();
+  cluster.restart(2);
+  cluster.world.run_for(40s);
+  ASSERT_TRUE(cluster.change(0, catalog::SetNodeState{"n5:1", NodeState::kActive}));
+  ASSERT_TRUE(cluster.change(0, catalog::SetNodeState{"n2:1", NodeState::kDraining}));
+  cluster.world.run_for(60s);
+
+  const partition::TablePtr table = catalog::find(cluster[0].catalog.state()->tables, "wide");
+  for (const partition::PartitionId id : table->partition_ids())
+    EXPECT_EQ(table->is_held_by("n2:1", id), table->is_held_by("n3:1", id)) << "partition " << id;
+  cluster.restart(3);
+  ASSERT_TRUE(cluster.settle());
+  expect_all_stored(0);
+}
+
 TEST_P(MovesTest, ASurvivorCarriesOnOnceTheLossIsAccepted) {
   found_with_records(3);
   cluster.world.run_for(1s);
