@@ -208,6 +208,7 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     const bool absorbed = reply && copy_.absorb(reply->update);
     if (!absorbed || !reply->confirmed) {
       leader_ = absorbed && reply->leader != asked ? reply->leader : "";
+      if (!rpc_.can_reach(leader_)) rpc_.detour(leader_, asked);
       continue;
     }
     leader_ = asked;
@@ -220,13 +221,20 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
   co_return fail(sqlstate::kUnavailable, "the catalog has no majority");
 }
 
-// The keepers in turn, and then others, in case all the keepers that this node knows have been replaced.
+// The keepers in turn, and then others, in case all the keepers that this node knows have been replaced or
+// are cut off from it. A peer may have joined since this node last saw the catalog.
 Address ReplicatedService::next_to_ask() {
   const StatePtr& state = copy_.newest();
   std::vector<Address> candidates = state->keepers;
-  if (!options_.join.empty()) candidates.push_back(options_.join[runtime_.random() % options_.join.size()]);
-  if (!state->nodes.empty())
-    candidates.push_back(state->nodes[runtime_.random() % state->nodes.size()].address);
+  const auto add_any_of = [&](const auto& nodes) {
+    if (!nodes.empty()) candidates.push_back(nodes[runtime_.random() % nodes.size()]);
+  };
+  add_any_of(options_.join);
+  add_any_of(std::views::transform(state->nodes, &NodeDef::address));
+  add_any_of(groups_.peers_in_touch());
+  // Asking a silent one costs a second. Suspecting it has it probed meanwhile.
+  const auto is_silent = [&](const Address& node) { return !rpc_.can_reach(node) && rpc_.suspects(node); };
+  if (!std::ranges::all_of(candidates, is_silent)) std::erase_if(candidates, is_silent);
   return candidates.empty() ? "" : candidates[guesses_++ % candidates.size()];
 }
 

@@ -86,6 +86,7 @@ class Host::Impl {
   }
 
   void note_voters_current_at(Instant time) { services_.voters_current_at = time; }
+  std::vector<Address> peers_in_touch() const { return peers_.in_touch(); }
   bool is_full() const { return services_.room == Room::kNone; }
 
   Runtime& runtime;
@@ -318,6 +319,8 @@ std::vector<GroupId> Host::groups_needing_floors() const {
 void Host::note_voters_current_at(Instant time) { impl_->note_voters_current_at(time); }
 
 Signal& Host::voters_doubted() { return impl_->voters_doubted; }
+
+std::vector<Address> Host::peers_in_touch() const { return impl_->peers_in_touch(); }
 
 bool Host::is_full() const { return impl_->is_full(); }
 

@@ -85,6 +85,8 @@ class Host {
   // Notified while a leader waits for that.
   Signal& voters_doubted();
 
+  // The nodes that share a group with this one, and have spoken lately.
+  std::vector<Address> peers_in_touch() const;
   // Whether the log takes no more commands.
   bool is_full() const;
   // Whether the node holds the group, or has left it.

@@ -86,6 +86,14 @@ Peers::Peer& Peers::watch(const Address& address) {
   return found->second;
 }
 
+std::vector<Address> Peers::in_touch() const {
+  std::vector<Address> addresses;
+  for (const auto& [address, peer] : peers_) {
+    if (peer.heard && peer.run != 0) addresses.push_back(address);
+  }
+  return addresses;
+}
+
 void Peers::send(const Address& to, GroupId group, Message message) {
   Peer& peer = watch(to);
   peer.queued_bytes += kOverheadBytes;

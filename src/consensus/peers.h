@@ -27,6 +27,8 @@ class Peers {
   // False too if the peer says that it does not hear this node.
   // Asking keeps the peer watched for a while. One that is new gets the benefit of the doubt.
   bool hears(const Address& peer) { return watch(peer).heard; }
+  // Those that have spoken lately.
+  std::vector<Address> in_touch() const;
   void send(const Address& to, GroupId group, Message message);
   void flush();
   void tick();

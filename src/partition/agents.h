@@ -20,6 +20,7 @@ template <class Answer>
 struct FromRole {
   std::optional<Answer> answer;
   Address ask_instead;  // If there is no answer. Empty if it knows of nobody.
+  Whereabouts whereabouts;
 };
 
 // Has what `make_request` returns, afresh for each try, answered by the replica of `group` that plays a role:
@@ -34,7 +35,7 @@ Task<decltype(Request::Reply::answer)> ask_role(Router& router, TableId table, P
     auto reply = co_await router.rpc().call(std::move(node), make_request(), timeout);
     if (!reply) co_return std::unexpected(reply.error());
     answer = std::move(reply->answer);
-    co_return answer ? Redirects{} : Redirects{{group, reply->ask_instead}};
+    co_return answer ? Redirects{} : Redirects{{group, reply->ask_instead, reply->whereabouts}};
   };
   while (true) {
     try {

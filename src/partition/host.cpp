@@ -53,8 +53,11 @@ void Host::serve_clock() {
   using Reply = Request::Reply;
   handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
     const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
-    if (!clock) co_return Reply{.ask_instead = find(request.table)->redirect(kClock).leader};
-    co_return co_await clock->serve(std::move(request));
+    const TableId table = request.table;
+    Reply reply;
+    if (clock) reply = co_await clock->serve(std::move(request));
+    if (!reply.answer) reply.whereabouts = find(table)->redirect(kClock).whereabouts;
+    co_return reply;
   }));
 }
 

@@ -95,14 +95,11 @@ HostedTable::~HostedTable() {
 }
 
 Redirect HostedTable::redirect(PartitionId partition) const {
-  const auto replica = replicas_.find(partition);
-  if (replica != replicas_.end()) return replica->second->redirect();
-  // All its replicas may have moved since the caller last saw the catalog.
   if (partition != kClock && partition >= table()->partitions.size()) return {partition, {}};
-  // Any one of them may be too new, or too far gone, to know the leader, so not always the same is named.
-  std::vector<Address> nodes = table()->replicas(partition);
-  std::erase_if(nodes, [&](const Address& node) { return !router_.rpc().can_reach(node); });
-  return {partition, nodes.empty() ? "" : nodes[router_.runtime().random() % nodes.size()]};
+  const auto replica = replicas_.find(partition);
+  return {partition,
+          replica == replicas_.end() ? "" : replica->second->leader_hint(),
+          {table()->version, table()->holders(partition)}};
 }
 
 Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {

@@ -15,7 +15,7 @@ class Replica : private consensus::StateMachine {
   const Store& store() const { return store_; }
   // Null unless this replica leads.
   Leader* leader() const { return leader_.get(); }
-  Redirect redirect() const { return {partition_, group_->leader().value_or("")}; }
+  Address leader_hint() const { return group_->leader().value_or(""); }
 
   // Each is called when what it names has changed.
   void follow_table();

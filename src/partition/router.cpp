@@ -30,12 +30,14 @@ Router::Guess& Router::guess(const TableDef& table, PartitionId partition) {
 
 const Address& Router::leader(const TableDef& table, PartitionId partition) {
   Guess& current = guess(table, partition);
-  if (!rpc_.can_reach(current.leader)) try_next_replica(current, table.holders(partition));
+  if (!rpc_.can_reach(current.leader)) try_next_replica(current, table, partition);
   return current.leader;
 }
 
 void Router::redirect(const TableDef& table, const Address& asked, const Redirect& redirect) {
   Guess& current = guess(table, redirect.partition);
+  const Whereabouts& told = redirect.whereabouts;
+  if (told.table_version > current.told.table_version && !told.holders.empty()) current.told = told;
   if (current.leader != asked) return;  // Another request has learned something since.
 
   // A follower names a dead leader until it elects another, and asking that one would cost a timeout.
@@ -43,12 +45,14 @@ void Router::redirect(const TableDef& table, const Address& asked, const Redirec
   if (!redirect.leader.empty() && rpc_.can_reach(redirect.leader)) {
     current.leader = redirect.leader;
   } else {
-    try_next_replica(current, table.holders(redirect.partition));
+    try_next_replica(current, table, redirect.partition);
   }
 }
 
 // If all the others are suspected, the one that was just tried is asked again, unless it is too.
-void Router::try_next_replica(Guess& guess, const Replicas& replicas) {
+void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId partition) {
+  const Replicas replicas =
+      guess.told.table_version > table.version ? guess.told.holders : table.holders(partition);
   const auto next = [&]() -> const Address& { return replicas[++guess.turn % replicas.size()]; };
   for (size_t step = 0; step < replicas.size(); ++step) {
     if (const Address& replica = next(); replica != guess.leader && !rpc_.suspects(replica)) {

@@ -9,10 +9,17 @@
 
 namespace millrace::partition {
 
+// The nodes that hold a partition, by one version of its table.
+struct Whereabouts {
+  uint64_t table_version = 0;
+  Replicas holders;
+};
+
 // A node's answer for a partition that it cannot serve now.
 struct Redirect {
   PartitionId partition;
-  Address leader;  // Empty if it knows of none.
+  Address leader;           // Empty if it knows of none.
+  Whereabouts whereabouts;  // For a caller that has not seen the last move.
 };
 
 using Redirects = std::vector<Redirect>;
@@ -49,10 +56,11 @@ class Router {
     // Without a hint, replicas take turns. Hints leave the turn alone, or a wrong one could keep leading back
     // to the same two.
     size_t turn = 0;
+    Whereabouts told;  // The newest that a node has sent.
   };
 
   Guess& guess(const TableDef& table, PartitionId partition);
-  void try_next_replica(Guess& guess, const Replicas& replicas);
+  void try_next_replica(Guess& guess, const TableDef& table, PartitionId partition);
 
   Rpc& rpc_;
   Lookup lookup_;

@@ -67,6 +67,21 @@ TEST(CatalogTest, WritesGoOnAndNodesRestartWhileTheCatalogHasNoMajority) {
   EXPECT_TRUE(cluster.change(4, cluster.table("u", 1)).error().is(sqlstate::kUnavailable));
 }
 
+TEST(CatalogTest, ANodeThatIsCutOffFromAllItKnowsReachesTheCatalogThroughANewPeer) {
+  SimulatedCluster cluster(3);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.change(0, cluster.table("t", 12)));
+  for (const char* other : {"n0:1", "n2:1"}) {
+    cluster.world.cut("n1:1", other);
+    cluster.world.cut(other, "n1:1");
+  }
+  cluster.add_node();
+  cluster.world.run_for(10s);
+  ASSERT_TRUE(cluster.change(0, cluster.table("u", 1)));
+  EXPECT_TRUE(cluster.world.run(cluster[1].catalog.sync()));
+  EXPECT_TRUE(cluster[1].catalog.state()->tables.contains("u"));
+}
+
 TEST(CatalogTest, EveryNodeInTurnComesBackFromAnEmptyDisk) {
   SimulatedCluster cluster(3);
   ASSERT_TRUE(cluster.found());

@@ -36,5 +36,21 @@ TEST(RouterTest, AReplicaThatIsLeavingIsAskedToo) {
   EXPECT_EQ(router.leader(*table, 0), "d:1");
 }
 
+TEST(RouterTest, ANewerPlacementFromAnyNodeTakesThePlaceOfTheTables) {
+  sim::World world;
+  sim::Machine& machine = world.add_client();
+  auto table = std::make_shared<TableDef>();
+  table->partitions = {{"a:1", "b:1", "c:1"}};
+  Router router(machine.emplace<Rpc>(machine.runtime()), [&](TableId) { return table; });
+
+  router.redirect(*table, "a:1", {0, "", {table->version + 2, {"d:1", "e:1", "f:1"}}});
+  std::vector<Address> asked;
+  while (asked.size() < 3) {
+    const Address& node = asked.emplace_back(router.leader(*table, 0));
+    router.redirect(*table, node, {0, "", {table->version + 1, {"a:1", "b:1", "d:1"}}});
+  }
+  EXPECT_EQ(asked, (std::vector<Address>{"e:1", "f:1", "d:1"}));
+}
+
 }  // namespace
 }  // namespace millrace::partition
