@@ -49,3 +49,19 @@ wrong guess was that such a follower could count toward commits at once; see [si
 One heartbeat per pair of nodes, and a keep-alive per group each second inside it. A digest of the groups led would
 save the keep-alives, at the price of a protocol to repair a mismatch; they add no message, so it was not built. A
 leader hands over without pausing proposals: the successor has been sent the whole log ahead of the notice.
+
+## Moves that go wrong
+
+**A leader with an old catalog.** It could take back a voter that the catalog had let go. That was known, and thought harmless: such a replica keeps its
+files while its log is past the floor. But with an empty disk it has no log to go by, and if the group needs all its voters just then, it waits for good.
+
+| option | |
+|---|---|
+| A node opens any group whose voters ask it | Treats the symptom, and lets a dropped table's stragglers make replicas again |
+| Log the placement's version in the membership | Needs no messages, but changes two stored formats. And `recover` can take the catalog's versions back, after which the group would never move again |
+| **A new leader moves nothing until its node has confirmed the catalog** | Chosen. A move is released only after a leader has confirmed its members, so any later leader then sees it. It costs one round trip, asked for only when a move is due |
+
+**Stuck moves held up the others.** A node copies two replicas at a time. A move was left out of that count if two of its nodes were lost, but a group also
+has no leader with one node lost and another wiped. Two such groups took the places of the only node that could receive, and the dead nodes' other
+replicas were never replaced. It depended on the placement: a test on real processes failed in 6 of 27 runs, and in none of 36 after the fix. The steward
+had guessed from the catalog which moves were stuck. It now asks the replicas whether they have a leader and room.

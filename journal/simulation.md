@@ -158,7 +158,7 @@ Of 101,200 more from 50,000,000, on 1d98f14 with the sharded mergers, two failed
 |---|---|---|
 | 90671 (352d666) | A sender cut off from the leader needs a voter to carry its call. The catalog had just replaced that voter by a node that knew nothing yet | The router also asks replicas that are leaving |
 | 50031349 | A client with an old placement asked a former replica, which always named the same new one, itself not yet a member | It names any of them |
-| 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | **Not mended.** Making mild cuts cover nodes that join would hide it. That was tried, and undone as a weaker test |
+| 50017277 | An isolated node could reach one that joined later, and became a leader through it. It knew no way to the catalog or the table's clock, and refused one write until the cut ended | It asks its Raft peers for the catalog too, and takes a detour to the leader. Making mild cuts cover nodes that join would have hidden it: that was tried first, and undone as a weaker test |
 
 Seeds 100,000 to 101,499 and 110,000 to 116,999 then passed.
 
@@ -174,14 +174,17 @@ Of 100,280 from 70,000,000, with those two fixes, two failed again. None of thes
 | seed | cause | fix |
 |---|---|---|
 | 70002582 | A table was placed, and logged after the removal of one of its nodes. Planning moves then crashed the catalog's leader | The change is refused |
-| 70074109 | A write took 2.3 s, against a bound of 2. A node went deaf just after it had become leader of the catalog and of a moving partition | **Not traced further, and not mended** |
+| 70074109 | A write took 2.3 s, against a bound of 2. A node went deaf just after it had become leader of the catalog and of a moving partition | As 80057358, below |
 
-Of 98,580 from 80,000,000, on a8bf7a8, two failed. Neither is mended:
+Of 98,580 from 80,000,000, on a8bf7a8, two failed:
 
-| seed | what happened |
-|---|---|
-| 80057358 | A write took 2.01 s, under mild faults and moves |
-| 80060290 | **A partition and its clock elect nobody, for the 60 s that the test waits.** During moves one voter rebooted, so all three are needed, and another was wiped. The wiped node reports no replica of either group. The likely cause, not confirmed: the catalog no longer places them there, though the group still counts it |
+| seed | cause | fix |
+|---|---|---|
+| 80057358 | A write took 2.01 s. The new leader was at work after 1 s, but the client's placement was old, and the former replica that it asked drew the same useless name six times running | A redirect carries the holders and the table's version, so the client takes turns among the right nodes. Asking the catalog would have cost every client the whole state in each failover |
+| 80060290 | A partition and its clock elected nobody. A leader whose copy of the catalog was old had undone a finished move. The voter that it took back was then wiped, and opened no replica, since the catalog had let it go | [A new leader confirms the catalog before it moves anything](replication.md#moves-that-go-wrong) |
+
+The second took a wipe and a reboot to show, five seconds after the harm was done. A check of the cause itself, that every voter is known to the catalog, fails that
+seed at once.
 
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
