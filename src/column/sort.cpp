@@ -18,6 +18,7 @@ namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 constexpr size_t kInsertionRowsMax = 24;
+constexpr size_t kShortTieRowsMax = 16;
 constexpr size_t kCharsPerWord = 7;  // The last byte says how many there are, or that more follow.
 constexpr int kStringWordsMax = 8;   // Longer common prefixes are left to comparison.
 constexpr size_t kDealtRowsMin = 2048;
@@ -150,11 +151,13 @@ class Sorter {
     return more ? Level{level.key, level.word + 1} : start_of(level.key + 1);
   }
 
-  bool is_last(Level level) const {
+  // Whether its word is all of its key.
+  bool is_whole(Level level) const {
     const Layout layout = column_of(level.key).type.layout();
-    return level.key + 1 == keys_.size() && level.word == 0 && layout != Layout::kString &&
-           layout != Layout::kInt128;
+    return level.word == 0 && layout != Layout::kString && layout != Layout::kInt128;
   }
+
+  bool is_last(Level level) const { return level.key + 1 == keys_.size() && is_whole(level); }
 
   bool has_words(Level level) const {
     const Type type = column_of(level.key).type;
@@ -188,11 +191,10 @@ class Sorter {
           return static_cast<uint64_t>(int64_t{slot}) ^ kSignBit;
         }
       };
-      if (rows.size() < rows_.size()) {
+      if (!in_first_order_) {
         for (size_t i = 0; i < rows.size(); ++i) words[i] = word_of(slots[rows[i]]) ^ flip;
         return;
       }
-      // Rows that all tie so far are still in their first order.
       vectorized([=, count = rows.size()] {
         for (size_t row = 0; row < count; ++row) words[row] = word_of(slots[row]) ^ flip;
       });
@@ -203,8 +205,14 @@ class Sorter {
     if (count < 2 || level.key == keys_.size()) return;
     const std::span<uint32_t> rows(rows_.data() + begin, count);
     if (!has_words(level)) return sort_by_comparing(rows, level.key);
+    in_first_order_ &= count == rows_.size();
+    load_words(rows, level, scratch_.get() + begin);
+    sort_loaded(begin, count, level);
+  }
+
+  void sort_loaded(size_t begin, size_t count, Level level) {
+    uint32_t* rows = rows_.data() + begin;
     uint64_t* words = scratch_.get() + begin;
-    load_words(rows, level, words);
     if (std::adjacent_find(words, words + count, std::greater_equal()) == words + count) return;
     if (count > kInsertionRowsMax && !std::is_sorted(words, words + count))
       return sort_packed(begin, count, level);
@@ -245,10 +253,22 @@ class Sorter {
     for (uint32_t& edge : edges) ++edge;
     if (ties_next(0)) edges.insert(edges.begin(), 0);
     if (ties_next(count - 2)) edges.push_back(count - 1);
+    if (dropped_bits == 0 && is_whole(level) && edges.size() * kShortTieRowsMax >= count) {
+      if (const Level next = start_of(level.key + 1); has_words(next))
+        return sort_short_ties(begin, count, edges, next);
+    }
     for (size_t i = 0; i < edges.size(); i += 2) {
       sort(begin + edges[i], edges[i + 1] + 1 - edges[i],
            dropped_bits == 0 ? after(level, rows[edges[i]]) : level);
     }
+  }
+
+  // Their next words are scattered. Loaded in one pass, the waits for them overlap.
+  void sort_short_ties(size_t begin, size_t count, RowSpan edges, Level level) {
+    in_first_order_ = false;
+    load_words({rows_.data() + begin, count}, level, scratch_.get() + begin);
+    for (size_t i = 0; i < edges.size(); i += 2)
+      sort_loaded(begin + edges[i], edges[i + 1] + 1 - edges[i], level);
   }
 
   void sort_by_comparing(std::span<uint32_t> rows, size_t first_key) const {
@@ -268,6 +288,7 @@ class Sorter {
   Rows rows_;
   std::unique_ptr<uint64_t[]> scratch_;
   int row_bits_;
+  bool in_first_order_ = true;                                     // While all rows tie.
   std::vector<std::array<uint64_t, kCachedWords>> leading_words_;  // Of the first key, if it is a string.
 };
 

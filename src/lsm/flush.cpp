@@ -1,11 +1,13 @@
 #include "lsm/flush.h"
 
 #include "lsm/keys.h"
+#include "lsm/merge_policy.h"
 
 namespace millrace::lsm {
 namespace {
 
 constexpr size_t kCarriedBytesMax = 2 << 20;
+constexpr size_t kSharedPartBytesMax = 64 << 20;
 
 // The earliest time that at most `count` of `times` reach.
 Timestamp after_all_but(const Column& times, size_t count) {
@@ -67,23 +69,6 @@ class Undecided {
 
 }  // namespace
 
-RowSource source_of(const SliceView& slice, size_t begin, size_t end, Batch more) {
-  RowSource source;
-  std::vector<size_t> edges{begin};
-  while (edges.back() < end) {
-    const size_t first = edges.back();
-    source.pieces.push_back(edges.emplace_back(std::min(end, slice.rows.chunk_end(first))) - first);
-  }
-  if (more.rows > 0) source.pieces.push_back(more.rows);
-  source.read = [rows = slice.rows, edges = std::move(edges), more = std::move(more)](size_t piece,
-                                                                                      uint32_t column) {
-    if (piece + 1 == edges.size()) return more.columns[column];
-    rows.prefetch(column, edges[piece + 1]);
-    return rows.read(column, edges[piece], edges[piece + 1]);
-  };
-  return source;
-}
-
 StraySplit split_strays(const SliceView& strays, const Shape& shape, const StrayRules& rules) {
   StraySplit split{std::vector<Strays>(rules.slices.size())};
   if (strays.size() == 0) return split;
@@ -107,6 +92,56 @@ StraySplit split_strays(const SliceView& strays, const Shape& shape, const Stray
   split.carried = left.rows();
   split.carried_bytes = to_bytes(strays.rows.take(split.carried));
   return split;
+}
+
+void FlushPart::add(Strays strays) {
+  if (strays.batch.rows == 0) return;
+  rows_ += strays.batch.rows;
+  last_position_ = std::max(last_position_, strays.last_position);
+  strays_.push_back(std::move(strays.batch));
+}
+
+void FlushPart::add(const SliceView& slice, size_t begin, size_t end) {
+  rows_ += end - begin;
+  last_position_ = std::max(last_position_, slice.position_of(end - 1));
+  for (; begin < end; begin = stretches_.back().end)
+    stretches_.push_back({slices_.size(), begin, std::min(end, slice.rows.chunk_end(begin))});
+  slices_.push_back(slice.rows);
+}
+
+RowSource FlushPart::source() && {
+  RowSource source;
+  for (const Stretch& stretch : stretches_) source.pieces.push_back(stretch.end - stretch.begin);
+  for (const Batch& batch : strays_) source.pieces.push_back(batch.rows);
+  source.read = [slices = std::move(slices_), stretches = std::move(stretches_), strays = std::move(strays_)](
+                    size_t piece, uint32_t column) {
+    if (piece >= stretches.size()) return strays[piece - stretches.size()].columns[column];
+    const auto [slice, begin, end] = stretches[piece];
+    slices[slice].prefetch(column, end);
+    return slices[slice].read(column, begin, end);
+  };
+  return source;
+}
+
+std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySplit& strays, size_t rows_max,
+                                      Timestamp settled_before) {
+  std::vector<FlushPart> parts;
+  for (Strays& written : strays.written) parts.emplace_back().add(std::move(written));
+  size_t part_bytes = 0;
+  for (size_t i = 0; i < slices.size(); ++i) {
+    const SliceView& slice = slices[i];
+    const bool shares = i > 0 && slices[i - 1].time.end == slice.time.begin &&
+                        floor_to(slice.time.begin, kBucketWidths[0]) < slice.time.begin &&
+                        slice.time.end <= settled_before && parts.back().rows() + slice.size() <= rows_max &&
+                        part_bytes + slice.memory_bytes <= kSharedPartBytesMax;
+    part_bytes = (shares ? part_bytes : 0) + slice.memory_bytes;
+    for (size_t begin = 0; begin < slice.size(); begin += rows_max) {
+      FlushPart& part = shares ? parts.back() : parts.emplace_back();
+      part.add(slice, begin, std::min(slice.size(), begin + rows_max));
+      part.add(std::exchange(strays.joining[i], {}));
+    }
+  }
+  return parts;
 }
 
 }  // namespace millrace::lsm

@@ -6,9 +6,6 @@
 
 namespace millrace::lsm {
 
-// The slice's rows from `begin` to `end`, and then those of `more`.
-RowSource source_of(const SliceView& slice, size_t begin, size_t end, Batch more = {});
-
 // Some of the strays.
 struct Strays {
   Batch batch;
@@ -36,5 +33,34 @@ struct StrayRules {
 // disk to be checked. Unsettled ones that must be written are cut by time, so that such a row meets few of
 // them.
 StraySplit split_strays(const SliceView& strays, const Shape& shape, const StrayRules& rules);
+
+// The rows of one component.
+class FlushPart {
+ public:
+  void add(Strays strays);
+  void add(const SliceView& slice, size_t begin, size_t end);
+
+  size_t rows() const { return rows_; }
+  Position last_position() const { return last_position_; }
+  RowSource source() &&;
+
+ private:
+  struct Stretch {
+    size_t slice;
+    size_t begin;
+    size_t end;
+  };
+
+  std::vector<PackedRows::View> slices_;
+  std::vector<Stretch> stretches_;
+  std::vector<Batch> strays_;
+  size_t rows_ = 0;
+  Position last_position_ = 0;
+};
+
+// Cuts `slices`, which ascend, into parts of about `rows_max` at most. Settled neighbours in one bucket share
+// a part, which saves merging them and copying them twice when a backlog or a load is flushed.
+std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySplit& strays, size_t rows_max,
+                                      Timestamp settled_before);
 
 }  // namespace millrace::lsm

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/handle.h"
-#include "lsm/flush.h"
 #include "lsm/merge.h"
 
 namespace millrace::lsm {
@@ -149,11 +148,11 @@ void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 
-Task<ComponentPtr> Upkeep::write(RowSource rows, const Shape& shape, Position last_position) {
+Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
   const Store& store = contents_.store();
   auto writer = std::make_shared<ComponentWriter>(
-      store.new_component(store.generation() + 1, last_position, false), shape);
-  return offload(runtime_, Priority::kFlush, [writer = std::move(writer), rows = std::move(rows)] {
+      store.new_component(store.generation() + 1, part.last_position(), false), shape);
+  return offload(runtime_, Priority::kFlush, [writer = std::move(writer), rows = std::move(part).source()] {
     writer->add(rows);
     return writer->finish();
   });
@@ -177,19 +176,8 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  for (Strays& part : strays.written)
-    edit.added.push_back(
-        co_await write(RowSource::of(std::move(part.batch)), plan.shape, part.last_position));
-  const size_t rows_max = scheduler_.flush_rows_max();
-  for (size_t i = 0; i < written.size(); ++i) {
-    for (size_t begin = 0; begin < written[i].size(); begin += rows_max) {
-      const size_t end = std::min(written[i].size(), begin + rows_max);
-      Strays joining = std::exchange(strays.joining[i], {});
-      edit.added.push_back(co_await write(source_of(written[i], begin, end, std::move(joining.batch)),
-                                          plan.shape,
-                                          std::max(written[i].position_of(end - 1), joining.last_position)));
-    }
-  }
+  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(), rules.settled_before))
+    edit.added.push_back(co_await write(std::move(part), plan.shape));
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;
@@ -209,14 +197,14 @@ void Upkeep::note_flush(const FlushPlan& plan, const Components& written) {
   runtime_.metrics()["lsm_flushed_bytes_total"] += bytes_of(written);
   for (const ComponentPtr& component : written) scheduler_.merge_pace().note_flushed(component->info.rows);
   last_flush_ = runtime_.now();
-  const Timestamp begin = written.back()->info.extent.begin;
+  const auto [begin, end] = written.back()->info.extent;
   if (plan.slices.empty()) {
     // Strays reach far back, and say nothing of how far any slices have got.
     if (contents_.memory().slices().empty()) closed_through_ = begin;
   } else if (contents_.memory().slices().empty()) {
     closed_through_ = floor_to(begin, kBucketWidths[0]) + kBucketWidths[0];  // The stream has stopped.
   } else {
-    closed_through_ = begin - kRecentMax;
+    closed_through_ = std::max(begin, end - kSliceWidth) - kRecentMax;
   }
 }
 

@@ -1,8 +1,8 @@
 // A tree's work in the background: flushes, merges and retention.
 #pragma once
 
-#include "lsm/component_writer.h"
 #include "lsm/contents.h"
+#include "lsm/flush.h"
 #include "lsm/merge_policy.h"
 
 namespace millrace::lsm {
@@ -46,7 +46,7 @@ class Upkeep final : public Scheduler::Member {
   bool strays_overflow() const;
   bool has_expired_component() const;
   FlushPlan plan_flush(bool to_free_memory) const;
-  Task<ComponentPtr> write(RowSource rows, const Shape& shape, Position last_position);
+  Task<ComponentPtr> write(FlushPart part, const Shape& shape);
   Task<> run_flush(bool to_free_memory);
   void note_flush(const FlushPlan& plan, const Components& written);
   const std::vector<Components>& due_merges();

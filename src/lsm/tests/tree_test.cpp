@@ -81,6 +81,21 @@ TEST_F(TreeTest, AStreamThatStopsOwesNoMerge) {
   EXPECT_EQ(leader.metric("lsm_merges_total"), 1);
 }
 
+TEST_F(TreeTest, SettledSlicesOfABucketAreFlushedAsOne) {
+  for (int64_t second = 560; second < 660; second += 10) {
+    const Records records = readings(second, 50);
+    leader.write(records);
+    written.insert(written.end(), records.begin(), records.end());
+  }
+  leader.tree->flush_before(timestamp(640 * kSecond));
+  leader.persist();
+  std::vector<int64_t> first_seconds;
+  for (const auto& cursor : leader.tree->disk_snapshot().scan({}))
+    first_seconds.push_back(micros(cursor->extent().begin) / kSecond);
+  EXPECT_THAT(first_seconds, testing::ElementsAre(560, 600, 640, 650));
+  EXPECT_EQ(scan(leader.tree->snapshot()), sorted(written));
+}
+
 TEST_F(TreeTest, RetentionHoldsDiskUseLevel) {
   std::vector<uint64_t> bytes;
   for (int hour = 0; hour < 4; ++hour) {
