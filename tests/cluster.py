@@ -47,7 +47,7 @@ def millrace(*arguments: object, check: bool = True, **options: Any) -> subproce
 
 
 class Port:
-    """A free port, which no other test takes while this object lives."""
+    """A free port, which no other test takes until this object is released or collected."""
 
     def __init__(self, candidates: Sequence[int] = PORTS) -> None:
         for number in candidates:
@@ -73,8 +73,11 @@ class Port:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.number)) == 0
 
-    def __del__(self) -> None:
+    def release(self) -> None:
         self._claim.close()
+
+    def __del__(self) -> None:
+        self.release()
 
     def __str__(self) -> str:
         return f"127.0.0.1:{self.number}"
@@ -129,6 +132,11 @@ class Node:
     def _listens(self) -> bool:
         self.assert_alive()
         return self._ports[-1].is_open()
+
+    def release_ports(self) -> None:
+        """Garbage collection may never come to a worker that has no more tests."""
+        for port in self._ports:
+            port.release()
 
     def assert_alive(self) -> None:
         """Fails if the process has ended without being killed."""
@@ -280,3 +288,4 @@ class Cluster:
             for node in self.nodes:
                 node.wipe()
                 node.forget_witness()
+                node.release_ports()
