@@ -87,6 +87,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .types = types_of(write.rows),
                       .aside_as = write.aside_as,
                       .batch_rows = static_cast<uint32_t>(write.rows.rows),
+                      .gathered_for = write.gathered_for,
                       .epoch = write.epoch,
                       .event_time = event_time,
                       .age = router.runtime().now() - began};

@@ -16,6 +16,7 @@ struct Shipment {
   Batch rows;
   std::optional<partition::Outcome> aside_as;
   std::optional<partition::Epoch> epoch;
+  Duration gathered_for{};
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }
 };

@@ -12,13 +12,11 @@ namespace {
 
 using partition::Outcome;
 
-// Up to here the extra hop and its wait would cost more time than they save work.
-constexpr size_t kDirectNodesMax = 128;
 // A request with this many rows for each node fills its own messages.
-constexpr size_t kDirectRowsPerNode = 64;
-constexpr Duration kBeat = 100ms;
-// Senders must come side by side this often for a relay to wait for its beat. A lone one is not held up.
-constexpr Duration kMemory = 1s;
+constexpr size_t kDirectRowsPerNode = 192;
+// Beyond this many nodes, each gets so few rows that relays depart only at every third beat.
+constexpr size_t kPromptNodesMax = 128;
+constexpr int kBeatsPerSlowDeparture = 3;
 // Longer than an election takes, so that a failover does not make every sender send again.
 constexpr Duration kPatience = 2s;
 constexpr size_t kRequestsMax = UINT16_MAX;  // What FeedNames can tell apart.
@@ -30,8 +28,8 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
                                Instant deadline, std::span<Outcome> outcomes,
                                std::optional<partition::Epoch>& epoch_needed) {
   Runtime& runtime = router.runtime();
-  const size_t nodes = router.branches(table).node_count();
-  if (nodes <= kDirectNodesMax || partitions.size() >= kDirectRowsPerNode * nodes) co_return false;
+  const partition::Branches& branches = router.branches(table);
+  if (branches.is_flat() || partitions.size() >= kDirectRowsPerNode * branches.node_count()) co_return false;
 
   std::map<partition::PartitionId, Rows> rows_of;
   for (uint32_t row = 0; row < partitions.size(); ++row) rows_of[partitions[row]].push_back(row);
@@ -71,12 +69,11 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
 
 Relay::Relay(partition::Router& router)
     : router_(router),
-      requests_(router.runtime()),
+      pacer_(router.runtime()),
       charge_(router.runtime().memory()),
-      serving_(router.rpc().serve<RelayRows>(
-          [this](Caller /*caller*/, RelayRows request) { return answer(std::move(request)); })) {}
+      serving_(router.rpc().serve<RelayRows>(std::bind_front(&Relay::answer, this))) {}
 
-Task<RelayRows::Reply> Relay::answer(RelayRows request) {
+Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   Runtime& runtime = router_.runtime();
   partition::TablePtr table = router_.table(request.table);
   check_records(*table, request.rows);
@@ -93,7 +90,10 @@ Task<RelayRows::Reply> Relay::answer(RelayRows request) {
   const size_t bytes = request.rows.memory_bytes();
   charge_.set(charge_.bytes() + bytes);
   const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
-  const std::shared_ptr<void> in_flight = requests_.add();
+  pacer_.hear(caller.address, request.rows.rows);
+  // The more nodes a beat sets to work, the sooner it pays to wait for one.
+  const std::shared_ptr<void> admitted =
+      pacer_.admit(request.rows.rows, request.rows.rows * router_.branches(*table).node_count());
 
   const Future<Result<RelayRows::Reply>> answer(runtime);
   std::vector<Passenger>& waiting = waiting_[table->id];
@@ -102,12 +102,22 @@ Task<RelayRows::Reply> Relay::answer(RelayRows request) {
   co_return or_throw(co_await answer);
 }
 
+bool Relay::is_slow(const partition::TableDef& table) const {
+  return router_.branches(table).node_count() > kPromptNodesMax;
+}
+
+// Relays skip the same ones, by their wall clocks, so that one sync takes a leader's entries and its peers'.
+bool Relay::is_beat_to_skip() const {
+  const Duration period = pacer_.period();
+  return period > 0ms &&
+         router_.runtime().wall_time().time_since_epoch() / period % kBeatsPerSlowDeparture != 0;
+}
+
 Task<> Relay::depart(partition::TablePtr table) {
   Runtime& runtime = router_.runtime();
-  // Relays beat in step, by their wall clocks, so that one sync takes a leader's entries and its peers'.
-  const Timestamp now = runtime.wall_time();
-  co_await sleep(runtime,
-                 requests_.overlapped_within(kMemory) ? floor_to(now, kBeat) + kBeat - now : Duration());
+  do {
+    co_await pacer_.next_beat();
+  } while (is_slow(*table) && is_beat_to_skip());
   const std::vector<Passenger> passengers = std::move(waiting_.extract(table->id).mapped());
   try {
     table = router_.table(table->id);  // It may have gained columns that later passengers have.
@@ -120,7 +130,10 @@ Task<> Relay::depart(partition::TablePtr table) {
       if (name == feeds.names.end()) feeds.names.push_back(passenger.request.feed);
     }
     runtime.metrics()["feed_rows_relayed_total"] += static_cast<int64_t>(rows.size());
-    Shipment write{.feeds = std::move(feeds), .rows = rows.view(), .epoch = passengers.front().request.epoch};
+    Shipment write{.feeds = std::move(feeds),
+                   .rows = rows.view(),
+                   .epoch = passengers.front().request.epoch,
+                   .gathered_for = is_slow(*table) ? 0ms : pacer_.period()};
     const auto [outcomes, epoch_needed] =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {

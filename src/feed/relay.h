@@ -1,12 +1,12 @@
 // Keeping messages and log entries full in a large cluster.
 //
-// Rows are hashed over all nodes, so among hundreds of nodes a request has only a few rows for each. The
+// Rows are hashed over all nodes, so among dozens of nodes a request has only a few rows for each. The
 // sender then hands each branch's share to its agent, which puts all senders' rows together and
 // delivers them. A sender has a link to each branch, and a leader gets one message a beat.
 #pragma once
 
 #include "feed/delivery.h"
-#include "partition/requests_in_flight.h"
+#include "partition/pacer.h"
 
 namespace millrace::feed {
 
@@ -43,12 +43,14 @@ class Relay {
     Future<Result<RelayRows::Reply>> answer;
   };
 
-  Task<RelayRows::Reply> answer(RelayRows request);
+  Task<RelayRows::Reply> answer(Caller caller, RelayRows request);
+  bool is_slow(const partition::TableDef& table) const;
+  bool is_beat_to_skip() const;
   Task<> depart(partition::TablePtr table);
 
   partition::Router& router_;
   std::map<partition::TableId, std::vector<Passenger>> waiting_;
-  partition::RequestsInFlight requests_;
+  partition::Pacer pacer_;
   MemoryCharge charge_;  // For their rows.
   TaskScope tasks_;
   std::shared_ptr<void> serving_;

@@ -95,6 +95,7 @@ void Host::drop_strays() {
 
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
+  pacer_.follow_relay(request.gathered_for);
   co_return co_await table->write(std::move(request), caller.address);
 }
 

@@ -18,11 +18,21 @@ constexpr Duration kQuietIdleMax = 2s;
 std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows) {
   tempo_.note_request(batch_rows);
   rows_since_beat_ += rows;
-  if (rows_since_beat_ >= kRowsPerBeat && phase_ < Phase::kDue) {
-    phase_ = Phase::kDue;
-    timer_ = runtime_.after(0ms, [this] { collect(); });
-  }
+  if (rows_since_beat_ >= kRowsPerBeat) beat_now();
   return requests_.add();
+}
+
+void Pacer::follow_relay(Duration period) {
+  if (period <= 0ms || period < own_period()) return;
+  relay_period_ = std::min(period, Tempo::kPeriodMax);
+  relayed_at_ = runtime_.now();
+  beat_now();
+}
+
+void Pacer::beat_now() {
+  if (phase_ >= Phase::kDue) return;
+  phase_ = Phase::kDue;
+  timer_ = runtime_.after(0ms, [this] { collect(); });
 }
 
 void Pacer::hear(const Address& sender, size_t rows) {
@@ -53,8 +63,10 @@ void Pacer::await_beat() {
   phase_ = Phase::kWaiting;
   const Duration period = this->period();
   const Timestamp wall_time = runtime_.wall_time();
-  const Duration delay = period > 0ms ? floor_to(wall_time, period) + period - wall_time : 0ms;
-  if (period > 0ms && tempo_.is_watching()) {
+  Duration delay = period > 0ms ? floor_to(wall_time, period) + period - wall_time : 0ms;
+  if (relay_period() > 0ms) {
+    delay += period / 4;  // In case the relay has nothing for this node.
+  } else if (period > 0ms && tempo_.is_watching()) {
     if (delay > period / 2) {
       timer_ = runtime_.after(delay - period / 2,
                               [this, due = runtime_.now() + delay, period] { look_halfway(due, period); });

@@ -25,6 +25,11 @@ class Pacer {
   [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows);
   // Notes where a request came from.
   void hear(const Address& sender, size_t rows);
+  // Notes a request that a relay has gathered for `period` already. The beat then comes at once, and the next
+  // ones wait for that relay.
+  void follow_relay(Duration period);
+
+  Duration period() const { return std::max(own_period(), relay_period()); }
 
   // Has the next beat wait a moment, if need be, until the result is destroyed: more rows are about to join
   // it.
@@ -43,9 +48,13 @@ class Pacer {
     kDelayed,  // It waits for the results of delay_beat().
   };
 
-  Duration period() const { return requests_.overlapped_within(Tempo::kMemory) ? tempo_.period() : 0ms; }
+  Duration own_period() const { return requests_.overlapped_within(Tempo::kMemory) ? tempo_.period() : 0ms; }
+  Duration relay_period() const {
+    return runtime_.now() - relayed_at_ <= Tempo::kMemory ? relay_period_ : 0ms;
+  }
   bool is_flooded() const { return period() >= Tempo::kPeriodMax / 2; }
   void await_beat();
+  void beat_now();
   void look_halfway(Instant due, Duration period);
   void collect();
   void beat();
@@ -54,6 +63,8 @@ class Pacer {
   Runtime& runtime_;
   RequestsInFlight requests_;
   Tempo tempo_;
+  Duration relay_period_{};
+  Instant relayed_at_;
   Phase phase_ = Phase::kResting;
   Timer timer_;
   std::vector<std::weak_ptr<Callback>> waiting_;

@@ -63,6 +63,22 @@ TEST_F(PacerTest, TheBeatQuickensForSendersThatWaitForEachAnswerAndSlowsAgainFor
   EXPECT_GT(request(4000), 30ms);
 }
 
+TEST_F(PacerTest, WhatARelayHasGatheredDoesNotWaitAgain) {
+  flood();
+  EXPECT_LT(request(4000, [&] { pacer.follow_relay(32ms); }), 1ms);
+  // One that departs more often would add beats.
+  EXPECT_GT(request(4000, [&] { pacer.follow_relay(8ms); }), 30ms);
+}
+
+TEST_F(PacerTest, OtherEntriesWaitForTheRelayButNotForEver) {
+  pacer.follow_relay(32ms);
+  world.run_for(1ms);
+  const Duration wait = request(1);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(wait), 39ms);
+  world.run_for(1s);
+  EXPECT_LT(request(1), 1ms);
+}
+
 TEST_F(PacerTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   flood();
   std::shared_ptr<void> delay = pacer.delay_beat();
