@@ -5,7 +5,6 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 
-#include "base/followers_experiment.h"
 #include "consensus/protocol.h"
 #include "consensus/replica.h"
 
@@ -21,8 +20,6 @@ constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other 
 constexpr Duration kTickSlack = Peers::kTickInterval / 5;
 
 // Kept free for votes and for the catalog, since a node whose log cannot be written stops.
-bool keeps_a_bucket() { return followers_keep() == FollowersKeep::kMerged; }
-
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
 }  // namespace
@@ -198,8 +195,7 @@ class Host::Impl {
   // Entries that wait to be committed are limited by their leaders, and may need more entries for that, so a
   // log which waits only for them must not refuse any.
   void note_whether_full(uint64_t free_bytes) {
-    const bool oversized =
-        !keeps_a_bucket() && log.bytes() > options.log_bytes_max + options.log_headroom_bytes;
+    const bool oversized = log.bytes() > options.log_bytes_max + options.log_headroom_bytes;
     const bool full = (oversized && !awaits_only_commits_) || free_bytes < disk_reserve_bytes(options);
     log_full_ = full ? 1 : 0;
     const bool was_full = is_full();
@@ -219,9 +215,8 @@ class Host::Impl {
       return false;
     }
     const bool aged = runtime.now() - oldest->started_at > options.file_age_max;
-    const bool forced = aged || short_of_room_ || (!keeps_a_bucket() && log.bytes() > options.log_bytes_max);
-    const bool urged =
-        forced || runtime.now() - oldest_since_ > (keeps_a_bucket() ? 20min : kSegmentPatience);
+    const bool forced = aged || short_of_room_ || log.bytes() > options.log_bytes_max;
+    const bool urged = forced || runtime.now() - oldest_since_ > kSegmentPatience;
     const bool may_copy = aged || log.may_copy();
     bool may = true;
     bool awaits_machine = false;

@@ -1,6 +1,5 @@
 #include "lsm/contents.h"
 
-#include "base/followers_experiment.h"
 #include "lsm/keys.h"
 
 namespace millrace::lsm {
@@ -69,9 +68,7 @@ void Contents::defer(Commit commit, std::string_view rows) {
   deferred_rows_ += rows_beyond_checkpoint(entry);
   if (row_count == 0) return;
   deferred_bytes_ += kDeferredOverheadBytes;
-  if (!reread_ ||
-      (followers_keep() == FollowersKeep::kHeir && expects_to_lead_ && scheduler_.has_memory_to_spare()))
-    hold_rows(entry, rows);
+  if (!reread_ || (expects_to_lead_ && scheduler_.has_memory_to_spare())) hold_rows(entry, rows);
   account_memory();
 }
 

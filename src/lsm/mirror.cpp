@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/followers_experiment.h"
 #include "lsm/file_writer.h"
 #include "lsm/messages.h"
 #include "lsm/upkeep.h"
@@ -95,12 +94,7 @@ Task<> Mirror::poll(Address source) {
   const std::optional<Bytes> meta = or_throw(co_await courier_.rpc().call(source, request, kCallTimeout));
   if (!meta) co_return;
   Manifest manifest = decode_meta(*meta);
-  const auto is_new_merge = [&](const ComponentInfo& info) {
-    return info.merged && !contents_.store().find_whole(Folder::name_of(info.identity));
-  };
-  const bool waits_for_merge = followers_keep() == FollowersKeep::kMerged && !manifest.components.empty() &&
-                               std::ranges::none_of(manifest.components, is_new_merge);
-  if (waits_for_merge || !can_adopt(manifest.checkpoint)) {
+  if (!can_adopt(manifest.checkpoint)) {
     settled_version_ = manifest.version;
     co_return;
   }
