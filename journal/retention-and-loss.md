@@ -33,18 +33,34 @@ So a table that has been deleting steadily cannot take history from before that.
 row itself would have moved the records'. The first test failed for another reason: `ALTER` returned before the leaders knew the new
 retention. It is now fenced, as a new column is.
 
-The fence covers partitions, and not the clock. A test later lost two acknowledged records: its nodes were killed before the clock's next
-round, and came back to report those records as due under the old retention. A node now reports only what its own definition of the table
-lets go, and nothing while a log is ahead of that definition. One gap is left, found by reading: a deletion that is under way as `ALTER`
-returns can still take a record that is saved just then, if it is older than the newest one being deleted. Closing it needs the fence to
-wait for the clock, and then for the partitions to log its cutoff.
+At first the fence covered partitions, and not the clock. A test lost two acknowledged records: its nodes were killed before the clock's next
+round, and came back to report those records as due under the old retention. Having each node report only what its own definition lets go
+narrowed that. Reading then found the rest: a deletion takes about a second from report to log, and a leader that has the longer retention
+saves records meanwhile, just below the cutoff that is on its way. A test that lengthens retention at each 50 ms of a deletion lost all 42
+records at its first step.
+
+| option | |
+|---|---|
+| `ALTER` waits for the clock, and then for the partitions | Not enough by itself. Leaders have the new catalog before `ALTER` returns, and it may fail half way |
+| A leader ignores a cutoff that its own retention would not give | Partitions then differ for good, and backups and views go by the greatest cutoff |
+| Every partition promises an edge, and the clock takes the least | One partition without a majority would stop all deletion |
+| **The retention that a leader judges by is in its log, and grows only with the clock's word** | Chosen |
+
+The clock takes reports only from nodes with the newest catalog that it has heard of, and publishes that epoch beside the cutoff. So a reading
+with a leader's epoch holds the last cutoff of every older retention, and the leader logs the two together. Until then older records are
+`expired`, as they were before the `ALTER`, which returns once every partition has logged this. A shorter retention is logged at once.
+The simulation has a table whose retention goes back and forth.
 
 ## An accepted loss
 
 Nothing told mergers, so panes kept what the table had lost. A loss is now a restatement that moves no records.
 
-- It is issued **before** the partitions resume. It cannot finish until they have logged it, so no final mixes the two states. The price
-  is a gap of one call if `recover` is killed between the clock's resuming and this, when no partition waits.
+- It is issued **before** the partitions resume. It cannot finish until they have logged it, so no final mixes the two states.
+  A `recover` that is killed leaves them waiting, and the next one finds them.
+- The clock must resume before it can be told, so a `recover` killed just then left nothing for the next to find. The clock now sees in its
+  own membership that replicas were given up, and issues that loss itself.
+- A replica that has diverged is proof of a loss that nobody may have announced, so discarding it is one too. It covers all time: the
+  replica's seal is from after the two logs parted, and so is its leader's.
 - It covers the times after the survivors' seal. Covering all time would send every subscriber a week of history ahead of live finals.
   The guess that this is always narrow was wrong: a survivor that has just restarted knows only the seal of its last flush.
 - The clock may have lost its own last entries, and would give out a number that mergers already hold. So a loss's number, and the

@@ -113,6 +113,31 @@ def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Clu
         assert [row["kw"] for row in next_with(messages, window_end=at(30))["rows"]] == [5]
 
 
+def test_views_are_restated_when_a_diverged_replica_is_discarded(cluster: Cluster) -> None:
+    """Nothing tells how long ago its group went on without it."""
+    meters = Meters(cluster[1], partitions=1)
+    meters.send(reading(1, 1), feed="north", progress=at(10))
+    cluster.await_health()
+    cluster[2].kill()
+    eventually(lambda: meters.send(reading(1, 11), feed="north").status == 200)
+    cluster[0].kill()
+    cluster[1].wipe()
+    for node in cluster.nodes[1:]:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+    meters.node = cluster[2]
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    meters.node.sql(f"CALL restate('{meters.table}', '{at(-1)}', '{at(0)}')")   # It runs after the loss.
+
+    with subscribe(cluster[2], view=meters.view, emit="final", since=at(0)) as messages:
+        final = next_with(messages, window_end=at(10))
+        cluster[0].start()
+        eventually(lambda: f"partition 0 of {meters.table} has gone on without"
+                   in cluster.run("recover", check=False).stdout)
+        cluster.run("recover", "--accept-loss")
+        assert next_with(messages, window_end=at(10), status="restated")["rows"] == final["rows"]
+
+
 @pytest.mark.parametrize("partition", [0, 1])
 def test_views_lose_what_their_table_has_lost(tmp_path: Path, partition: int) -> None:
     """The other nodes, with their panes and perhaps the table's clock, are never stopped."""

@@ -55,9 +55,20 @@ Error unfinished(const TableDef& table, std::span<const PartitionId> partitions)
           unreachable(table, partitions).message()};
 }
 
-Task<> await_epoch(partition::Router& router, partition::TablePtr table) {
-  const auto left = co_await partition::await_level(router, table->id, {.epoch = table->epoch}, kPatience);
-  if (!left.empty()) throw unfinished(*table, left);
+// A statement that is repeated changes no option, yet may have to wait as its first try did.
+bool may_change_retention(const TableDef& before, const TableDef& after) {
+  return before.options.retention != after.options.retention ||
+         (before.version != after.version && before.options == after.options &&
+          before.schema.size() == after.schema.size());
+}
+
+Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition::TablePtr table) {
+  const auto await = std::bind_front(partition::await_level, std::ref(router), table->id);
+  if (const auto left = co_await await(partition::ReadLevel{.epoch = table->epoch}, kPatience); !left.empty())
+    throw unfinished(*table, left);
+  if (may_change_retention(*old, *table) &&
+      !(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
+    throw unfinished(*table, std::array{partition::kClock});
 }
 
 // A replica that knows of the removal is gone, and one replica alone commits nothing.
@@ -130,7 +141,7 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
     if (const partition::TablePtr table = find(after->tables, old->id); !table) {
       fences.push_back(await_removal(router.rpc(), old, after->version));
     } else if (table->epoch > old->epoch) {
-      fences.push_back(await_epoch(router, table));
+      fences.push_back(await_epoch(router, old, table));
     }
   }
   try {

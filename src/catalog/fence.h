@@ -18,7 +18,8 @@ Result<State> replayed(const State& before, Bytes logged_change);
 bool may_take_a_right(const State& before, const State& after);
 
 // Returns once no partition can save a write that was parsed or authorised under `before` and would not be
-// under `after`. Fails with kUnavailable if one has no majority; it gets there by itself when it has.
+// under `after`, and no record can be deleted by the retention of `before`. Fails with kUnavailable if a
+// group that this needs has no majority; it gets there by itself when it has.
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
                             std::shared_ptr<const State> after);
 

@@ -105,22 +105,28 @@ bool is_partition(GroupId group, const catalog::State& state) {
   return table && group.index < table->partitions.size();
 }
 
+// A clock that gives up replicas tells its readers by itself.
+bool must_be_announced(const Stuck& stuck, const catalog::State& state) {
+  return is_partition(stuck.group, state) ||
+         (stuck.group.index == partition::kClock && !stuck.diverged.empty());
+}
+
 // Tells each table's clock, so that no view keeps what the table loses. False if one could not be told.
 Task<bool> announce_losses(Client& client, const catalog::State& state, std::span<const Stuck> stuck) {
   partition::Router router(client.rpc,
                            [&](partition::TableId id) { return catalog::find(state.tables, id); });
   bool all_told = true;
   for (const auto& [name, table] : state.tables) {
-    std::set<partition::PartitionId> partitions;
-    std::set<Address> survivors;
+    std::map<partition::PartitionId, partition::Replicas> survivors;
+    bool is_needed = false;
     for (const Stuck& group : stuck) {
-      if (group.group.table != table->id || group.survivors.empty()) continue;
-      survivors.insert(group.survivors.begin(), group.survivors.end());
-      if (is_partition(group.group, state)) partitions.insert(group.group.index);
+      if (group.group.table != table->id) continue;
+      if (is_partition(group.group, state)) survivors[group.group.index] = group.survivors;
+      is_needed |= must_be_announced(group, state);
     }
-    if (survivors.empty()) continue;
+    if (!is_needed) continue;
     try {
-      co_await partition::announce_loss(router, table->id, std::move(partitions), std::move(survivors));
+      co_await partition::announce_loss(router, table->id, std::move(survivors));
     } catch (const Error& error) {
       fmt::print("The views of {} may keep lost records, so drop and create them again: {}.\n", name,
                  error.message());
@@ -145,14 +151,14 @@ Task<int> recover(Client& client, bool accept_loss) {
     co_return 1;
   }
 
-  // The partitions go last, so that they still wait if this command is interrupted before the clocks know.
+  // What the clocks must be told of goes last, so that it is still stuck if this command is interrupted.
   const catalog::State state = (co_await node::survey(client.rpc, client.seeds)).state;
   for (const Stuck& group : stuck) {
-    if (!is_partition(group.group, state)) co_await let_carry_on(client, group);
+    if (!must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
   const bool all_told = co_await announce_losses(client, state, stuck);
   for (const Stuck& group : stuck) {
-    if (is_partition(group.group, state)) co_await let_carry_on(client, group);
+    if (must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
   const std::vector<Stuck> left = co_await find_stuck(client, kResumeWait);
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);

@@ -110,7 +110,7 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
   return all;
 }
 
-// The clock may not yet know of a longer retention, under which this node has already taken older records.
+// The clock's edge may still be that of a shorter retention.
 Timestamp HostedTable::expiring_before() const {
   const std::optional<Duration> retention = table()->options.retention;
   if (!context_.clock || !retention) return kBeginningOfTime;
@@ -118,8 +118,10 @@ Timestamp HostedTable::expiring_before() const {
 }
 
 NodeReport HostedTable::describe() const {
-  NodeReport report{
-      .restated = UINT32_MAX, .views = views_, .slowdowns = context_.intake.slowdowns(table()->id)};
+  NodeReport report{.restated = UINT32_MAX,
+                    .views = views_,
+                    .epoch = table()->epoch,
+                    .slowdowns = context_.intake.slowdowns(table()->id)};
   const Timestamp edge = expiring_before();
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
@@ -127,8 +129,7 @@ NodeReport HostedTable::describe() const {
     const Header& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
-    // A log that is ahead of this node's catalog may have been written under a longer retention.
-    if (header.cutoff >= edge || header.epoch > table()->epoch) continue;
+    if (header.cutoff >= edge) continue;
     if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);
   }

@@ -56,7 +56,6 @@ Leader::Leader(TableContext& context, consensus::Group& group, Store& store)
       store_(store),
       header_(store.header()),
       on_beat_(std::make_shared<Callback>([this] { propose(); })) {
-  follow_clock();
   follow_table();
 }
 
@@ -78,6 +77,7 @@ void Leader::submit(Part part) {
 
 void Leader::follow_clock() {
   const Marks& marks = context_.clock->reading().marks;
+  follow_retention(marks);
   if (!header_.changed.empty() && marks.restatements_done() >= header_.restated)
     amend([](Header& header) { header.changed.clear(); });  // The clock has them now.
   if (marks.seal() <= header_.seal && marks.cutoff <= header_.cutoff &&
@@ -95,6 +95,23 @@ void Leader::follow_clock() {
 void Leader::follow_table() {
   if (context_.table->epoch > header_.epoch)
     amend([&](Header& header) { header.epoch = context_.table->epoch; });
+  follow_clock();
+}
+
+// The cutoff of `marks` must be logged in the same entry.
+void Leader::follow_retention(const Marks& marks) {
+  const TableDef& table = *context_.table;
+  if (table.epoch < header_.epoch) return;
+  const std::optional<Duration> retention = table.options.retention;
+  if (marks.retention_epoch < table.epoch) {
+    if (retention.value_or(Duration::max()) < header_.retention.value_or(Duration::max()))
+      amend([&](Header& header) { header.retention = retention; });
+  } else if (header_.retention_epoch != table.epoch || header_.retention != retention) {
+    amend([&](Header& header) {
+      header.retention = retention;
+      header.retention_epoch = table.epoch;
+    });
+  }
 }
 
 void Leader::amend(const std::function<void(Header&)>& change) {
@@ -112,12 +129,11 @@ void Leader::propose() {
   store_.records().prefetch();
   if (!group_.leading()) return;
 
-  const TableOptions& options = context_.table->options;
   const Timestamp now = context_.clock->now();
   const Limits limits{
       context_.clock->sure_time().has_value(),
-      std::max(header_.cutoff, options.retention ? now - *options.retention : kBeginningOfTime),
-      now + options.max_ahead + 1us};
+      std::max(header_.cutoff, header_.retention ? now - *header_.retention : kBeginningOfTime),
+      now + context_.table->options.max_ahead + 1us};
   // After a loss was accepted, the log may end before the trees do. They would take new rows at those
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();

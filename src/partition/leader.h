@@ -36,7 +36,7 @@ class Leader {
   void submit(Part part);
   // Logs the clock's seal and cutoff, if they have moved.
   void follow_clock();
-  // Logs the table's epoch, if it has risen.
+  // Logs the table's epoch and retention, if they have changed.
   void follow_table();
   // Logs a change to the header with the next entry.
   void amend(const std::function<void(Header&)>& change);
@@ -58,6 +58,7 @@ class Leader {
     Timestamp future_from;
   };
 
+  void follow_retention(const Marks& marks);
   void request_beat();
   void propose();
   std::vector<Part> take_waiting();

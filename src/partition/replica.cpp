@@ -91,7 +91,7 @@ Task<std::optional<View>> Replica::read(ReadLevel level, Instant deadline) {
   while (leader_ && !store_.damaged()) {
     const Header& header = store_.header();
     if (header.seal >= level.sealed_through && header.restated >= level.restated &&
-        header.epoch >= level.epoch)
+        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch)
       co_return store_.view(partition_);
     if (!co_await changed_.wait_until(deadline)) break;
   }

@@ -33,6 +33,10 @@ struct Header {
   // Writes that were parsed or authorised under an older one are refused.
   Epoch epoch = 0;
   Timestamp expiring_before = kBeginningOfTime;  // The latest that the table's marks have had.
+  // What records are judged by. It follows a longer one only together with the last cutoff that the shorter
+  // one can lead to, or a deletion that is under way would take records that have just been saved.
+  std::optional<Duration> retention;
+  Epoch retention_epoch = 0;  // The last whose retention both the clock and this partition have taken on.
 
   // As `cutoff`, for the rows set aside, by their aside_at.
   Timestamp aside_cutoff() const { return std::max(cutoff, expiring_before); }
@@ -48,6 +52,8 @@ struct ReadLevel {
   uint32_t restated = 0;
   // Waits until the partition has logged this epoch.
   Epoch epoch = 0;
+  // Waits until it, and the table's clock, have taken on this epoch's retention.
+  Epoch retention_epoch = 0;
 };
 
 // Immutable, and usable on any thread.

@@ -4,6 +4,7 @@
 
 #include "simulation/column_adder.h"
 #include "simulation/faults.h"
+#include "simulation/retention_changer.h"
 #include "simulation/sql_clients.h"
 #include "simulation/subscriber.h"
 
@@ -48,6 +49,7 @@ class Run {
             "the cluster did not form");
 
     std::vector<std::string> statements = {stage_.scenario.create_statement(), ColumnAdder::kCreateStatement};
+    if (stage_.scenario.retention) statements.emplace_back(RetentionChanger::kCreateStatement);
     for (size_t feed = 0; feed < stage_.scenario.feeds; ++feed) {
       statements.push_back(fmt::format("CALL open_feed('readings', '{}')", Feeds::name(feed)));
     }
@@ -131,6 +133,7 @@ class Run {
       feeds_.tick();
       sql_.tick();
       column_adder_.tick();
+      if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
       stage_.world.run_until([&] { return (faults_ ? faults_->watch() : void()), false; }, kTick);
       stage_.nodes.check_log_sizes();
@@ -144,6 +147,7 @@ class Run {
   Feeds feeds_{stage_};
   SqlClients sql_{stage_, feeds_};
   ColumnAdder column_adder_{stage_};
+  RetentionChanger retention_changer_{stage_};
   std::list<Subscriber> subscribers_;
   std::optional<Faults> faults_;
   Timestamp last_end_;

@@ -5,6 +5,7 @@
 
 #include "column/builder.h"
 #include "column/frame_writer.h"
+#include "consensus/protocol.h"
 #include "feed/relay.h"
 #include "lsm/keys.h"
 #include "partition/aside.h"
@@ -120,10 +121,10 @@ class FeedTest : public testing::Test {
     return {values.begin(), values.end()};
   }
 
-  size_t stored() {
+  size_t stored(TimeRange time = {}) {
     size_t rows = 0;
     for (const partition::View& view : views()) {
-      for (const auto& cursor : view.records.scan({})) {
+      for (const auto& cursor : view.records.scan({.time = time})) {
         while (const auto batch = cursor->next()) rows += batch->rows;
       }
     }
@@ -142,6 +143,21 @@ class FeedTest : public testing::Test {
       }
     }
     return texts;
+  }
+
+  void set_retention(Duration retention, const std::vector<Address>& told) {
+    auto table = std::make_shared<partition::TableDef>(*table_);
+    table->options.retention = retention;
+    ++table->epoch;
+    table_ = table;
+    tell(told);
+  }
+
+  void tell(const std::vector<Address>& nodes) {
+    for (const Address& node : nodes) {
+      hosts_[node]->update(table_);
+      hosts_[node]->follow_views(table_->id, {.catalog_version = table_->epoch});
+    }
   }
 
   partition::ClockReading clock() { return world_.run(partition::read_clock(*router_, 1)); }
@@ -166,6 +182,53 @@ TEST_F(FeedTest, EveryRecordGetsItsOutcomeAndIsSetAsideOnce) {
   EXPECT_THAT(write({{2, 100}}), ElementsAre(kSaved));
   EXPECT_EQ(stored(), 2);
   EXPECT_THAT(aside_reasons(), UnorderedElementsAre("conflict", "late", "future", "expired", "invalid"));
+}
+
+// Retention is lengthened at each step of a deletion, first on every node, or first on one.
+TEST_F(FeedTest, ADeletionUnderWayTakesNoRecordThatALongerRetentionHasSaved) {
+  const std::vector<Address> all = table_->clock;
+  int64_t second = 0;
+  for (const std::vector<Address>& first : {all, {"c:1"}}) {
+    for (Duration delay = 0ms; delay <= 1500ms; delay += 50ms, second += 40) {
+      ASSERT_THAT(write(all_meters(second + 5)), Each(kSaved));
+      set_retention(20s, all);
+      ASSERT_TRUE(world_.run_until(
+          [&] { return hosts_["a:1"]->clock(1)->reading().marks.expiring_before > at(second + 5); }));
+      world_.run_for(delay);
+
+      set_retention(24h, first);
+      std::vector<Reading> older = all_meters(second);
+      std::erase_if(older, [&](const Reading& reading) {
+        return partitions_of(*table_, batch_of(*table_, {reading}), false).front() != 2;
+      });
+      const std::vector<Outcome> outcomes = write(older);
+      world_.run_for(2s);
+      tell(all);
+      ASSERT_THAT(world_.run(await_level(*router_, 1, {.retention_epoch = table_->epoch}, 3s)),
+                  testing::IsEmpty());
+      ASSERT_THAT(write(all_meters(second + 25)), Each(kSaved));
+      world_.run_for(2s);
+      ASSERT_EQ(stored({at(second), at(second + 1)}), std::ranges::count(outcomes, kSaved)) << delay / 1ms;
+      ASSERT_EQ(stored({at(second + 25), at(second + 26)}), 100);
+    }
+  }
+}
+
+// As when `millrace recover` is killed after its first step.
+TEST_F(FeedTest, AClockThatGivesUpReplicasTellsOfTheLossByItself) {
+  write({{1, 10}});
+  world_.machine("b:1").kill();
+  world_.machine("c:1").kill();
+  world_.run_for(5s);
+  const consensus::AcceptLoss accept{{table_->id, partition::kClock}, {"a:1"}};
+  ASSERT_TRUE(world_.run(router_->rpc().call("a:1", accept, 4s)));
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    EXPECT_THAT(
+        clock().marks.recent_restatements,
+        ElementsAre(testing::Field(&partition::Restatement::cause, partition::Restatement::Cause::kLoss)));
+    world_.machine("a:1").kill();
+    start(world_.machine("a:1"));
+  }
 }
 
 TEST_F(FeedTest, ATableWithoutViewsHasNoLateRecords) {

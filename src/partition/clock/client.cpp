@@ -74,10 +74,13 @@ Task<> restate(Router& router, TableId table, TimeRange period) {
   }
 }
 
-Task<> announce_loss(Router& router, TableId table, std::set<PartitionId> partitions,
-                     std::set<Address> survivors) {
+Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors) {
+  std::map<Address, std::set<PartitionId>> held;
+  for (const auto& [partition, nodes] : survivors) {
+    for (const Address& node : nodes) held[node].insert(partition);
+  }
   std::map<PartitionId, std::vector<Header>> kept;
-  for (const Address& node : survivors) {
+  for (const auto& [node, partitions] : held) {
     const ReadHeaders::Reply headers =
         or_throw(co_await router.rpc().call(node, ReadHeaders{table, partitions}, kPatience));
     for (const auto& [partition, header] : headers) {
@@ -85,7 +88,7 @@ Task<> announce_loss(Router& router, TableId table, std::set<PartitionId> partit
     }
   }
   ClockCommand::Lose lose{.token = router.runtime().random()};
-  for (const PartitionId partition : partitions) {
+  for (const PartitionId partition : std::views::keys(survivors)) {
     if (kept[partition].empty()) kept[partition].emplace_back();
     for (const Header& header : kept[partition]) {
       lose.seal = std::min(lose.seal, header.seal);

@@ -34,10 +34,9 @@ Task<> expire(Router& router, TableId table, Timestamp before);
 // Moves the period's late records into the table, and returns once every partition has done so.
 Task<> restate(Router& router, TableId table, TimeRange period);
 
-// Call before letting `partitions` carry on with only the replicas on `survivors`, and after letting the
-// clock do so. No window becomes final until they have resumed; then those that may have lost records are
-// restated.
-Task<> announce_loss(Router& router, TableId table, std::set<PartitionId> partitions,
-                     std::set<Address> survivors);
+// Call before letting partitions carry on with only their `survivors`, and after letting the clock do so. No
+// window becomes final until they have resumed; then those that may have lost records are restated. With no
+// survivors to say how far a partition had come, that is every window.
+Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors);
 
 }  // namespace millrace::partition

@@ -50,6 +50,7 @@ struct NodeReport {
   uint32_t restated = 0;           // The last restatement that all of `leads` have finished.
   std::vector<TimeRange> changed;  // By that restatement.
   ViewDemands views;
+  Epoch epoch = 0;  // The table's, in the same catalog as `views`.
   // Just past the newest record of `leads` that is to be deleted, or a little later.
   Timestamp expiring_end = kBeginningOfTime;
   std::vector<Slowdown> slowdowns;

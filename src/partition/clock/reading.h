@@ -65,6 +65,8 @@ struct Marks {
   Since<2> since_2;
   // Records before this are to be deleted. It alone goes back, when a longer retention or view needs them.
   Timestamp expiring_before = kBeginningOfTime;
+  // The cutoff will not move again by the retention of an epoch before this.
+  Epoch retention_epoch = 0;
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }

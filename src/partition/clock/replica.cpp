@@ -113,11 +113,12 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
 std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
   // After an accepted loss the group may be one node, and its clock the only one there is.
-  const size_t clocks_min = group_->group().members().voters.size() == 1 ? 1 : 2;
+  const consensus::Membership& members = group_->group().members();
+  const size_t clocks_min = members.voters.size() == 1 ? 1 : 2;
   const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_min);
   if (!time) return std::nullopt;
   return Moment{now,        time->time,  table_->options, term_->census.unavailable(now).empty(),
-                time->sure, time->doubt, views_};
+                time->sure, time->doubt, views_,          members.last_loss};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

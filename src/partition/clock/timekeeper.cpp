@@ -185,7 +185,9 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*m
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
+  if (report.views.catalog_version < record_.catalog_version) return;  // Its retention may be too short.
   Marks& marks = record_.marks;
+  marks.retention_epoch = report.epoch;
   const Timestamp cutoff = std::min(report.expiring_end, marks.expiring_before);
   if (cutoff <= marks.cutoff) return;
   marks.cutoff = cutoff;
@@ -224,10 +226,14 @@ void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*mom
       {.period = command.period, .watermark = marks.seal(), .number = marks.restatements_issued() + 1});
 }
 
+void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) {
+  if (std::exchange(record_.restate_token, command.token) != command.token)
+    add_loss(command.seal, command.restated, moment);
+}
+
 // This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
 // on from the time of day, which has outrun any that was given out.
-void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) {
-  if (std::exchange(record_.restate_token, command.token) == command.token) return;
+void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& moment) {
   Marks& marks = record_.marks;
   const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration::zero());
   record_.version = std::max<uint64_t>(record_.version, since_epoch.count());
@@ -236,14 +242,16 @@ void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) 
                    .number = std::max<uint32_t>(marks.restatements_issued() + 1, since_epoch / 1s),
                    .cause = Restatement::Cause::kLoss};
   // Only a restatement adds records before a partition's seal.
-  if (command.seal < kEndOfTime) loss.changed.push_back({.begin = command.seal});
+  if (seal < kEndOfTime) loss.changed.push_back({.begin = seal});
   for (const Restatement& earlier : marks.recent_restatements) {
-    if (earlier.number > command.restated) fold_into(loss, earlier);
+    if (earlier.number > restated) fold_into(loss, earlier);
   }
   marks.recent_restatements.push_back(std::move(loss));
 }
 
 void Timekeeper::advance(const Moment& moment) {
+  if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss)
+    add_loss(kEndOfTime, UINT32_MAX, moment);
   follow_views(moment.views);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {

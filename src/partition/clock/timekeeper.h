@@ -32,6 +32,7 @@ struct ClockRecord {
   // With `window_size_max`, the newest ViewDemands heard.
   uint64_t catalog_version = 0;
   std::string longest_view;
+  consensus::Term last_loss = 0;  // The last of Moment's that `marks` tell of.
 
   static ClockRecord from_saved(Bytes saved);
 
@@ -50,8 +51,9 @@ struct Moment {
   TableOptions options;
   bool partitions_available = true;
   bool time_is_sure = true;
-  Duration time_doubt{};  // See ClusterTime.
-  ViewDemands views;      // From the same catalog as `options`.
+  Duration time_doubt{};          // See ClusterTime.
+  ViewDemands views;              // From the same catalog as `options`.
+  consensus::Term last_loss = 0;  // In which the clock's own group gave replicas up.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
@@ -110,6 +112,8 @@ class Timekeeper {
   bool doubts_time(const Moment& moment) const;
   void follow_views(const ViewDemands& views);
   void follow_retention(const Moment& moment);
+
+  void add_loss(Timestamp seal, uint32_t restated, const Moment& moment);
 
   void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);

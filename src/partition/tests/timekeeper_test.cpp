@@ -194,8 +194,18 @@ TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
   pass(100s);
   keeper_.advance(moment_);
   perform(ClockCommand::FollowViews{{1, "daily", 24h}});
-  keeper_.hear_of_node({.expiring_end = at(9'000)});
+  keeper_.hear_of_node({.views = {1}, .expiring_end = at(9'000)});
   EXPECT_EQ(marks().cutoff, at(5'000));
+}
+
+TEST_F(TimekeeperTest, OnlyNodesWithTheNewestCatalogMoveTheCutoff) {
+  moment_.options.retention = 1'000s;
+  pass(100s);
+  keeper_.advance(moment_);
+  keeper_.hear_of_node({.views = {2}, .epoch = 1, .expiring_end = at(2'000)});
+  keeper_.hear_of_node({.views = {1}, .epoch = 0, .expiring_end = at(9'000)});
+  EXPECT_EQ(marks().cutoff, at(2'000));
+  EXPECT_EQ(marks().retention_epoch, 1);
 }
 
 TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {

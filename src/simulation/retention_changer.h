@@ -1,0 +1,38 @@
+// A table whose retention is shortened and lengthened in turn. It is lengthened while records are being
+// deleted, and while every node is sent records that only the longer one keeps.
+#pragma once
+
+#include "simulation/stage.h"
+
+namespace millrace::simulation {
+
+class RetentionChanger {
+ public:
+  static constexpr const char* kCreateStatement =
+      "CREATE TABLE expiring (id int, ts timestamptz, PRIMARY KEY (id, ts)) "
+      "WITH (event_time = 'ts', partitions = 2)";
+
+  explicit RetentionChanger(Stage& stage) : stage_(stage) {}
+
+  void tick();
+
+ private:
+  enum class Phase : uint8_t { kShortening, kShort, kLengthening, kLong, kChecking };
+
+  void take_step();
+  Task<> run_step(size_t at);
+  Task<bool> read_back(size_t at);
+  Task<> write(size_t at, Timestamp time);
+  void enter(Phase phase);
+
+  Stage& stage_;
+  Phase phase_ = Phase::kShortening;
+  Duration phase_ends_at_{};
+  uint64_t round_ = 0;
+  // The node, and its run, on which a statement is under way. One that overtook it could undo its effect.
+  std::optional<std::pair<size_t, uint64_t>> busy_;
+  int32_t next_id_ = 0;
+  std::set<int32_t> must_stay_;
+};
+
+}  // namespace millrace::simulation
