@@ -325,12 +325,25 @@ Error Cells::located(size_t row, const Fault& fault) const {
                printable(fault.cause.message(), 600));
 }
 
+// The step's first valid record stands for the rest.
+void Cells::note_whether_utc_is_assumed() {
+  if (!options_.event_time || local_times_ || options_.conventions.has_zone ||
+      options_.syntax == Syntax::kCopyBinary)
+    return;
+  size_t row = 0;
+  while (faults_.contains(row)) ++row;
+  if (row == rows_) return;
+  const std::string_view time = cells_[row * width_ + *options_.event_time];
+  records_.assumes_utc = !time.empty() && is_local_time(time, options_.values);
+}
+
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
   for (size_t column = 0; column < width_ && rows_ > 0; ++column) {
     if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
     convert_column(column);
   }
+  if (converted_rows_ == records_.invalid.size()) note_whether_utc_is_assumed();
   for (const auto& [row, fault] : faults_) {
     if (!options_.keep_invalid) throw located(row, fault);
     if (may_hide_records(row, fault)) {

@@ -125,6 +125,7 @@ class Cells {
   void fill_open_column();
   void join_parts();
   void follow_conventions(size_t column);
+  void note_whether_utc_is_assumed();
   void convert_block();
   void convert_column(size_t column);
   bool read_plain(size_t column, PlainValues& values) const;

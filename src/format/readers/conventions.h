@@ -20,6 +20,7 @@ struct Conventions {
   };
 
   Spelling spelling = Spelling::kHasNoOptions;
+  bool has_zone = false;
   size_t skip_lines = 0;
   std::optional<char> delimiter;
   std::vector<std::string> header;  // For CSV that has none.
@@ -46,7 +47,7 @@ std::span<const InputOption> input_options();
 // "--date-order" for "date_order".
 std::string flag_for(std::string_view option);
 
-// For a load in which some rows were conflicts. Empty if a zone was given.
-std::string advise_on_conflicts(const Options& values, const Conventions& conventions);
+// For a load with duplicates or conflicts, whose records assumed UTC.
+std::string warn_of_repeated_hour(const Conventions& conventions);
 
 }  // namespace millrace::format

@@ -20,6 +20,10 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
 
 }  // namespace
 
+bool is_local_time(std::string_view text, const Options& values) {
+  return wall_time(text, values).has_value();
+}
+
 int64_t LocalTimes::place(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
   const std::optional<absl::Time> wall = clocks_change_near(micros) ? wall_time(text, values_) : std::nullopt;
   if (!wall) return previous_.emplace(micros);

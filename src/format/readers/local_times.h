@@ -9,6 +9,9 @@
 
 namespace millrace::format {
 
+// Whether a valid timestamp has a time of day, and no zone of its own.
+bool is_local_time(std::string_view text, const Options& values);
+
 // Places the event times of one input, in the order of its rows. A series is the rows whose keys are the same
 // but for the time. Each passes through the hour once, and then again from where its local time stops rising.
 class LocalTimes {
