@@ -184,7 +184,14 @@ Of 98,580 from 80,000,000, on a8bf7a8, two failed:
 | 80060290 | A partition and its clock elected nobody. A leader whose copy of the catalog was old had undone a finished move. The voter that it took back was then wiped, and opened no replica, since the catalog had let it go | [A new leader confirms the catalog before it moves anything](replication.md#moves-that-go-wrong) |
 
 The second took a wipe and a reboot to show, five seconds after the harm was done. A check of the cause itself, that every voter is known to the catalog, fails that
-seed at once.
+seed at once. The bug is rare all the same: planted, it passes 8,000 seeds, and only `floors_test.cpp` catches it.
+
+Of 100,000 from 90,000,000, with those mended, two failed:
+
+| seed | cause | fix |
+|---|---|---|
+| 90007804 | A write took 2.2 s. A node that had gone deaf answered a call which the sender had given up, and that passed for a fresh answer | Such an answer counts as old |
+| 90070036 | A restatement spun without end: its leader lacked the newest catalog and refused the rows, and it offered them again at once | It pauses. On a real node it would have taken a core until the catalog came |
 
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must

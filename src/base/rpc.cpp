@@ -237,7 +237,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     peer.silent_ticks = 0;
     peer.silent = false;
     if (header.kind == Kind::kReply || header.kind == Kind::kFailure || header.kind == Kind::kPong) {
-      peer.unanswered_ticks = std::min(peer.unanswered_ticks, age_of_answer(address, peer, header.call));
+      peer.unanswered_ticks = std::min(peer.unanswered_ticks, age_of_answer(address, peer, header));
       peer.suspected_since.reset();
       peer.via.clear();
     } else if (peer.suspected_since && !std::exchange(peer.pinged, true)) {
@@ -247,10 +247,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   // On a slow link, pings wait behind what is on its way already. So a steady flow of old answers must still
   // do.
-  int age_of_answer(const Address& address, const Peer& peer, uint64_t id) const {
-    const auto call = peer.calls.find(id);
-    if (call == peer.calls.end() || network_.queued_bytes(address) > kBackloggedBytes) return 0;
-    return static_cast<int>(std::min<int64_t>(ticks_ - call->second.made_at_tick, kUnansweredTicksMax - 2));
+  int age_of_answer(const Address& address, const Peer& peer, Header header) const {
+    constexpr int kAgeMax = kUnansweredTicksMax - 2;
+    if (header.kind == Kind::kPong || network_.queued_bytes(address) > kBackloggedBytes) return 0;
+    const auto call = peer.calls.find(header.call);
+    if (call == peer.calls.end()) return kAgeMax;  // It was given up, who knows how long ago.
+    return static_cast<int>(std::min<int64_t>(ticks_ - call->second.made_at_tick, kAgeMax));
   }
 
   void suspect(Peer& peer) const {

@@ -9,6 +9,8 @@ namespace millrace::partition {
 namespace {
 
 constexpr size_t kChunkBytes = 2 << 20;
+// Rows are refused at once while this node lacks the newest catalog, or is unsure of the time.
+constexpr Duration kRetryPause = 50ms;
 
 struct Target {
   TableContext& context;
@@ -37,6 +39,7 @@ Task<> save(Target target, Batch records, std::string feed) {
       if (outcomes[i] == Outcome::kUnacknowledged) unanswered.push_back(rows[i]);
     }
     rows = std::move(unanswered);
+    if (!rows.empty()) co_await sleep(runtime, kRetryPause);
   }
 }
 

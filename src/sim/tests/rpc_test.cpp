@@ -96,6 +96,23 @@ TEST_F(RpcTest, ALateReplyDoesNotVouchForAPeerThatHasGoneDeaf) {
   EXPECT_LT(world.elapsed() - began, 1900ms);
 }
 
+TEST_F(RpcTest, NorDoesAReplyToACallThatWasGivenUp) {
+  std::optional<Duration> failed_at;
+  const auto wait = [&]() -> Task<> {
+    if (!co_await client.call("b:1", Echo{"never", 1h}, 1h)) failed_at = world.elapsed();
+  };
+  const auto give_up = [&](Duration delay) -> Task<> {
+    std::ignore = co_await client.call("b:1", Echo{"late", delay}, 100ms);
+  };
+  TaskScope calls;
+  calls.spawn(wait());
+  for (const Duration delay : {700ms, 1400ms}) calls.spawn(give_up(delay));
+  world.run_for(50ms);
+  world.cut("a:1", "b:1");
+  ASSERT_TRUE(world.run_until([&] { return failed_at.has_value(); }));
+  EXPECT_LE(*failed_at, 2100ms);
+}
+
 TEST_F(RpcTest, ARebootBreaksTheLinkOnItsNextUse) {
   world.schedule(10ms, [&] {
     b.lose_power();
