@@ -6,6 +6,24 @@
 
 namespace millrace::window {
 
+// Which of a window's groups a view keeps. Its expressions see the columns that ViewPlan::having does.
+struct Top {
+  // These numbers are stored.
+  enum class Ties : uint8_t { kByKeys, kShareRank };
+
+  struct Order {
+    expr::Expr value;
+    bool descending = false;
+    bool nulls_first = false;
+  };
+
+  std::vector<expr::Expr> partition;  // Each of its values has a top of its own.
+  std::vector<Order> order;
+  Ties ties = Ties::kByKeys;
+  uint64_t count = UINT64_MAX;              // The last rank that is kept.
+  expr::Expr filter = expr::boolean(true);  // It also sees the rank, and passes none beyond `count`.
+};
+
 // Store it with to_bytes() in catalog::ViewDef::plan, and read it with parse_plan(). ViewDef::columns
 // describes `outputs`, without window_status.
 struct ViewPlan {
@@ -15,6 +33,8 @@ struct ViewPlan {
   static constexpr uint32_t kWindowStart = 0;
   static constexpr uint32_t kWindowEnd = 1;
   static constexpr uint32_t kFirstKey = 2;
+  // With a top, `outputs` see one more.
+  uint32_t rank_column() const { return kFirstKey + keys.size() + states.size(); }
 
   uint32_t format = kLayout;
   WindowSpec window;
@@ -32,6 +52,8 @@ struct ViewPlan {
   // The least time between two revisions of a provisional window. By default the slide, kept within 1 to 10
   // s.
   std::optional<Duration> revise_every;
+  Since<2> since_2;
+  std::optional<Top> top;
 };
 
 // Throws kUnsupported if a later release stored it.

@@ -112,6 +112,7 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
     having.emplace(*plan.having);
     having_columns = columns_of({&*plan.having, 1});
   }
+  if (plan.top) ranking.emplace(plan);
   family = family_of(*this, table);
 }
 

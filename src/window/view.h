@@ -6,7 +6,7 @@
 #include "catalog/state.h"
 #include "expr/evaluator.h"
 #include "format/writer.h"
-#include "window/plan.h"
+#include "window/ranking.h"
 
 namespace millrace::window {
 
@@ -30,6 +30,10 @@ struct View {
   ViewId id() const { return ViewId{def->id}; }
   partition::TableId table() const { return def->table; }
   Duration revise_every() const;
+  // What readers get, once all the shards of an assembled window are together.
+  WindowResult finished(WindowResult whole) const {
+    return ranking ? ranking->decide(std::move(whole)) : whole;
+  }
 
   std::shared_ptr<const catalog::ViewDef> def;
   ViewPlan plan;
@@ -42,6 +46,7 @@ struct View {
   FamilyId family{};
 
   std::optional<expr::Evaluator> having;
+  std::optional<Ranking> ranking;
   expr::Projection outputs;
   std::vector<uint32_t> having_columns;
   std::vector<uint32_t> output_columns;

@@ -2,11 +2,13 @@
 
 #include "query/bind/level.h"
 #include "query/errors.h"
+#include "query/exec/stage.h"
 
 namespace millrace::query {
 namespace {
 
 using catalog::PlainView;
+using window::ViewPlan;
 
 // It is parsed whenever it is read.
 constexpr size_t kViewBytesMax = size_t{256} << 10;
@@ -58,6 +60,18 @@ Plan bind_within(Binder& binder, Environment inner, const Statement& create, con
   return rows;
 }
 
+void add_top(Plan& groups, const ViewPlan& view) {
+  const bool by_keys = view.top->ties == window::Top::Ties::kByKeys;
+  Window ranks{view.top->partition, {}, {{by_keys ? "row_number" : "rank", expr::kBigint}}};
+  ranks.partition.push_back(groups.column(ViewPlan::kWindowEnd));
+  for (const auto& [value, descending, nulls_first] : view.top->order)
+    ranks.order.push_back({value, descending, nulls_first});
+  for (uint32_t key = 0; by_keys && key < view.keys.size(); ++key)
+    ranks.order.push_back({groups.column(ViewPlan::kFirstKey + key)});
+  groups.add(std::move(ranks));
+  groups.add(Filter{view.top->filter});
+}
+
 }  // namespace
 
 PlainView define_plain_view(Binder& binder, const Statement& create) {
@@ -101,11 +115,19 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
 }
 
 Plan bind_uncommitted_view(Binder& binder, const catalog::ViewDef& view, Schema columns) {
-  const Statement create = Statement::parse(view.sql).at(0);
-  Environment inner = binder.environment;
-  inner.catalog = inner.whole_catalog();
-  Plan rows = bind_within(binder, std::move(inner), create, *create.tree().create_table_as_stmt->query);
-  Project shown{rows.columns()};
+  const ViewPlan plan = window::parse_plan(view.plan);
+  const partition::TablePtr table = catalog::find(binder.environment.whole_catalog()->tables, view.table);
+  Plan rows(TableScan{table, row_range(0, plan.table_columns)},
+            {table->schema.begin(), table->schema.begin() + plan.table_columns});
+  rows.add(Hop{rows.column(table->event_time), plan.window});
+  if (plan.filter) rows.add(Filter{*plan.filter});
+  Aggregate groups{plan.keys, plan.states};
+  groups.keys.insert(groups.keys.begin(),
+                     {rows.column(plan.table_columns), rows.column(plan.table_columns + 1)});
+  rows.add(std::move(groups));
+  if (plan.having) rows.add(Filter{*plan.having});
+  if (plan.top) add_top(rows, plan);
+  Project shown{plan.outputs};
   shown.values.push_back(expr::text("provisional"));
   shown.values.push_back(expr::null(expr::kText));
   rows.add(std::move(shown));

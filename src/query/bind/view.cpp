@@ -1,5 +1,5 @@
 // A standing query is bound like any other, and then must have one shape: windows over a table, a filter, an
-// aggregate, a filter and a projection.
+// aggregate, and then filters, projections and at most one ranking.
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
@@ -7,16 +7,16 @@
 namespace millrace::query {
 namespace {
 
+using window::Top;
 using window::ViewPlan;
 
 void refuse_other_clauses(const Plan& plan) {
   refuse_if(!plan.scalars.empty(), "a subquery in a materialized view");
   for (const Op& op : plan.ops) {
     refuse_if(std::holds_alternative<Join>(op), "a join or subquery in a materialized view");
-    refuse_if(std::holds_alternative<Window>(op), "a window function in a materialized view");
-    refuse_if(std::holds_alternative<Distinct>(op), "SELECT DISTINCT in a materialized view");
-    refuse_if(std::holds_alternative<Sort>(op) || std::holds_alternative<Limit>(op),
-              "ORDER BY or LIMIT in a materialized view");
+    const auto* sort = std::get_if<Sort>(&op);
+    refuse_if(std::holds_alternative<Distinct>(op) || (sort && sort->distinct_keys > 0),
+              "SELECT DISTINCT in a materialized view");
   }
 }
 
@@ -47,7 +47,108 @@ std::vector<uint32_t> take_grouping(const Aggregate& aggregate, ViewPlan& view) 
   return places;
 }
 
-ViewPlan as_view(const Plan& plan) {
+bool is_edge(const Expr& value) { return value.is_column() && value.index < ViewPlan::kFirstKey; }
+
+Expr both(const Expr& first, const Expr& second) {
+  return first == expr::boolean(true) ? second : expr::conjunction({first, second});
+}
+
+// Folds the operators that follow the aggregate into a view's HAVING, top and outputs.
+class AfterGrouping {
+ public:
+  AfterGrouping(Binder& binder, ViewPlan& view, const Aggregate& aggregate) : binder_(binder), view_(view) {
+    const std::vector<Type> types = types_after(aggregate, {});
+    for (const uint32_t place : take_grouping(aggregate, view))
+      view.outputs.push_back(expr::column(place, types[view.outputs.size()]));
+  }
+
+  void operator()(const Project& project) {
+    std::vector<Expr> outputs;
+    outputs.reserve(project.values.size());
+    for (const Expr& value : project.values) outputs.push_back(over_groups(value));
+    view_.outputs = std::move(outputs);
+  }
+
+  void operator()(const Filter& filter) {
+    const Expr condition = over_groups(filter.condition);
+    if (view_.top) return filter_top(condition);
+    view_.having = both(view_.having.value_or(expr::boolean(true)), condition);
+  }
+
+  void operator()(const Sort& sort) { begin_top(sort.keys); }
+
+  void operator()(const Limit& limit) {
+    if (!view_.top || view_.top->filter != Top().filter || has_ranks_) begin_top({});
+    const auto rank_is = [&](std::string_view relation, uint64_t number) {
+      const auto bound = static_cast<int64_t>(std::min<uint64_t>(number, INT64_MAX));
+      filter_top(expr::call(relation, {rank(), expr::constant(expr::kBigint, bound)}));
+    };
+    if (const std::optional<uint64_t> count = row_count(limit)) rank_is("<=", row_offset(limit) + *count);
+    if (row_offset(limit) > 0) rank_is(">", row_offset(limit));
+  }
+
+  void operator()(const Window& window) {
+    const std::string& name = window.calls.front().name;
+    refuse_if(window.calls.size() > 1 || (name != "row_number" && name != "rank"),
+              "a window function other than one row_number() or rank() in a materialized view");
+    Top& top = begin_top(window.order);
+    if (name == "rank") top.ties = Top::Ties::kShareRank;
+    for (const Expr& key : window.partition) top.partition.push_back(over_groups(key));
+    refuse_if(std::erase_if(top.partition, is_edge) == 0,
+              "a ranking without PARTITION BY window_start or window_end in a materialized view");
+    view_.outputs.push_back(rank());
+    has_ranks_ = true;
+  }
+
+  void operator()(const auto& /*other*/) { unsupported("grouping twice in a materialized view"); }
+
+  void finish() const {
+    refuse_if(view_.top && view_.top->count == Top().count,
+              has_ranks_ ? "a rank without a bound, as in WHERE rank <= 10, in a materialized view"
+                         : "ORDER BY without LIMIT in a materialized view");
+  }
+
+ private:
+  Expr over_groups(const Expr& value) {
+    return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+      if (!node.is_column()) return {};
+      binder_.note_copy(node_count(view_.outputs[node.index]) - 1);
+      return view_.outputs[node.index];
+    });
+  }
+
+  Expr rank() const { return expr::column(view_.rank_column(), expr::kBigint); }
+
+  Top& begin_top(std::span<const Order> order) {
+    refuse_if(view_.top.has_value(), "ordering or ranking twice in a materialized view");
+    Top& top = view_.top.emplace();
+    for (const Order& key : order) {
+      Expr value = over_groups(key.value);
+      if (!is_edge(value)) top.order.push_back({std::move(value), key.descending, key.nulls_first});
+    }
+    return top;
+  }
+
+  void filter_top(const Expr& condition) {
+    using enum expr::Bound::Relation;
+    view_.top->filter = both(view_.top->filter, condition);
+    for (const Expr& term : expr::conjuncts(condition)) {
+      const std::optional<expr::Bound> bound = expr::as_bound(term);
+      if (!bound || bound->column != view_.rank_column() || bound->relation == kGreater ||
+          bound->relation == kGreaterOrEqual)
+        continue;
+      int64_t last = 0;
+      for (const Expr& value : bound->values) last = std::max(last, value.as<int64_t>());
+      view_.top->count = std::min<uint64_t>(view_.top->count, last);
+    }
+  }
+
+  Binder& binder_;
+  ViewPlan& view_;  // Its outputs are the columns of the operator before.
+  bool has_ranks_ = false;
+};
+
+ViewPlan as_view(Binder& binder, const Plan& plan) {
   refuse_other_clauses(plan);
   std::span<const Op> ops = plan.ops;
   const auto* scan = std::get_if<TableScan>(&plan.source);
@@ -61,13 +162,9 @@ ViewPlan as_view(const Plan& plan) {
 
   const auto* aggregate = take<Aggregate>(ops);
   refuse_if(!aggregate, "a materialized view without GROUP BY window_start or window_end");
-  const std::vector<uint32_t> places = take_grouping(*aggregate, view);
-  const auto over_groups = [&](const Expr& value) {
-    return expr::remap_columns(value, [&](uint32_t index) { return places[index]; });
-  };
-  if (const auto* having = take<Filter>(ops)) view.having = over_groups(having->condition);
-  refuse_if(ops.size() != 1, "a subquery in a materialized view");
-  for (const Expr& value : take<Project>(ops)->values) view.outputs.push_back(over_groups(value));
+  AfterGrouping rest(binder, view, *aggregate);
+  for (const Op& op : ops) std::visit(rest, op);
+  rest.finish();
   return view;
 }
 
@@ -84,7 +181,7 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
     if (!names.insert(name).second)
       throw Error(code::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
-  ViewPlan plan = as_view(query.plan);
+  ViewPlan plan = as_view(binder, query.plan);
   plan.revise_every = revise_every;
   window::check(plan);
   return {.table = std::get<TableScan>(query.plan.source).table->id,

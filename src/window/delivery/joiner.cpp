@@ -188,20 +188,23 @@ void Joiner::label(Outlet& outlet) const {
 
 Task<> Joiner::join_changed() {
   std::vector<News> all;
+  std::map<ViewId, SharedView> views;
   for (const ViewId id : std::exchange(changed_, {})) {
     const auto outlet = board_.outlets().find(id);
     const auto parts = parts_.find(id);
     if (outlet == board_.outlets().end() || parts == parts_.end() || sources_.empty()) continue;
+    if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
     const Bulletin& whole = outlet->second->bulletin;
     News news = join(id, parts->second, whole);
     if (is_new(news, whole.through(), whole.restated())) all.push_back(std::move(news));
   }
   if (all.empty()) co_return;
   if (audience_ == For::kThisNode) {
-    all = co_await offload(context_.runtime, Priority::kPane, [all = std::move(all)]() mutable {
+    all = co_await offload(context_.runtime, Priority::kPane, [all = std::move(all), views]() mutable {
       for (News& news : all) {
-        for (SharedEdition& edition : news.finals) edition = decoded(*edition);
-        for (SharedEdition& edition : news.provisional) edition = decoded(*edition);
+        const View& view = *views.at(news.view);
+        for (SharedEdition& edition : news.finals) edition = decoded(view, *edition);
+        for (SharedEdition& edition : news.provisional) edition = decoded(view, *edition);
       }
       return std::move(all);
     });

@@ -1,6 +1,7 @@
 #include "window/delivery/pages.h"
 
 #include "column/kernels.h"
+#include "window/delivery/recomputation.h"
 #include "window/merging/protocol.h"
 
 namespace millrace::window {
@@ -68,7 +69,20 @@ Task<> PageReader::fetch(uint32_t index) {
   ++shards_[index].next_page;
 }
 
-Task<WindowResult> PageReader::next() {
+Task<WindowResult> PageReader::whole() {
+  std::vector<WindowResult> parts;
+  Charge charge(context_);
+  for (size_t bytes = 0; has_more();) {
+    const WindowResult& part = parts.emplace_back(co_await next_part());
+    charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
+    if (charge.is_excessive()) throw too_large(*view_);
+  }
+  co_return co_await offload(context_.runtime, Priority::kScan, [view = view_, parts = std::move(parts)] {
+    return view->finished(united(parts));
+  });
+}
+
+Task<WindowResult> PageReader::next_part() {
   std::vector<Task<>> fetches;
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index].rows.rows.rows == 0 && has_pages_left(index)) fetches.push_back(fetch(index));

@@ -13,9 +13,11 @@ class PageReader {
   PageReader(const Context& context, SharedView view, SharedEdition edition);
 
   bool has_more() const;
-  // The next rows, of which there are some. Those of a closed window come in the order of their keys. Throws
+  // The next rows. Those of a closed window come in the order of their keys. Throws
   // kUnavailable if the window is no longer to be had.
-  Task<WindowResult> next();
+  Task<WindowResult> next() { return view_->ranking ? whole() : next_part(); }
+  // Instead, all rows at once. Also throws if they do not fit in memory.
+  Task<WindowResult> whole();
 
  private:
   struct Part {
@@ -25,6 +27,7 @@ class PageReader {
 
   bool has_pages_left(size_t index) const;
   Task<> fetch(uint32_t index);
+  Task<WindowResult> next_part();
 
   const Context& context_;
   SharedView view_;

@@ -165,8 +165,9 @@ Task<WindowReader::Stretch> WindowReader::take() {
     if (answer.rest) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
       co_return {co_await offload(context_.runtime, Priority::kScan,
-                                  [editions = std::move(answer.editions)]() mutable {
-                                    for (SharedEdition& edition : editions) edition = decoded(*edition);
+                                  [view = view_, editions = std::move(answer.editions)]() mutable {
+                                    for (SharedEdition& edition : editions)
+                                      edition = decoded(*view, *edition);
                                     return std::move(editions);
                                   }),
                  *answer.rest};
@@ -231,16 +232,7 @@ Task<SharedEdition> WindowReader::next_edition() {
 Task<std::optional<WindowResult>> WindowReader::next_whole() {
   const SharedEdition edition = co_await next_edition();
   if (!edition || !edition->is_paged()) co_return edition ? std::optional(edition->result) : std::nullopt;
-  std::vector<WindowResult> parts;
-  Charge charge(context_);
-  size_t bytes = 0;
-  for (PageReader pages(context_, view_, edition); pages.has_more();) {
-    const WindowResult& part = parts.emplace_back(co_await pages.next());
-    charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
-    if (charge.is_excessive()) throw too_large(*view_);
-  }
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [parts = std::move(parts)] { return united(parts); });
+  co_return co_await PageReader(context_, view_, edition).whole();
 }
 
 Task<std::optional<WindowResult>> WindowReader::next_rows() {

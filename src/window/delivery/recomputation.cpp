@@ -18,6 +18,13 @@ constexpr int kUnrolledWindowsMin = 64;
 constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 
+Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
+  co_return co_await offload(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
+    for (WindowResult& result : chunk.results) result = view->finished(std::move(result));
+    return std::move(chunk);
+  });
+}
+
 }  // namespace
 
 Error too_large(const View& view) {
@@ -104,6 +111,7 @@ Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
     if (is_empty(chunk.rest) && (is_small || is_short))
       chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
     should_skip_ = chunk.results.empty();
+    if (view_->ranking) chunk = co_await ranked(context_.runtime, view_, std::move(chunk));
   } catch (const Error& error) {
     workspace_ = nullptr;
     if (!error.is(sqlstate::kOutOfMemory)) throw;

@@ -47,6 +47,12 @@ ViewPlan layer_of(ViewPlan plan, int64_t back, uint32_t event_time) {
   };
   if (plan.having) over_keys(*plan.having);
   std::ranges::for_each(plan.outputs, over_keys);
+  if (plan.top) {
+    std::ranges::for_each(plan.top->partition, over_keys);
+    std::ranges::for_each(plan.top->order, over_keys, &Top::Order::value);
+    over_keys(plan.top->filter);
+    plan.top->partition.insert(plan.top->partition.begin(), end_key);
+  }
   return plan;
 }
 
@@ -92,7 +98,8 @@ std::optional<std::vector<WindowResult>> UnrolledView::assemble(std::span<const 
   const SharedPanes all = store.snapshot();
   Slider slider(*sets_[0], binding_->states);
   slider.move_to(*all, {});
-  const WindowResult whole = Assembler().assemble(*all, slider, {}, Status::kFinal, {&binding_, 1})[0];
+  const WindowResult whole =
+      binding_->view->finished(Assembler().assemble(*all, slider, {}, Status::kFinal, {&binding_, 1})[0]);
   if (whole.error) return std::nullopt;
 
   std::vector<WindowResult> results;

@@ -71,13 +71,14 @@ SharedEdition joined(std::span<const SharedEdition> shards) {
   return std::make_shared<Edition>(std::move(all));
 }
 
-SharedEdition decoded(const Edition& edition) {
+SharedEdition decoded(const View& view, const Edition& edition) {
   std::vector<WindowResult> shards;
   for (const Piece& piece : edition.pieces) {
     if (!piece.result.empty()) shards.push_back(from_bytes<WindowResult>(piece.result));
   }
   WindowResult result = united(std::move(shards));
-  if (!edition.is_paged() || result.error) return std::make_shared<Edition>(std::move(result), edition.basis);
+  if (!edition.is_paged() || result.error)
+    return std::make_shared<Edition>(view.finished(std::move(result)), edition.basis);
   return std::make_shared<Edition>(slice_of(result, 0, 0), edition.basis, edition.pieces);
 }
 

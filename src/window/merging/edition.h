@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
-#include "window/event.h"
+#include "window/view.h"
 
 namespace millrace::window {
 
@@ -46,7 +46,7 @@ SharedEdition encoded(WindowResult result, Basis basis, size_t piece_bytes_max);
 // One edition with the pieces of each shard's.
 SharedEdition joined(std::span<const SharedEdition> shards);
 // Not for the event loop.
-SharedEdition decoded(const Edition& edition);
+SharedEdition decoded(const View& view, const Edition& edition);
 
 // The rows of several shards as one result. Those of a closed window come in the order of their keys.
 WindowResult united(std::vector<WindowResult> shards);

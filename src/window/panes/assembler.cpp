@@ -106,6 +106,7 @@ class Assembler::Totals {
     std::optional<Rows> passed;
     if (view.having) passed = view.having->filter(batch(binding, view.having_columns, {}));
     if (passed && passed->empty()) return;
+    if (view.ranking) return view.ranking->nominate(batch(binding, view.ranking->columns(), passed), result);
 
     // In the order of their keys, finals come out the same whichever node computes them.
     if (is_closed(result.status)) passed = passed ? picked(*passed, order_of(keys(passed))) : order();

@@ -18,7 +18,7 @@ class Assembler {
   ~Assembler();
 
   // A result for each view, with the given status unless it fails. `slider` is at `window`, and has the
-  // views' states.
+  // views' states. See also View::finished().
   std::vector<WindowResult> assemble(const Panes& panes, const Slider& slider, TimeRange window,
                                      Status status, std::span<const SharedBinding> views);
 

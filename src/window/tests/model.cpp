@@ -122,6 +122,7 @@ ViewPlan ModelView::plan() const {
   if (skipped)
     plan.having = expr::call(
         "<>", {expr::call("%", {count, expr::number("3")}), expr::number(std::to_string(*skipped))});
+  if (top) plan.top = Top{.order = {{count, true}}, .ties = top->ties, .count = top->count};
   return plan;
 }
 
@@ -137,6 +138,7 @@ std::map<Timestamp, Lines> ModelView::results(std::span<const Record> records, T
     int64_t count = 0;
     std::optional<int64_t> sum;
     std::optional<int64_t> max;
+    std::vector<std::string> keys;  // As text that sorts as they do.
   };
   std::map<std::pair<Timestamp, std::string>, Totals> groups;
   for (const Record& record : records) {
@@ -144,7 +146,11 @@ std::map<Timestamp, Lines> ModelView::results(std::span<const Record> records, T
                                                        {"district", text_of(std::optional(record.district))},
                                                        {"tariff", text_of(record.tariff)}};
     std::string key;
-    for (const std::string& name : keys) key += values.at(name);
+    std::vector<std::string> sortable;
+    for (const std::string& name : keys) {
+      key += values.at(name);
+      sortable.push_back(name == "tariff" ? values.at(name) : fmt::format("{:0>20}", values.at(name)));
+    }
     for (Timestamp start = floor_to(record.time, window.slide); start + window.size > record.time;
          start -= window.slide) {
       const TimeRange range{start, start + window.size};
@@ -152,14 +158,27 @@ std::map<Timestamp, Lines> ModelView::results(std::span<const Record> records, T
           !std::ranges::all_of(terms, [&](const Term& term) { return term.holds(record, range); }))
         continue;
       Totals& totals = groups[{range.end, key}];
+      totals.keys = sortable;
       ++totals.count;
       if (record.load) totals.sum = totals.sum.value_or(0) + *record.load;
       totals.max = std::max(totals.max, record.load);
     }
   }
+  std::erase_if(groups, [&](const auto& group) { return group.second.count % 3 == skipped; });
+
+  const auto standing = [&](const Totals& totals) {
+    return std::pair(-totals.count, top->ties == Top::Ties::kByKeys ? totals.keys : Lines());
+  };
+  std::map<Timestamp, std::vector<std::pair<int64_t, Lines>>> standings;
+  for (const auto& [group, totals] : groups) {
+    if (top) standings[group.first].push_back(standing(totals));
+  }
+  for (auto& [end, all] : standings) std::ranges::sort(all);
+
   std::map<Timestamp, Lines> results;
   for (const auto& [group, totals] : groups) {
-    if (totals.count % 3 == skipped) continue;
+    const auto& all = standings[group.first];
+    if (top && all.size() > top->count && all[top->count - 1] < standing(totals)) continue;
     results[group.first].push_back(
         fmt::format("{}{}|{}{}", group.second, totals.count, text_of(totals.sum), text_of(totals.max)));
   }

@@ -39,6 +39,12 @@ struct ModelView {
     std::function<bool(const Record&, TimeRange window)> holds;
   };
 
+  // By the greatest count(*).
+  struct Best {
+    uint64_t count;
+    Top::Ties ties;
+  };
+
   catalog::ViewDef def(std::string name, partition::TableId table) const;
   ViewPlan plan() const;
   // By end, for the windows that have rows.
@@ -48,6 +54,7 @@ struct ModelView {
   std::vector<Term> terms;
   std::vector<std::string> keys;  // Of meter, district and tariff.
   std::optional<int> skipped;
+  std::optional<Best> top;
 };
 
 ModelView random_view(sim::Random& random);

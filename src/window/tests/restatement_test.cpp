@@ -15,7 +15,7 @@ class Restatements : public ClusterTest {
     const ReadWindows request{role, ViewId{view->id}, {end, end + 1us}, false, 1, end, restated};
     const Result<ReadWindows::Reply> reply = world->run(router->rpc().call(node, request, 200ms));
     if (!reply || !reply->answer || !reply->answer->rest) return std::nullopt;
-    return decoded(*reply->answer->editions.at(0))->result.status;
+    return decoded(*compile(view, *table), *reply->answer->editions.at(0))->result.status;
   }
 
   // Cuts a node off from the clock's replicas, and leaves it the rest of the cluster.

@@ -61,7 +61,7 @@ CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') WHERE 
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') JOIN sites USING (site) GROUP BY 1;
 > ERROR 0A000: a join or subquery in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(r, ts, '1 s') GROUP BY 1 ORDER BY 1;
-> ERROR 0A000: ORDER BY or LIMIT in a materialized view is not supported
+> ERROR 0A000: ORDER BY without LIMIT in a materialized view is not supported
 CREATE MATERIALIZED VIEW v AS SELECT window_end, sum(kw), sum(id) FROM TUMBLE(r, ts, '1 s') GROUP BY 1;
 > ERROR 42701: column "sum" specified more than once
 INSERT INTO load VALUES (now());
