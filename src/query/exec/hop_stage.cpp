@@ -1,3 +1,5 @@
+#include <map>
+
 #include "column/builder.h"
 #include "query/exec/stage.h"
 
@@ -34,15 +36,33 @@ class HopStage : public Stage {
   }
 
  private:
+  static constexpr size_t kWindowsKeptMax = 1 << 15;
+
+  struct Pane {
+    TimeRange range;
+    std::vector<TimeRange> windows;  // That hold it.
+  };
+
+  // Each meter's records pass through the same panes, and a zone's are slow to find.
   const std::vector<TimeRange>& windows_holding(Timestamp time) {
-    if (pane_.contains(time)) return holding_;
-    pane_ = windows_.between_edges(time);
-    holding_.clear();
+    if (last_ != nullptr && last_->range.contains(time)) return last_->windows;
+    const auto known = panes_.upper_bound(time);
+    last_ = known != panes_.end() && known->second.range.contains(time) ? &known->second : &add_pane(time);
+    return last_->windows;
+  }
+
+  const Pane& add_pane(Timestamp time) {
+    Pane pane{windows_.between_edges(time)};
     for (TimeRange window = windows_.first_ending_after(time); window.begin <= time;
-         window = windows_.next(window)) {
-      holding_.push_back(window);
+         window = windows_.next(window))
+      pane.windows.push_back(window);
+    if (windows_kept_ > kWindowsKeptMax) {
+      panes_.clear();
+      windows_kept_ = 0;
     }
-    return holding_;
+    windows_kept_ += pane.windows.size() + 1;
+    const Timestamp end = pane.range.end;
+    return panes_[end] = std::move(pane);
   }
 
   expr::Evaluator time_;
@@ -50,9 +70,9 @@ class HopStage : public Stage {
   Batch input_;
   Column times_;
   size_t row_ = 0;
-  // The last answer of windows_holding(), and the times that it holds for.
-  TimeRange pane_{kEndOfTime, kEndOfTime};
-  std::vector<TimeRange> holding_;
+  std::map<Timestamp, Pane> panes_;  // By end.
+  size_t windows_kept_ = 0;
+  const Pane* last_ = nullptr;
 };
 
 }  // namespace
