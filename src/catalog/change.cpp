@@ -146,17 +146,33 @@ void check_table(const State& state, uint32_t id) {
 
 void apply_change(State& state, CreateView create) {
   check_table(state, create.view.table);
+  create.view.replacement = 0;  // One that is restored may have had it.
   add_relation(state, state.views, std::move(create.view));
 }
 
+void check_columns_kept(const auto& old, const auto& view, auto same_type) {
+  const auto same = [&](const Field& a, const Field& b) {
+    return a.name == b.name && same_type(a.type, b.type);
+  };
+  if (std::ranges::mismatch(old.columns, view.columns, same).in1 == old.columns.end()) return;
+  throw Error(sqlstate::kInvalidView,
+              "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
+              view.name);
+}
+
+void apply_change(State& state, ReplaceView replace) {
+  ViewDef& view = replace.view;
+  const auto old = find(state.views, view.name);
+  check_same(view.name, old ? old->id : 0, view.id);
+  if (!old || view.table != old->table)
+    throw Error(sqlstate::kInvalidView, "view \"{}\" must keep its table", view.name);
+  check_columns_kept(*old, view, std::equal_to());
+  view.replacement = state.next_id++;
+  put(state.views, std::move(view));
+}
+
 void check_replacement(const State& state, const PlainView& old, const PlainView& view) {
-  const auto same = [](const Field& a, const Field& b) { return a.name == b.name && a.type.id == b.type.id; };
-  if (std::ranges::mismatch(old.columns, view.columns, same).in1 != old.columns.end()) {
-    throw Error(
-        sqlstate::kInvalidView,
-        "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
-        view.name);
-  }
+  check_columns_kept(old, view, [](Type a, Type b) { return a.id == b.id; });
   for (const PlainView::Source& source : view.sources) {
     if (source.id == view.id || state.relations_under(source.id).contains(view.id))
       throw Error(sqlstate::kInvalidView, "view \"{}\" would read itself", view.name);
@@ -356,6 +372,10 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
   if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateView>(&step)) visit(create->view.table);
+  if (auto* replace = std::get_if<ReplaceView>(&step)) {
+    visit(replace->view.id);
+    visit(replace->view.table);
+  }
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
   if (auto* grant = std::get_if<Grant>(&step)) std::ranges::for_each(grant->relations, visit);

@@ -50,6 +50,12 @@ struct CreateView {
   ViewDef view;
 };
 
+// `view` has the id of the one that it replaces, whose table it must have and whose columns it must begin
+// with.
+struct ReplaceView {
+  ViewDef view;
+};
+
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.
 struct PutPlainView {
   PlainView view;
@@ -151,7 +157,7 @@ struct AddUsers {
 // What a transaction can do. Stored by position: add new kinds at the end.
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                          Grant, PutPlainView, RenameView>;
+                          Grant, PutPlainView, RenameView, ReplaceView>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.

@@ -36,12 +36,17 @@ struct NodeDef {
 };
 
 struct ViewDef {
+  // What is computed for a view goes by this. Its rights, cursors and dependents go by `id`.
+  uint32_t plan_id() const { return replacement != 0 ? replacement : id; }
+
   uint32_t id = 0;
   std::string name;
   uint32_t table = 0;
   std::string sql;
   Schema columns;
   Bytes plan;  // An encoded window::ViewPlan.
+  Since<2> since_2;
+  uint32_t replacement = 0;  // The id that was drawn when it was last replaced, if ever.
 };
 
 // A query with a name, which runs whenever it is read.

@@ -13,6 +13,7 @@ struct Options {
   std::string emit = "all";
   std::string from;
   std::vector<std::string> after;
+  std::optional<std::string> where;
   bool json = false;
   uint64_t finals = UINT64_MAX;
   ClientOptions client;
@@ -69,7 +70,8 @@ class Printer {
 int watch(const Options& options) {
   const std::optional<Timestamp> from = parse_time_option(options.from);
   ViewClient client(options.client, options.view);
-  server::WatchRequest request{0, false, client.view().id, options.emit == "final", options.after, from};
+  server::WatchRequest request{0,    false,        client.view().id, options.emit == "final", options.after,
+                               from, options.where};
   Printer printer;
   std::vector<window::EventPtr>
       parts;  // A window is printed once it is whole, so a failover repeats nothing.
@@ -109,11 +111,12 @@ const Command kCommand("watch", "Follow a view's results", [](CLI::App& app) -> 
       ->capture_default_str();
   app.add_option("--from", options->from, "Start with the first window that ends after this time");
   app.add_option("--after", options->after, "Start just after this cursor")->expected(1);
+  app.add_option("--where", options->where, "Only the rows that meet this SQL condition");
   app.add_flag("--json", options->json, "Print the messages of /v1/subscribe, one a line");
   app.add_option("--finals", options->finals, "Stop after this many final windows");
   app.footer(
       "Starts with the newest final. If its node fails, it goes on at another.\n\nExample:\n"
-      "  millrace watch feeder_load --emit final --from 2027-01-05T09:00Z");
+      "  millrace watch feeder_load --where 'feeder_id = 7' --emit final --from 2027-01-05T09:00Z");
   options->client.add_to(app);
   return [options] { return watch(*options); };
 });

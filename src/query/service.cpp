@@ -1,6 +1,7 @@
 #include "query/service.h"
 
 #include "query/activity.h"
+#include "query/bind/binder.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/delivery.h"
@@ -83,5 +84,17 @@ Service::~Service() = default;
 void Service::add_table(VirtualTable table) { engine_->virtual_tables.push_back(std::move(table)); }
 void Service::check_sources_with(SourceCheck check) { engine_->check_source = std::move(check); }
 const std::vector<VirtualTable>& Service::tables() const { return engine_->virtual_tables; }
+
+Task<> Service::add_filter(window::SubscribeRequest& request, std::string condition, std::string user) {
+  Binder binder{{.catalog = engine_->catalog.state(), .virtual_tables = &tables(), .user = std::move(user)}};
+  request.filters = co_await offload(engine_->runtime(), Priority::kIntake,
+                                     [binder, condition, views = request.views]() mutable {
+                                       const Statement filter = parse_row_filter(condition);
+                                       std::map<uint32_t, Expr> filters;
+                                       for (const window::ViewPtr& view : views)
+                                         filters[view->id] = bind_row_filter(binder, filter, *view);
+                                       return filters;
+                                     });
+}
 
 }  // namespace millrace::query

@@ -20,7 +20,8 @@ class Client;
 }
 namespace millrace::window {
 class Service;
-}
+struct SubscribeRequest;
+}  // namespace millrace::window
 
 namespace millrace::query {
 
@@ -53,6 +54,10 @@ class Service {
   void add_table(VirtualTable table);
   void check_sources_with(SourceCheck check);
   const std::vector<VirtualTable>& tables() const;
+
+  // Gives a request the filter that `condition`, in SQL, is for each of its views. Times without a zone are
+  // UTC.
+  Task<> add_filter(window::SubscribeRequest& request, std::string condition, std::string user);
 
  private:
   friend class Session;

@@ -1,5 +1,6 @@
 #include "query/statement.h"
 
+#include <absl/strings/ascii.h>
 #include <pg_query.h>
 
 #include <algorithm>
@@ -115,20 +116,30 @@ class DepthGauge {
 };
 
 // The text for the parser: of a depth that it can bear, and without comments, which it does not allow between
-// some keywords, as in NOT /* c */ IN. Places in it are those in `sql`.
-std::string checked(std::string sql, DepthGauge& gauge) {
+// some keywords, as in NOT /* c */ IN. Nor does it know OR REPLACE before MATERIALIZED, so that goes too, and
+// `replacements` gets its places. Those are the same as in `sql`.
+std::string checked(std::string sql, DepthGauge& gauge, std::vector<size_t>& replacements) {
+  constexpr std::array kReplacement{PG_QUERY__TOKEN__CREATE, PG_QUERY__TOKEN__OR, PG_QUERY__TOKEN__REPLACE,
+                                    PG_QUERY__TOKEN__MATERIALIZED, PG_QUERY__TOKEN__VIEW};
   const PgQueryScanResult scan = pg_query_scan(sql.c_str());
   const std::string problem = scan.error ? scan.error->message : "statement could not be parsed";
   const Unpacked<PgQuery__ScanResult, pg_query__scan_result__free_unpacked> scanned(
       scan.error ? nullptr : pg_query__scan_result__unpack(nullptr, scan.pbuf.len, bytes_of(scan.pbuf)));
   pg_query_free_scan_result(scan);
   if (!scanned) throw Error(code::kSyntax, "{}", problem);
+  std::vector<const PgQuery__ScanToken*> words;
   for (const PgQuery__ScanToken* token : std::span(scanned->tokens, scanned->n_tokens)) {
     if (token->token == PG_QUERY__TOKEN__SQL_COMMENT || token->token == PG_QUERY__TOKEN__C_COMMENT) {
       std::fill(sql.begin() + token->start, sql.begin() + token->end, ' ');
     } else {
-      gauge.feed(token->token);
+      gauge.feed(words.emplace_back(token)->token);
     }
+  }
+  for (auto rest = std::ranges::subrange(words);
+       const auto found = std::ranges::search(rest, kReplacement, {}, &PgQuery__ScanToken::token);
+       rest = {found.end(), words.end()}) {
+    std::fill(sql.begin() + found[1]->start, sql.begin() + found[2]->end, ' ');
+    replacements.push_back(found[1]->start);
   }
   return sql;
 }
@@ -137,6 +148,7 @@ std::string checked(std::string sql, DepthGauge& gauge) {
 
 struct Statement::Script {
   std::string text;
+  std::vector<size_t> replacements;
   size_t tree_bytes = 0;
   Unpacked<PgQuery__ParseResult, pg_query__parse_result__free_unpacked> tree;
 };
@@ -148,10 +160,11 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   }
   if (sql.contains('\0')) throw Error(code::kSyntax, "SQL text contains a zero byte");
   const auto script = std::make_shared<Script>(std::string(sql));
-  const bool is_harmless = sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*");
+  const bool is_harmless = sql.size() < kDepthMax && !sql.contains("--") && !sql.contains("/*") &&
+                           !absl::AsciiStrToLower(script->text).contains("materialized");
   DepthGauge gauge;
-  const PgQueryProtobufParseResult parsed =
-      pg_query_parse_protobuf((is_harmless ? script->text : checked(script->text, gauge)).c_str());
+  const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(
+      (is_harmless ? script->text : checked(script->text, gauge, script->replacements)).c_str());
   const std::string problem = parsed.error ? parsed.error->message : "statement could not be parsed";
   if (!parsed.error) {
     ProtobufCAllocator allocator = counting_into(script->tree_bytes);
@@ -173,6 +186,12 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   return statements;
 }
 
+bool Statement::replaces_materialized_view() const {
+  const size_t begin = text_.data() - script_->text.data();
+  const auto next = std::ranges::lower_bound(script_->replacements, begin);
+  return next != script_->replacements.end() && *next < begin + text_.size();
+}
+
 Statement Statement::part(const PgQuery__Node& tree) const {
   Statement inner = *this;
   inner.tree_ = &tree;
@@ -183,7 +202,8 @@ std::string_view Statement::source() const { return script_->text; }
 
 size_t Statement::depth() const {
   DepthGauge gauge;
-  checked(std::string(text_), gauge);
+  std::vector<size_t> replacements;
+  checked(std::string(text_), gauge, replacements);
   return gauge.deepest();
 }
 

@@ -1,6 +1,7 @@
 #include "server/remote.h"
 
 #include "catalog/service.h"
+#include "query/service.h"
 #include "server/access.h"
 
 namespace millrace::server {
@@ -23,8 +24,10 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
   } else if (request.continues) {
     throw Error(sqlstate::kUnavailable, "the subscription has lapsed");
   } else {
-    subscription = services_.windows.subscribe(
-        {{co_await find_view(request.view)}, request.finals_only, request.after, request.from, true});
+    window::SubscribeRequest wanted{
+        {co_await find_view(request.view)}, request.finals_only, request.after, request.from, true};
+    if (request.where) co_await services_.queries.add_filter(wanted, *request.where, caller.user);
+    subscription = services_.windows.subscribe(std::move(wanted));
   }
   WatchRequest::Reply events = co_await subscription->next();
   // Whoever has the secret is no user.

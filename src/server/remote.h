@@ -20,6 +20,7 @@ struct WatchRequest {
   bool finals_only = false;
   std::vector<std::string> after;
   std::optional<Timestamp> from;
+  std::optional<std::string> where;
 
   Permission permission() const { return {Right::kRead, view}; }
 };

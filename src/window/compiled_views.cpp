@@ -9,9 +9,9 @@ void CompiledViews::follow_catalog() {
   state_ = catalog_.state();
   std::map<ViewId, Slot> before = std::exchange(slots_, {});
   for (const auto& [name, def] : state_->views) {
-    Slot& known = before[ViewId{def->id}];
+    Slot& known = before[ViewId{def->plan_id()}];
     const bool is_same = known.def && known.def->name == def->name;
-    slots_[ViewId{def->id}] = is_same ? std::move(known) : Slot{def};
+    slots_[ViewId{def->plan_id()}] = is_same ? std::move(known) : Slot{def};
   }
 }
 
@@ -32,6 +32,11 @@ SharedView CompiledViews::find(ViewId id) {
   return *slot.view;
 }
 
+SharedView CompiledViews::successor_of(const View& view) {
+  const auto def = exists(view.id()) ? nullptr : catalog::find(state_->views, view.def->id);
+  return def ? find(ViewId{def->plan_id()}) : nullptr;
+}
+
 std::vector<SharedView> CompiledViews::of_table(partition::TableId table) {
   follow_catalog();
   std::vector<SharedView> views;
@@ -42,7 +47,7 @@ std::vector<SharedView> CompiledViews::of_table(partition::TableId table) {
 }
 
 SharedView CompiledViews::compiled(const std::shared_ptr<const catalog::ViewDef>& def) {
-  const SharedView known = find(ViewId{def->id});
+  const SharedView known = find(ViewId{def->plan_id()});
   return known ? known : compile_now(def);
 }
 

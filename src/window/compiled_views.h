@@ -14,6 +14,8 @@ class CompiledViews {
   bool exists(ViewId id);
   // Null if it does not exist, or cannot run on this node.
   SharedView find(ViewId id);
+  // What has replaced a view, if anything has.
+  SharedView successor_of(const View& view);
   // In the order of their ids.
   std::vector<SharedView> of_table(partition::TableId table);
 

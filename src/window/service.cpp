@@ -48,9 +48,9 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
   Timestamp through = kEndOfTime;
   for (const auto& [table, shard, answer] : shards) {
     if (table->id != status.view->table) continue;
-    const bool knows_it = answer && answer->views.contains(ViewId{status.view->id});
+    const bool knows_it = answer && answer->views.contains(ViewId{status.view->plan_id()});
     const DescribeShard::Standing standing =
-        knows_it ? answer->views.at(ViewId{status.view->id}) : DescribeShard::Standing();
+        knows_it ? answer->views.at(ViewId{status.view->plan_id()}) : DescribeShard::Standing();
     through = std::min(through, standing.final_through);
     status.subscribers = std::max(status.subscribers, standing.subscribers);
     if (status.pane_set.empty()) status.pane_set = standing.pane_set;

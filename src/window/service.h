@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/rpc.h"
+#include "expr/expr.h"
 #include "window/event.h"
 
 namespace millrace::catalog {
@@ -22,6 +23,8 @@ struct SubscribeRequest {
   std::vector<std::string> after;  // Cursors, at most one a view. They override `from`.
   std::optional<Timestamp> from;   // Start with the first window that ends after this.
   bool json = false;               // Fill in Event::json.
+  // By view, over its columns. A row that stops passing is removed, and a final comes even if no row passes.
+  std::map<uint32_t, expr::Expr> filters;
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.

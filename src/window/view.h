@@ -10,6 +10,7 @@
 
 namespace millrace::window {
 
+// A ViewDef::plan_id(), so a view that is replaced gets another.
 enum class ViewId : uint32_t {};
 
 // Views of one family may share pane sets. Every node derives the same id.
@@ -27,7 +28,7 @@ inline bool is_light(const expr::State& state) {
 struct View {
   View(std::shared_ptr<const catalog::ViewDef> def, ViewPlan plan, const partition::TableDef& table);
 
-  ViewId id() const { return ViewId{def->id}; }
+  ViewId id() const { return ViewId{def->plan_id()}; }
   partition::TableId table() const { return def->table; }
   Duration revise_every() const;
   // What readers get, once all the shards of an assembled window are together.

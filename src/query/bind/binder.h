@@ -83,6 +83,10 @@ Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignmen
 catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_names,
                            std::optional<Duration> revise_every);
 
+// A condition on the columns of a view, which can use nothing else.
+Statement parse_row_filter(std::string_view condition);
+Expr bind_row_filter(Binder& binder, const Statement& filter, const catalog::ViewDef& view);
+
 // The name of a table or view that a user has made, without "public".
 std::string relation_name(std::string_view schema, std::string name);
 std::string relation_name(const PgQuery__RangeVar& relation);

@@ -18,7 +18,8 @@ uint32_t width_of(const catalog::State& state, uint32_t id) {
   if (const auto table = catalog::find(state.tables, id)) return table->schema.size();
   if (const auto table = catalog::find(state.reference_tables, id)) return table->columns.size();
   if (const auto view = catalog::find(state.plain_views, id)) return view->columns.size();
-  return 0;  // A materialized view never changes.
+  if (const auto view = catalog::find(state.views, id)) return view->columns.size();
+  return 0;
 }
 
 // Puts `source` into `known`, if it is among `defs`, without its newer columns.
@@ -26,7 +27,7 @@ template <class Def>
 void add_source(const PlainView::Source& source, const catalog::ByName<Def>& defs, Schema Def::* columns,
                 catalog::ByName<Def>& known) {
   std::shared_ptr<const Def> def = catalog::find(defs, source.id);
-  if (def && columns && ((*def).*columns).size() > source.columns) {
+  if (def && ((*def).*columns).size() > source.columns) {
     const auto narrowed = std::make_shared<Def>(*def);
     ((*narrowed).*columns).resize(source.columns);
     def = narrowed;
@@ -41,7 +42,7 @@ std::shared_ptr<const catalog::State> catalog_within(const PlainView& view, cons
     add_source(source, whole.tables, &partition::TableDef::schema, known->tables);
     add_source(source, whole.reference_tables, &catalog::ReferenceTable::columns, known->reference_tables);
     add_source(source, whole.plain_views, &PlainView::columns, known->plain_views);
-    add_source<catalog::ViewDef>(source, whole.views, nullptr, known->views);
+    add_source(source, whole.views, &catalog::ViewDef::columns, known->views);
   }
   return known;
 }
@@ -128,6 +129,7 @@ Plan bind_uncommitted_view(Binder& binder, const catalog::ViewDef& view, Schema 
   if (plan.having) rows.add(Filter{*plan.having});
   if (plan.top) add_top(rows, plan);
   Project shown{plan.outputs};
+  shown.values.resize(view.columns.size());
   shown.values.push_back(expr::text("provisional"));
   shown.values.push_back(expr::null(expr::kText));
   rows.add(std::move(shown));

@@ -63,8 +63,8 @@ std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
     Schema columns = view->columns;
     columns.insert(columns.end(), {{"window_status", expr::kText}, {"missing_feeds", expr::kText}});
     Relation windows =
-        named(catalog::is_draft_id(view->id) ? bind_uncommitted_view(binder, *view, std::move(columns))
-                                             : Plan(ViewScan{view}, std::move(columns)),
+        named(catalog::is_draft_id(view->plan_id()) ? bind_uncommitted_view(binder, *view, std::move(columns))
+                                                    : Plan(ViewScan{view}, std::move(columns)),
               name, alias);
     windows.scope.names.back().is_hidden = true;
     return windows;
@@ -204,7 +204,8 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
   if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", name);
   binder.environment.require(Right::kRead, view->id, name);
 
-  refuse_if(catalog::is_draft_id(view->id), "subscribing to a view before its transaction has committed");
+  refuse_if(catalog::is_draft_id(view->plan_id()),
+            "subscribing to a view before its transaction has committed");
 
   const std::string emit = text_argument(binder, args[1]).value_or("all");
   if (emit != "all" && emit != "final")

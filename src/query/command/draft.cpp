@@ -136,7 +136,7 @@ Task<> Draft::announce_views() const {
   const CatalogPtr saved = engine_->catalog.state();
   std::set<partition::TableId> tables;
   for (const auto& [name, view] : result_->views) {
-    const auto created = is_draft_id(view->id) ? catalog::find(saved->views, name) : nullptr;
+    const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
     if (created) tables.insert(created->table);
   }
   for (const partition::TableId table : tables)

@@ -28,6 +28,16 @@ void check_retention(const Environment& environment, const catalog::ViewDef& vie
               table->name);
 }
 
+// Zero if the name is free.
+uint32_t id_to_replace(const Environment& environment, const auto& views, const std::string& name,
+                       std::string_view kind) {
+  if (!environment.catalog->has_relation(name)) return 0;
+  const auto old = catalog::find(views, name);
+  if (!old) throw Error(code::kWrongObjectType, "\"{}\" is not a {}", name, kind);
+  environment.require(Right::kOwn, old->id, name);
+  return old->id;
+}
+
 }  // namespace
 
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
@@ -52,8 +62,16 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   catalog::ViewDef view = define_view(binder, create);
   view.sql = statement.text();
   check_retention(binder.environment, view);
-  co_await change_catalog(session, binder.environment,
-                          with_owner(binder.environment, catalog::CreateView{std::move(view)}),
+  const bool may_replace = statement.replaces_materialized_view();
+  if (may_replace && create.if_not_exists)
+    throw Error(code::kSyntax, "OR REPLACE cannot go with IF NOT EXISTS");
+  const Environment& environment = binder.environment;
+  view.id = may_replace
+                ? id_to_replace(environment, environment.catalog->views, view.name, "materialized view")
+                : 0;
+  co_await change_catalog(session, environment,
+                          view.id != 0 ? std::vector<catalog::Step>{catalog::ReplaceView{view}}
+                                       : with_owner(environment, catalog::CreateView{view}),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE MATERIALIZED VIEW";
 }
@@ -63,16 +81,10 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   const Environment& environment = binder.environment;
   catalog::PlainView view = define_plain_view(binder, statement);
   if (view.sources.empty()) environment.require(Right::kAdmin);
-  std::vector<catalog::Step> steps;
-  if (statement.tree().view_stmt->replace && environment.catalog->has_relation(view.name)) {
-    const auto old = catalog::find(environment.catalog->plain_views, view.name);
-    if (!old) throw Error(code::kWrongObjectType, "\"{}\" is not a view", view.name);
-    environment.require(Right::kOwn, old->id, old->name);
-    view.id = old->id;
-    steps.emplace_back(catalog::PutPlainView{std::move(view)});
-  } else {
-    steps = with_owner(environment, catalog::PutPlainView{std::move(view)});
-  }
+  if (statement.tree().view_stmt->replace)
+    view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
+  std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
+  if (view.id == 0) steps = with_owner(environment, steps.front());
   return changing(environment, std::move(steps), "CREATE VIEW");
 }
 

@@ -27,7 +27,9 @@ Expr listed(std::span<const std::string> feeds) {
 class ViewStream : public Stream {
  public:
   ViewStream(Run& run, window::ReadRequest request)
-      : run_(run), reading_(run.engine.windows.read(std::move(request))) {}
+      : run_(run),
+        width_(request.view->columns.size()),
+        reading_(run.engine.windows.read(std::move(request))) {}
 
   // Small windows go many to a batch, unless the query may want only the first few.
   Task<std::optional<Batch>> next() override {
@@ -53,6 +55,7 @@ class ViewStream : public Stream {
       run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
     }
     if (!result) co_return std::nullopt;
+    result->rows.columns.resize(width_);
     add_constant(result->rows, expr::text(name_of(result->status)));
     add_constant(result->rows, listed(result->missing_feeds));
     warn_of_missing_feeds(*result);
@@ -70,6 +73,7 @@ class ViewStream : public Stream {
   }
 
   Run& run_;
+  size_t width_;
   std::unique_ptr<window::Reading> reading_;
   size_t windows_read_ = 0;
   bool warned_ = false;
@@ -119,6 +123,7 @@ class SubscriptionStream : public Stream {
 
   void add_rows(const window::Event& event, Batch rows, bool removed, bool ends_event) {
     if (rows.rows == 0) return;
+    rows.columns.resize(outputs_.size());  // The view may have been replaced by one with more.
     add_constant(rows, expr::text(name_of(event.status)));
     add_constant(rows, expr::constant(expr::kBigint, int64_t{event.revision}));
     add_constant(rows, expr::boolean(removed));

@@ -73,7 +73,8 @@ bool stop_early(Plan& plan, const ViewPlan& view) {
 
 window::ReadRequest plan_view_read(Plan& plan) {
   window::ReadRequest request{.view = std::get<ViewScan>(plan.source).view};
-  const ViewPlan view = window::parse_plan(request.view->plan);
+  ViewPlan view = window::parse_plan(request.view->plan);
+  view.outputs.resize(request.view->columns.size());  // A plain view knows only those that it had.
   if (const auto* filter = plan.ops.empty() ? nullptr : std::get_if<Filter>(&plan.ops.front())) {
     const std::vector<Expr> terms = expr::conjuncts(filter->condition);
     request.ends = ends_allowed(view, terms);

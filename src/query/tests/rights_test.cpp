@@ -118,6 +118,15 @@ TEST_F(RightsTest, AReaderOwnsTheViewsThatTheyCreate) {
   EXPECT_EQ(as_ann("DROP MATERIALIZED VIEW mine CASCADE"), "ok");
 }
 
+TEST_F(RightsTest, OnlyItsOwnerReplacesAViewWhichKeepsItsGrants) {
+  const std::string replace =
+      "CREATE OR REPLACE MATERIALIZED VIEW t_v AS SELECT window_end FROM TUMBLE(t, ts, '2 s') GROUP BY 1";
+  run({"GRANT SELECT ON t_v TO ann", replace});
+  EXPECT_EQ(as_ann("TABLE t_v"), "ok");
+  run({"GRANT SELECT ON t TO ann"});
+  EXPECT_EQ(as_ann(replace), "42501");
+}
+
 TEST_F(RightsTest, AGrantOnAPlainViewPassesOnWhatItsOwnerHas) {
   run({"INSERT INTO pay VALUES (1), (100)", "CREATE VIEW low AS SELECT * FROM pay WHERE amount < 10",
        "CREATE USER bob PASSWORD 'c'"});

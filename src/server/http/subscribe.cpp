@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "format/parse.h"
+#include "query/service.h"
 #include "server/http/call.h"
 #include "server/running.h"
 #include "window/cursor.h"
@@ -24,7 +25,7 @@ std::map<uint32_t, std::string> by_view(const std::vector<std::string>& cursors)
 
 Task<window::SubscribeRequest> subscription_of(const Call& call) {
   const Request& request = call.request;
-  request.allow_parameters({"view", "emit", "after", "from"});
+  request.allow_parameters({"view", "emit", "after", "from", "where"});
   window::SubscribeRequest wanted{.finals_only = request.chooses("emit", "all", "final"),
                                   .after = request.parameter_list("after"),
                                   .json = true};
@@ -46,6 +47,8 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
   }
   if (wanted.views.empty())
     throw Error(sqlstate::kInvalidParameter, "name at least one view, as in ?view=load");
+  if (const auto where = request.parameter("where"))
+    co_await call.services.queries.add_filter(wanted, *where, call.login.user);
   co_return wanted;
 }
 

@@ -8,8 +8,6 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kHeartbeat = 1500ms;
-constexpr Duration kRenderingsKeptFor = 2s;
-constexpr size_t kRenderingsMax = 64;
 // Subscribers that have lost one node come back to another at about the same time.
 constexpr Duration kHistoryKeptFor = 5s;
 
@@ -47,8 +45,8 @@ void Channel::count(int subscribers, bool wants_revisions) {
 
 void Channel::tick() {
   const Instant now = context_.runtime.now();
-  while (!renderings_.empty() && now - renderings_.front()->started > kRenderingsKeptFor)
-    renderings_.pop_front();
+  std::erase_if(renderers_, [](const auto& renderer) { return renderer.second.expired(); });
+  for (const auto& [key, renderer] : renderers_) renderer.lock()->tick();
   for (auto& [history, used_at] : histories_) used_at = history.use_count() > 1 ? now : used_at;
   const Duration kept_for = context_.memory->is_short() ? 0us : kHistoryKeptFor;
   std::erase_if(histories_, [&](const auto& history) { return now - history.second > kept_for; });
@@ -65,27 +63,11 @@ std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, co
       .first;
 }
 
-Task<std::vector<EventPtr>> Channel::events_for(Delivery delivery, Priority priority) {
-  Runtime& runtime = context_.runtime;
-  const auto found = std::ranges::find(renderings_, delivery, &Rendering::delivery);
-  const auto rendering = found != renderings_.end()
-                             ? *found
-                             : std::make_shared<Rendering>(delivery, runtime.now(), Signal(runtime));
-  if (found == renderings_.end()) {
-    if (subscribers_ > 1 && !delivery.more) renderings_.push_back(rendering);
-    if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
-    ++runtime.metrics()["window_renderings_total"];
-    // Not a task of this subscriber's, which may leave while others wait.
-    const auto events = std::make_shared<std::vector<EventPtr>>();
-    runtime.submit(
-        priority, [events, view = view_, delivery] { *events = render(*view, delivery); },
-        [events, rendering] {
-          rendering->events = std::move(*events);
-          rendering->done.notify();
-        });
-  }
-  if (!rendering->events) co_await rendering->done.wait();
-  co_return *rendering->events;
+std::shared_ptr<Renderer> Channel::renderer(const SharedView& view, const std::optional<expr::Expr>& filter) {
+  std::weak_ptr<Renderer>& known = renderers_[{view->def->name, filter}];
+  std::shared_ptr<Renderer> renderer = known.lock();
+  if (!renderer) known = renderer = std::make_shared<Renderer>(context_.runtime, view, filter);
+  return renderer;
 }
 
 // A view that has no panes has no merger to revise it.

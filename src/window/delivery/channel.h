@@ -3,7 +3,7 @@
 
 #include "window/delivery/history.h"
 #include "window/delivery/joiner.h"
-#include "window/delivery/render.h"
+#include "window/delivery/renderer.h"
 
 namespace millrace::window {
 
@@ -26,17 +26,10 @@ class Channel {
 
   // One that can go on from `after`. If it is new, it ends at `through`.
   std::shared_ptr<History> history(Timestamp after, Timestamp through, const History::Terms& terms);
-  // Subscribers that are at the same place share one rendering.
-  Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
+  // `view` is this one, under the name by which the subscriber knows it.
+  std::shared_ptr<Renderer> renderer(const SharedView& view, const std::optional<expr::Expr>& filter);
 
  private:
-  struct Rendering {
-    Delivery delivery;
-    Instant started;
-    Signal done;
-    std::optional<std::vector<EventPtr>> events;
-  };
-
   void count(int subscribers, bool wants_revisions);
   Task<> revise_here();
 
@@ -47,7 +40,7 @@ class Channel {
   int subscribers_ = 0;
   int revision_subscribers_ = 0;
   std::vector<std::pair<std::shared_ptr<History>, Instant>> histories_;  // With when each was last in use.
-  std::deque<std::shared_ptr<Rendering>> renderings_;
+  std::map<std::pair<std::string, std::optional<expr::Expr>>, std::weak_ptr<Renderer>> renderers_;
   TaskScope tasks_;
 };
 

@@ -166,15 +166,33 @@ Batch part_of(const Batch& batch, size_t first) {
   return batch.slice(first, std::min(first + Event::kRowsMax, batch.rows));
 }
 
+// An error makes the window fail, as one in the view's HAVING would.
+WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluator>& filter) {
+  if (!filter || all.rows.rows == 0) return all;
+  WindowResult result = slice_of(all, 0, 0);
+  try {
+    const Rows passed = filter->filter(all.rows);
+    result.rows = all.rows.take(passed);
+    result.keys = all.keys.take(passed);
+  } catch (const Error& error) {
+    if (!is_closed(result.status)) return result;
+    result.status = Status::kFailed;
+    result.error = error;
+  }
+  return result;
+}
+
 }  // namespace
 
-std::vector<EventPtr> render(const View& view, const Delivery& delivery) {
-  const WindowResult& result = delivery.edition->result;
-  Changes changes{result.rows};
-  if (delivery.previous) {
-    changes = changes_between(view, delivery.previous->result, result);
-    const bool is_same = changes.changed.rows == 0 && changes.removed.rows == 0;
-    if (is_same && (delivery.previous->result.status == result.status || result.rows.rows == 0)) return {};
+std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
+                             const Delivery& delivery) {
+  const WindowResult result = passing(delivery.edition->result, filter);
+  const Changes changes = delivery.previous
+                              ? changes_between(view, passing(delivery.previous->result, filter), result)
+                              : Changes{result.rows};
+  if (changes.changed.rows == 0 && changes.removed.rows == 0 && !result.error) {
+    const bool is_relabelled = result.rows.rows > 0 && delivery.previous->result.status != result.status;
+    if (delivery.more || !(is_closed(result.status) || is_relabelled)) return {};
   }
 
   std::vector<EventPtr> events;

@@ -18,8 +18,9 @@ struct Delivery {
   bool operator==(const Delivery&) const = default;
 };
 
-// None if a provisional edition tells nothing new. Not for the event loop.
-std::vector<EventPtr> render(const View& view, const Delivery& delivery);
+// None if a provisional edition, or a page, tells nothing new. Not for the event loop.
+std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
+                             const Delivery& delivery);
 
 EventPtr render_progress(Event progress, bool json);
 

@@ -8,6 +8,7 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
   std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views)
     options[view->id] = {request.finals_only, request.json, {}, request.from};
+  for (const auto& [view, filter] : request.filters) options.at(view).filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     const Cursor cursor = Cursor::parse(text);

@@ -92,9 +92,11 @@ ViewSubscription::ViewSubscription(const Context& context, Channels& channels, O
 Task<> ViewSubscription::run() {
   while (true) {
     try {
-      if (stage_ == Stage::kStarting) co_await start();
       while (true) {
         co_await outbox_.wait_for_room();
+        if (SharedView successor = context_.views.successor_of(*view_))
+          co_await move_to(std::move(successor));
+        if (stage_ == Stage::kStarting) co_await start();
         if (co_await step()) continue;
         if (reported_through_ < cursor_.through) report_progress();
         co_await channel_->changed().wait();
@@ -110,6 +112,7 @@ Task<> ViewSubscription::run() {
 Task<> ViewSubscription::start() {
   const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   channel_ = channels_.join(view_, !options_.finals_only, marks);
+  renderer_ = channel_->renderer(view_, options_.filter);
   if (options_.after) {
     cursor_ = *options_.after;
     const bool is_this_tables = cursor_.restated <= marks.restatements_issued();
@@ -126,13 +129,26 @@ Task<> ViewSubscription::start() {
   stage_ = Stage::kBetweenWindows;
 }
 
+// The provisional rows that the subscriber has are taken back, and it goes on behind its last final.
+Task<> ViewSubscription::move_to(SharedView successor) {
+  for (auto& [end, sent] : provisional_) {
+    if (!sent.edition) continue;
+    co_await revise(sent, std::make_shared<Edition>(slice_of(sent.edition->result, 0, 0)));
+    sent.edition = nullptr;
+  }
+  if (stage_ != Stage::kStarting) options_.after = cursor_;
+  stage_ = Stage::kStarting;
+  view_ = std::move(successor);
+}
+
 // The newest final is that of the last closed window that has records, which may be long ago.
 Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
   if (watermark == kBeginningOfTime) co_return watermark;
   const Windows& windows = view_->windows;
   Timestamp newest = closed_through(windows, watermark);
   // Usually it is the last closed window, and the channel shows that without asking every partition.
-  while (channel_->bulletin().through() < newest) co_await channel_->changed().wait();
+  while (channel_->bulletin().through() < newest && context_.views.exists(view_->id()))
+    co_await channel_->changed().wait();
   if (!channel_->bulletin().final_after(newest - 1us)) {
     if (const std::optional<Timestamp> end = co_await channels_.records_end(view_->table(), newest))
       newest = std::min(newest, windows.last_starting_by(*end - 1us).end);
@@ -254,7 +270,8 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
     if (edition->is_paged()) {
       co_await send_pages(delivery);
     } else {
-      for (EventPtr& event : co_await channel_->events_for(delivery, priority)) outbox_.add(std::move(event));
+      for (EventPtr& event : co_await renderer_->events_for(delivery, priority))
+        outbox_.add(std::move(event));
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
@@ -267,7 +284,7 @@ Task<> ViewSubscription::send_pages(Delivery delivery) {
     co_await outbox_.wait_for_room();
     delivery.edition = std::make_shared<Edition>(co_await pages.next());
     delivery.more = pages.has_more();
-    for (EventPtr& event : co_await channel_->events_for(delivery, Priority::kScan))
+    for (EventPtr& event : co_await renderer_->events_for(delivery, Priority::kScan))
       outbox_.add(std::move(event));
     stage_ = delivery.more ? Stage::kWithinWindow : Stage::kBetweenWindows;
   }
@@ -285,13 +302,7 @@ Task<bool> ViewSubscription::send_revision() {
     if (end <= cursor_.through || edition->result.error) continue;
     Sent& sent = provisional_[end];
     if (sent.edition == edition) continue;
-    const Delivery delivery{edition, sent.edition, sent.revision + 1, cursor_, options_.json};
-    if (sent.edition || edition->result.rows.rows > 0) {
-      std::vector<EventPtr> events = co_await channel_->events_for(delivery, Priority::kRevision);
-      if (!events.empty()) sent.revision = delivery.revision;
-      for (EventPtr& event : events) outbox_.add(std::move(event));
-    }
-    sent.edition = edition;
+    co_await revise(sent, edition);
     co_return true;
   }
   // Windows that the bulletin has given up revising need only their revision numbers.
@@ -301,8 +312,20 @@ Task<bool> ViewSubscription::send_revision() {
   co_return false;
 }
 
+Task<> ViewSubscription::revise(Sent& sent, SharedEdition edition) {
+  const Delivery delivery{edition, sent.edition, sent.revision + 1, cursor_, options_.json};
+  if (sent.edition || edition->result.rows.rows > 0) {
+    std::vector<EventPtr> events = co_await renderer_->events_for(delivery, Priority::kRevision);
+    if (!events.empty()) sent.revision = delivery.revision;
+    for (EventPtr& event : events) outbox_.add(std::move(event));
+  }
+  sent.edition = std::move(edition);
+}
+
 void ViewSubscription::report_progress() {
-  if (!context_.views.exists(view_->id())) {
+  if (context_.views.successor_of(*view_)) {
+    if (channel_) channel_->changed().notify();  // The mergers no longer will.
+  } else if (!context_.views.exists(view_->id())) {
     return outbox_.fail(Error(sqlstate::kUndefinedTable, "view \"{}\" has been dropped", view_->def->name));
   }
   if (stage_ == Stage::kWithinWindow) return;

@@ -47,6 +47,7 @@ class ViewSubscription {
     bool json = false;
     std::optional<Cursor> after;
     std::optional<Timestamp> from;
+    std::optional<expr::Expr> filter;
   };
 
   ViewSubscription(const Context& context, Channels& channels, Outbox& outbox, SharedView view,
@@ -65,6 +66,7 @@ class ViewSubscription {
   };
 
   Task<> start();
+  Task<> move_to(SharedView successor);
   Task<Timestamp> before_newest_final(Timestamp watermark);
   Task<bool> step();
   Task<> send_history(Timestamp through);
@@ -77,6 +79,7 @@ class ViewSubscription {
   Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
   Task<> send_pages(Delivery delivery);
   Task<bool> send_revision();
+  Task<> revise(Sent& sent, SharedEdition edition);
   void advance(Timestamp through);
 
   const Context& context_;
@@ -85,7 +88,8 @@ class ViewSubscription {
   SharedView view_;
   Options options_;
   Stage stage_ = Stage::kStarting;
-  std::shared_ptr<Channel> channel_;  // Null at first.
+  std::shared_ptr<Channel> channel_;    // Null at first.
+  std::shared_ptr<Renderer> renderer_;  // Likewise.
   Cursor cursor_;
   // Windows that start earlier had been cut into before the subscription began.
   Timestamp retained_from_ = kBeginningOfTime;

@@ -1,0 +1,35 @@
+// Makes the events of those of a node's subscribers that have the same view and filter, once for all.
+#pragma once
+
+#include <deque>
+
+#include "base/async.h"
+#include "window/delivery/render.h"
+
+namespace millrace::window {
+
+// Only its subscribers may own it.
+class Renderer : public std::enable_shared_from_this<Renderer> {
+ public:
+  Renderer(Runtime& runtime, SharedView view, const std::optional<expr::Expr>& filter);
+
+  // Subscribers that are at the same place share one rendering.
+  Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
+  // Call every second or two.
+  void tick();
+
+ private:
+  struct Rendering {
+    Delivery delivery;
+    Instant started;
+    Signal done;
+    std::optional<std::vector<EventPtr>> events;
+  };
+
+  Runtime& runtime_;
+  SharedView view_;
+  std::optional<expr::Evaluator> filter_;
+  std::deque<std::shared_ptr<Rendering>> renderings_;
+};
+
+}  // namespace millrace::window
