@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kHeartbeat = 1500ms;
 // Subscribers that have lost one node come back to another at about the same time.
 constexpr Duration kHistoryKeptFor = 5s;
+// Mergers keep the finals of the last seconds, which span this much event time while a backlog drains.
+constexpr Duration kResumedSpanMax = 10min;
 
 Task<std::optional<Timestamp>> find_records_end(const Context& context,
                                                 std::pair<partition::TableId, Timestamp> before) {
@@ -22,10 +24,12 @@ Task<std::optional<Timestamp>> find_records_end(const Context& context,
 }  // namespace
 
 Channel::Channel(const Context& context, SharedView view, std::shared_ptr<Joiner> joiner,
-                 const partition::Marks& marks)
+                 const partition::Marks& marks, const std::optional<Cursor>& cursor)
     : context_(context), view_(std::move(view)), joiner_(std::move(joiner)) {
   const Timestamp closed = closed_through(view_->windows, marks.seal());
-  const Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
+  Timestamp before = closed_through(view_->windows, std::max(closed - 1us, kBeginningOfTime));
+  if (cursor && cursor->restated == marks.restatements_done() && cursor->through >= before - kResumedSpanMax)
+    before = std::min(before, cursor->through);
   outlet_ = joiner_->board().follow({}, {view_->id(), before, marks.restatements_done()}, Instant::max());
   if (view_->depends_on_window) tasks_.spawn(revise_here());
 }
@@ -113,10 +117,11 @@ std::shared_ptr<Joiner> Channels::joiner(partition::TableId table, Joiner::For a
 }
 
 std::shared_ptr<Channel> Channels::join(const SharedView& view, bool wants_revisions,
-                                        const partition::Marks& marks) {
+                                        const partition::Marks& marks, const std::optional<Cursor>& cursor) {
   std::shared_ptr<Channel> channel = channels_[view->id()].lock();
   if (!channel)
-    channel = std::make_shared<Channel>(context_, view, joiner(view->table(), Joiner::For::kThisNode), marks);
+    channel = std::make_shared<Channel>(context_, view, joiner(view->table(), Joiner::For::kThisNode), marks,
+                                        cursor);
   channels_[view->id()] = channel;
   return Channel::join(std::move(channel), wants_revisions);
 }

@@ -9,9 +9,9 @@ namespace millrace::window {
 
 class Channel {
  public:
-  // It starts with the newest window that `marks` closes.
+  // It starts with the newest window that `marks` closes, or at a recent `cursor`.
   Channel(const Context& context, SharedView view, std::shared_ptr<Joiner> joiner,
-          const partition::Marks& marks);
+          const partition::Marks& marks, const std::optional<Cursor>& cursor);
 
   // The caller counts as a subscriber for as long as it keeps the result.
   static std::shared_ptr<Channel> join(std::shared_ptr<Channel> channel, bool wants_revisions);
@@ -50,7 +50,8 @@ class Channels {
   explicit Channels(const Context& context);
   ~Channels();
 
-  std::shared_ptr<Channel> join(const SharedView& view, bool wants_revisions, const partition::Marks& marks);
+  std::shared_ptr<Channel> join(const SharedView& view, bool wants_revisions, const partition::Marks& marks,
+                                const std::optional<Cursor>& cursor);
   std::shared_ptr<Joiner> joiner(partition::TableId table, Joiner::For audience);
   // The end of the newest record before `time`, if there is one and every partition can tell.
   Task<std::optional<Timestamp>> records_end(partition::TableId table, Timestamp time) {

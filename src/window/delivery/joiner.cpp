@@ -109,6 +109,7 @@ void Joiner::follow_demand() {
     // What was dropped while nobody wanted it must be joined again.
     if (!outlet->wants_revisions() || outlet->bulletin.provisional().empty()) parts.joined.clear();
     if (!outlet->wants_revisions()) std::ranges::for_each(parts.copies, &Bulletin::drop_provisional);
+    parts.has_new_revisions = true;
     changed_.insert(id);
   }
   demand_.notify();
@@ -149,6 +150,7 @@ Task<> Joiner::follow(size_t index) {
           const auto parts = parts_.find(news.view);
           if (parts == parts_.end()) continue;
           changed_.insert(news.view);
+          parts->second.has_new_revisions |= !news.provisional.empty();
           parts->second.copies[index].apply(std::move(news), runtime.now());
         }
         if (!changed_.empty()) wake();
@@ -248,6 +250,7 @@ News Joiner::join(ViewId view, Parts& parts, const Bulletin& whole) {
 // Every shard revises a window when it gains a record, so waiting for all makes one revision of each round.
 void Joiner::join_revisions(Parts& parts, News& news) {
   parts.joined.erase(parts.joined.begin(), parts.joined.upper_bound(news.through));
+  if (!std::exchange(parts.has_new_revisions, false)) return;
   for (const auto& [end, first] : parts.copies[0].provisional()) {
     std::vector<SharedEdition> shards;
     std::vector<Basis> bases;

@@ -34,6 +34,7 @@ class Joiner {
     std::vector<Bulletin> copies;
     // What the provisional windows were last joined from, by end.
     std::map<Timestamp, std::vector<Basis>> joined;
+    bool has_new_revisions = true;
   };
 
   void wake();

@@ -60,12 +60,12 @@ Task<> Outbox::wait_for_room() {
   while (!has_room()) co_await emptied_.wait();
 }
 
-void Outbox::add(EventPtr event) {
+void Outbox::add(EventPtr event, bool more_follows) {
   if (error_) return;
   rows_ += event->rows.rows + event->removed.rows;
   account_.add(event);
   events_.push_back(std::move(event));
-  filled_.notify();
+  if (!more_follows || !has_room()) filled_.notify();
 }
 
 void Outbox::fail(Error error) {
@@ -111,7 +111,7 @@ Task<> ViewSubscription::run() {
 
 Task<> ViewSubscription::start() {
   const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
-  channel_ = channels_.join(view_, !options_.finals_only, marks);
+  channel_ = channels_.join(view_, !options_.finals_only, marks, options_.after);
   renderer_ = channel_->renderer(view_, options_.filter);
   if (options_.after) {
     cursor_ = *options_.after;
@@ -270,8 +270,9 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
     if (edition->is_paged()) {
       co_await send_pages(delivery);
     } else {
+      const bool more_follows = priority == Priority::kPane && channel_->bulletin().final_after(next.through);
       for (EventPtr& event : co_await renderer_->events_for(delivery, priority))
-        outbox_.add(std::move(event));
+        outbox_.add(std::move(event), more_follows);
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }

@@ -16,7 +16,8 @@ class Outbox {
   // False if the deadline came first.
   Task<bool> wait_for_room(Instant deadline);
   Task<> wait_for_room();
-  void add(EventPtr event);
+  // If `more_follows`, the subscriber is not woken for it while there is room.
+  void add(EventPtr event, bool more_follows = false);
   // Ends the subscription, once the events before have been taken.
   void fail(Error error);
   // Also says that the subscriber is done with those taken before.

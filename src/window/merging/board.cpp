@@ -38,7 +38,8 @@ Board::Board(const Context& context, std::function<void()> on_demand)
 SharedOutlet Board::follow(const Address& node, const Seen& seen, Instant until) {
   SharedOutlet& outlet = outlets_[seen.view];
   if (!outlet)
-    outlet = std::make_shared<Outlet>(Bulletin(seen.through, seen.restated), Signal(context_.runtime));
+    outlet = std::make_shared<Outlet>(Bulletin(seen.through, seen.restated, context_.runtime.random() / 2),
+                                      Signal(context_.runtime));
   if (tasks_.size() == 0) tasks_.spawn(tend());
   const Outlet::Audience audience{seen.subscribers, seen.provisional.has_value(), until};
   const auto [place, is_new] = outlet->audiences.try_emplace(node, audience);

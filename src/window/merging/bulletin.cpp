@@ -31,15 +31,12 @@ SharedEdition Bulletin::final_after(Timestamp end) const {
   return found == finals_.end() ? nullptr : found->edition;
 }
 
-size_t Bulletin::memory_bytes() const {
-  size_t bytes = final_bytes_;
-  for (const auto& [end, edition] : provisional_) bytes += edition->memory_bytes();
-  return bytes;
-}
-
 void Bulletin::skip_to(Timestamp through, uint32_t restated) {
   invariant(restated >= restated_, "a bulletin never forgets a restatement");
-  if (std::exchange(restated_, restated) < restated) through_ = through;
+  if (std::exchange(restated_, restated) < restated) {
+    through_ = through;
+    copied_through_ = 0;
+  }
   advance(through);
   from_ = through_;
   finals_.clear();
@@ -56,17 +53,34 @@ void Bulletin::add_final(SharedEdition edition, Instant now) {
 
 void Bulletin::advance(Timestamp through) {
   through_ = std::max(through_, through);
-  provisional_.erase(provisional_.begin(), provisional_.upper_bound(through_));
+  drop_provisional_before(through_ + 1us);
 }
 
 void Bulletin::revise(SharedEdition edition) {
   const Timestamp end = end_of(edition);
-  if (end > through_) provisional_[end] = std::move(edition);
+  if (end <= through_) return;
+  provisional_bytes_ += edition->memory_bytes();
+  if (const SharedEdition replaced = std::exchange(provisional_[end], std::move(edition)))
+    provisional_bytes_ -= replaced->memory_bytes();
+  stamps_[end] = ++last_stamp_;
 }
 
 void Bulletin::stop_revising_before(Timestamp end) {
   revised_from_ = end;
-  provisional_.erase(provisional_.begin(), provisional_.lower_bound(end));
+  drop_provisional_before(end);
+}
+
+void Bulletin::drop_provisional() {
+  drop_provisional_before(Timestamp::max());
+  copied_through_ = 0;
+}
+
+void Bulletin::drop_provisional_before(Timestamp end) {
+  for (; !provisional_.empty() && provisional_.begin()->first < end;
+       provisional_.erase(provisional_.begin())) {
+    provisional_bytes_ -= provisional_.begin()->second->memory_bytes();
+    stamps_.erase(stamps_.begin());
+  }
 }
 
 void Bulletin::drop_oldest_final() {
@@ -85,11 +99,7 @@ void Bulletin::trim(Instant added_by, size_t bytes_max) {
 }
 
 Seen Bulletin::seen(ViewId view, bool wants_provisional) const {
-  Seen seen{view, through_, restated_};
-  if (!wants_provisional) return seen;
-  seen.provisional.emplace();
-  for (const auto& [end, edition] : provisional_) seen.provisional->emplace(end, edition->basis);
-  return seen;
+  return {view, through_, restated_, wants_provisional ? std::optional(copied_through_) : std::nullopt};
 }
 
 News Bulletin::finals_for(const Seen& seen, size_t bytes_max) const {
@@ -108,14 +118,19 @@ News Bulletin::finals_for(const Seen& seen, size_t bytes_max) const {
 }
 
 void Bulletin::add_revisions(const Seen& seen, News& news, size_t bytes_max) const {
-  if (!seen.provisional || news.through < through_) return;
-  size_t bytes = 0;
-  for (const auto& [end, edition] : provisional_) {
-    const auto had = seen.provisional->find(end);
-    if (end <= seen.through || (had != seen.provisional->end() && had->second == edition->basis)) continue;
-    if (bytes > bytes_max) return;
-    bytes += bytes_to_send(*news.provisional.emplace_back(edition));
+  if (!seen.provisional || seen.provisional == last_stamp_ || news.through < through_) return;
+  const Stamp had = *seen.provisional > last_stamp_ ? first_stamp_ : *seen.provisional;
+  std::map<Stamp, Timestamp> lacking;
+  for (const auto& [end, stamp] : stamps_) {
+    if (stamp > had && end > seen.through) lacking.emplace(stamp, end);
   }
+  size_t bytes = 0;
+  for (const auto& [stamp, end] : lacking) {
+    if (bytes > bytes_max) return;
+    bytes += bytes_to_send(*news.provisional.emplace_back(provisional_.at(end)));
+    news.stamp = stamp;
+  }
+  news.stamp = last_stamp_;
 }
 
 void Bulletin::apply(News news, Instant now) {
@@ -125,6 +140,7 @@ void Bulletin::apply(News news, Instant now) {
   advance(news.through);
   stop_revising_before(news.revised_from);
   for (SharedEdition& edition : news.provisional) revise(std::move(edition));
+  copied_through_ = news.stamp.value_or(copied_through_);
 }
 
 }  // namespace millrace::window

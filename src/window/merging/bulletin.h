@@ -10,13 +10,17 @@
 
 namespace millrace::window {
 
+// A bulletin numbers its provisional editions as it gets them, so that what a copy lacks is found at once,
+// however many windows are open. Each starts at a random number, and so knows another's for foreign.
+using Stamp = uint64_t;
+
 // How far a copy has come.
 struct Seen {
   ViewId view{};
   Timestamp through;
   uint32_t restated = 0;
-  std::optional<std::map<Timestamp, Basis>> provisional;  // By end. Nothing if none are wanted.
-  int64_t subscribers = 0;                                // That depend on the copy.
+  std::optional<Stamp> provisional;  // The last that it got. Nothing if none are wanted.
+  int64_t subscribers = 0;           // That depend on the copy.
 };
 
 // What a copy lacks.
@@ -31,6 +35,7 @@ struct News {
   std::vector<SharedEdition> finals;
   std::vector<SharedEdition> provisional;
   Timestamp revised_from = kBeginningOfTime;  // Windows that end before this are no longer revised.
+  std::optional<Stamp> stamp;                 // Of the last of `provisional`, or a later one.
 };
 
 // Should the watermark be far behind, only this many of the newest provisional windows are revised.
@@ -38,8 +43,12 @@ inline constexpr size_t kRevisedWindowsMax = 128;
 
 class Bulletin {
  public:
-  explicit Bulletin(Timestamp through = kBeginningOfTime, uint32_t restated = 0)
-      : from_(through), through_(through), restated_(restated) {}
+  explicit Bulletin(Timestamp through = kBeginningOfTime, uint32_t restated = 0, Stamp first_stamp = 0)
+      : from_(through),
+        through_(through),
+        restated_(restated),
+        first_stamp_(first_stamp),
+        last_stamp_(first_stamp) {}
 
   // It has the finals that end after from() and by through(), as they are after restated() restatements.
   Timestamp from() const { return from_; }
@@ -49,7 +58,7 @@ class Bulletin {
   // Null if there is none.
   SharedEdition final_after(Timestamp end) const;
   const std::map<Timestamp, SharedEdition>& provisional() const { return provisional_; }
-  size_t memory_bytes() const;
+  size_t memory_bytes() const { return final_bytes_ + provisional_bytes_; }
 
   // Drops the finals, and goes on from `through`. Only a new restatement can take it back.
   void skip_to(Timestamp through, uint32_t restated);
@@ -59,7 +68,7 @@ class Bulletin {
   void advance(Timestamp through);
   void revise(SharedEdition edition);
   void stop_revising_before(Timestamp end);
-  void drop_provisional() { provisional_.clear(); }
+  void drop_provisional();
   void drop_finals_through(Timestamp end);
   // Drops finals that were added by `added_by`, oldest first, while they take more than `bytes_max`. The
   // newest stays.
@@ -80,6 +89,7 @@ class Bulletin {
   };
 
   void drop_oldest_final();
+  void drop_provisional_before(Timestamp end);
 
   Timestamp from_;
   Timestamp through_;
@@ -88,6 +98,11 @@ class Bulletin {
   std::deque<Final> finals_;
   size_t final_bytes_ = 0;
   std::map<Timestamp, SharedEdition> provisional_;  // By end.
+  size_t provisional_bytes_ = 0;
+  std::map<Timestamp, Stamp> stamps_;  // Of those.
+  Stamp first_stamp_;
+  Stamp last_stamp_;
+  Stamp copied_through_ = 0;  // If it is a copy, its source's.
 };
 
 // Whether a copy would be any further for it.

@@ -9,6 +9,10 @@ namespace {
 // A pane set with very many groups revises fewer windows.
 constexpr size_t kRevisedGroupsMax = 2 << 20;
 constexpr size_t kRevisedWindowsMin = 5;
+// A backlog of small finals is published many at a time, since every step on their way costs more than they
+// do.
+constexpr size_t kStepWindowsMax = 16;
+constexpr size_t kStepGroupsMax = 512 << 10;
 
 const View& view_of(const Served& served) { return *served.binding->view; }
 
@@ -90,30 +94,38 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
     });
   };
   const std::shared_ptr<Track> track = track_for(*holding.panes->set, all);
-  while (const auto window = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
-    const std::vector<const Served*> waiting = those_before(window->end);
-    WindowResult label{*window};
-    annotate(label, marks);
-    const std::vector<SharedEdition> editions =
-        co_await offload(runtime_, Priority::kPane,
-                         [track, panes = holding.panes, label, restated = holding.restated,
-                          bindings = bindings_of(waiting), bytes_max = piece_bytes_max_] {
-                           track->slider.move_to(*panes, label.window);
-                           const Basis basis{panes->records_within(label.window), restated};
-                           std::vector<SharedEdition> editions;
-                           for (WindowResult& result : track->finals.assemble(
-                                    *panes, track->slider, label.window, label.status, bindings)) {
-                             result.missing_feeds = label.missing_feeds;
-                             editions.push_back(encoded(std::move(result), basis, bytes_max));
-                           }
-                           track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
-                           return editions;
-                         });
-    for (size_t i = 0; i < waiting.size(); ++i) {
-      Bulletin& bulletin = waiting[i]->outlet->bulletin;
+  while (const auto first = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
+    const std::vector<const Served*> waiting = those_before(first->end);
+    const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
+    const auto assemble = [track, panes = holding.panes, windows, ends = TimeRange{first->end, last + 1us},
+                           marks, restated = holding.restated, bindings = bindings_of(waiting),
+                           bytes_max = piece_bytes_max_] mutable {
+      std::vector<SharedEdition> editions;
+      for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
+        const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
+        if (!window) break;
+        WindowResult label{*window};
+        annotate(label, marks);
+        track->slider.move_to(*panes, *window);
+        const Basis basis{panes->records_within(*window), restated};
+        for (WindowResult& result :
+             track->finals.assemble(*panes, track->slider, *window, label.status, bindings)) {
+          result.missing_feeds = label.missing_feeds;
+          groups += result.rows.rows;
+          editions.push_back(encoded(std::move(result), basis, bytes_max));
+        }
+        groups += panes->keys.rows;
+        ends.begin = window->end + 1us;
+      }
+      track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
+      return std::pair(std::move(editions), ends.begin - 1us);
+    };
+    const auto [editions, reached] = co_await offload(runtime_, Priority::kPane, assemble);
+    for (size_t i = 0; i < editions.size(); ++i) {
+      Bulletin& bulletin = waiting[i % waiting.size()]->outlet->bulletin;
       if (bulletin.restated() == holding.restated) bulletin.add_final(editions[i], runtime_.now());
     }
-    through = window->end;
+    through = reached;
     board_.announce();
   }
   for (const Served* view : those_before(closed)) view->outlet->bulletin.advance(closed);
