@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/handle.h"
 #include "partition/hosted_table.h"
 
 namespace millrace::partition {
@@ -19,7 +20,9 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       groups_(groups),
       scheduler_(scheduler),
       courier_(router.rpc()),
-      intake_(router.runtime(), [&scheduler] { return shortage_of(scheduler); }),
+      intake_(
+          router.runtime(), [&scheduler] { return shortage_of(scheduler); },
+          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       pacer_(router.runtime()),
       totals_(router.runtime().metrics()),
       sweeper_(groups) {
@@ -119,6 +122,11 @@ std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) con
   const auto found = tables_.find(table);
   if (found == tables_.end() || index >= found->second->shard_groups().size()) return nullptr;
   return found->second->shard_groups()[index];
+}
+
+std::shared_ptr<void> Host::yield_to_finals(Precedence::FinalsAreLate are_late) {
+  finals_are_late_ = std::move(are_late);
+  return on_release([this] { finals_are_late_ = nullptr; });
 }
 
 std::vector<ReplicaStatus> Host::status() const {

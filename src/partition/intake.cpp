@@ -18,8 +18,11 @@ constexpr size_t kSlowdownsMax = 256;
 
 }  // namespace
 
-Intake::Intake(Runtime& runtime, Shortage shortage)
-    : runtime_(runtime), shortage_(std::move(shortage)), charge_(runtime.memory()) {}
+Intake::Intake(Runtime& runtime, Shortage shortage, Precedence::FinalsAreLate finals_are_late)
+    : runtime_(runtime),
+      shortage_(std::move(shortage)),
+      precedence_(std::move(finals_are_late)),
+      charge_(runtime.memory()) {}
 
 Intake::~Intake() { std::exchange(invitations_, {}); }
 
@@ -59,6 +62,10 @@ std::optional<Cause> Intake::why_full() const {
   if (moving_bytes >= WorkLimit::kBytesMin && moving_bytes >= limit_.bytes(runtime_.now()))
     return Cause::kLoad;
   return std::nullopt;
+}
+
+Cause Intake::why_waiting(const FeedKey& feed) const {
+  return precedence_.reined_by(feed).value_or(why_full().value_or(Cause::kEarlierWrites));
 }
 
 void Intake::let_in() {
@@ -147,7 +154,7 @@ void Intake::watch() {
   });
   unclaimed.clear();
 
-  const Cause cause = why_full().value_or(Cause::kEarlierWrites);
+  const Cause cause = waiters_.empty() ? Cause::kLoad : why_waiting(waiters_.begin()->second.request.feed);
   runtime_.metrics()[fmt::format("intake_full_micros_total{{cause=\"{}\"}}", name_of(cause))] +=
       (now - watched_at_).count();
   watch_ = nullptr;
@@ -167,10 +174,9 @@ std::vector<Slowdown> Intake::slowdowns(TableId table) const {
     if (now - work.began_at < limit_.overdue_after()) break;
     add(work.feed, work.began_at, shortage.value_or(Cause::kEarlierWrites));
   }
-  const Cause cause = why_full().value_or(Cause::kLoad);
   for (const auto& [number, waiter] : waiters_) {
     const Instant since = waiter.arrived_at - waiter.request.age;
-    if (now - since >= kSlowdownMin) add(waiter.request.feed, since, cause);
+    if (now - since >= kSlowdownMin) add(waiter.request.feed, since, why_waiting(waiter.request.feed));
   }
   return slowed;
 }

@@ -28,7 +28,7 @@ class Intake {
     Duration age{};  // Since its sender first tried.
   };
 
-  Intake(Runtime& runtime, Shortage shortage);
+  Intake(Runtime& runtime, Shortage shortage, Precedence::FinalsAreLate finals_are_late);
   ~Intake();
 
   // Null if the request is to be sent again now: because `let_go` was called, or it has waited too long.
@@ -62,6 +62,7 @@ class Intake {
   size_t working_bytes_max() const { return runtime_.memory().limit_bytes() / 20; }
   size_t waiting_bytes_max() const { return runtime_.memory().limit_bytes() / 40; }
   std::optional<Slowdown::Cause> why_full() const;
+  Slowdown::Cause why_waiting(const FeedKey& feed) const;
   void let_in();
   bool let_one_in();
   void stop_waiting(uint64_t number);

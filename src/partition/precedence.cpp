@@ -6,7 +6,9 @@
 namespace millrace::partition {
 namespace {
 
-constexpr Duration kFadePeriod = 250ms;
+using Cause = Slowdown::Cause;
+
+constexpr Duration kFadePeriod = 125ms;
 constexpr Duration kHalfLife = 1s;
 // A feed's share is its event time, but within this factor of its bytes. So one whose time stands still
 // cannot keep the others out, nor one whose time leaps be kept out.
@@ -17,6 +19,13 @@ constexpr Duration kFrontDepth = 10s;
 // How much a turn by age counts toward a feed's share. If it counted in full, feeds that are ahead would be
 // given as much as the oldest, which would never close the gap.
 constexpr double kWeightOfAge = 0.5;
+// Late finals never slow a feed below twice the pace of the wall clock, whose usage is about this. So no
+// view, however heavy or stuck, can hold up live records.
+constexpr Duration kLiveUsage = 3 * kHalfLife;
+// Nor do they stop a feed whose event time tells nothing.
+constexpr double kReinedShareMin = 64 << 10;
+// So the reins leave a node idle for no longer, should the oldest feed be slow for reasons of its own.
+constexpr Duration kContentionMemory = 250ms;
 
 }  // namespace
 
@@ -25,12 +34,20 @@ Precedence::Age Precedence::age_of(const Line& line) {
   return {line.table, first.time.value_or(kEndOfTime), first.number};
 }
 
-Precedence::Share Precedence::share_of(const Line& line) const {
-  const Request& first = line.requests.front();
+double Precedence::share_of(const Line& line, bool is_awaited) const {
   const double least = line.usage.bytes / (line.is_at_front ? kFrontWeightMax : kWeightMax);
   const double most = line.usage.bytes * kWeightMax;
-  return {first.time ? std::clamp(line.usage.event_micros * bytes_per_event_micro_, least, most) : most,
-          first.number};
+  return is_awaited ? std::clamp(line.usage.event_micros * bytes_per_event_micro_, least, most) : most;
+}
+
+std::optional<Cause> Precedence::reined_by(const Line& line) const {
+  const std::optional<Timestamp> time = line.requests.front().time;
+  const auto found = reins_.find(line.table);
+  if (found == reins_.end() || (time && line.usage.event_micros <= kLiveUsage.count())) return std::nullopt;
+  const auto& [for_finals, for_leaders, leaders_after] = found->second;
+  if (for_finals && line.share.first > for_finals) return Cause::kFinals;
+  if (for_leaders && line.share.first > for_leaders && line.reached > leaders_after) return Cause::kLoad;
+  return std::nullopt;
 }
 
 void Precedence::amend(Line& line, const auto& change) {
@@ -39,9 +56,12 @@ void Precedence::amend(Line& line, const auto& change) {
     by_share_.erase(line.share);
   }
   change();
+  if (line.requests.empty()) return;
+  line.share = {share_of(line, line.requests.front().time.has_value()), line.requests.front().number};
+  line.reined_by = reined_by(line);
   if (line.may_go()) {
     by_age_.emplace(age_of(line), &line);
-    by_share_.emplace(line.share = share_of(line), &line);
+    by_share_.emplace(line.share, &line);
   }
 }
 
@@ -75,9 +95,14 @@ void Precedence::resume(const FeedKey& feed) {
   amend(line, [&] { --line.suspensions; });
 }
 
+std::optional<Cause> Precedence::reined_by(const FeedKey& feed) const {
+  const auto line = lines_.find(feed);
+  return line != lines_.end() ? line->second.reined_by : std::nullopt;
+}
+
 std::optional<uint64_t> Precedence::take(Instant now) {
-  if (by_share_.empty()) return std::nullopt;
   if (now - faded_at_ >= kFadePeriod) fade(now);
+  if (by_share_.empty()) return std::nullopt;
 
   // Event times compare only within a table, so shares choose the table.
   Line& slowest = *by_share_.begin()->second;
@@ -89,11 +114,13 @@ std::optional<uint64_t> Precedence::take(Instant now) {
     line.requests.pop_front();
     const double weight = is_for_oldest ? kWeightOfAge : 1;
     line.usage.bytes += weight * static_cast<double>(request.bytes);
-    if (line.reached && request.time > line.reached)
-      line.usage.event_micros +=
-          weight * (static_cast<double>(micros(*request.time)) - micros(*line.reached));
+    if (line.reached && request.time) {
+      const double advance = static_cast<double>(micros(*request.time)) - micros(*line.reached);
+      line.usage.event_micros = std::max(line.usage.event_micros + weight * advance, 0.0);
+    }
     line.reached = request.time;
   });
+  if (!by_share_.empty()) contended_until_ = now + kContentionMemory;
   return request.number;
 }
 
@@ -102,16 +129,21 @@ void Precedence::fade(Instant now) {
       std::exp2(-std::chrono::duration<double>(now - std::exchange(faded_at_, now)) / kHalfLife);
   std::vector<double> densities;
   std::map<TableId, std::optional<Timestamp>> newest;
+  std::map<TableId, const Line*> oldest;
   for (auto& [feed, line] : lines_) {
     Usage& usage = line.usage = {line.usage.bytes * kept, line.usage.event_micros * kept};
     if (usage.event_micros >= 1) densities.push_back(usage.bytes / usage.event_micros);
     newest[line.table] = std::max(newest[line.table], line.reached);
+    const Line*& hindmost = oldest.try_emplace(line.table, &line).first->second;
+    if (line.reached.value_or(kEndOfTime) < hindmost->reached.value_or(kEndOfTime)) hindmost = &line;
   }
   if (!densities.empty()) {
     const auto median = densities.begin() + std::ssize(densities) / 2;
     std::ranges::nth_element(densities, median);
     bytes_per_event_micro_ = *median;
   }
+  std::erase_if(reins_, [&](const auto& rein) { return !oldest.contains(rein.first); });
+  for (const auto& [table, line] : oldest) adjust_reins(table, *line, kept, now);
   std::erase_if(lines_, [](const auto& entry) {
     const Line& line = entry.second;
     return line.requests.empty() && line.suspensions == 0 && line.usage.bytes < 1;
@@ -119,6 +151,21 @@ void Precedence::fade(Instant now) {
   for (auto& [feed, line] : lines_)
     amend(line,
           [&] { line.is_at_front = line.reached && *line.reached + kFrontDepth >= newest[line.table]; });
+}
+
+// For finals, the feed that sets the watermark's pace is slowed to a third, and further the longer that does
+// not suffice. Feeds that were slower anyway, as live ones are beside a backlog, feel it last.
+void Precedence::adjust_reins(TableId table, const Line& oldest, double kept, Instant now) {
+  const double share = share_of(oldest, true);
+  const std::optional<double> before = reins_[table].for_finals;
+  Reins& reins = reins_[table] = {};
+  if (finals_are_late_(table))
+    reins.for_finals = std::max(before ? *before * std::sqrt(kept) : share / 3, kReinedShareMin);
+  if (now < contended_until_ && oldest.reached && oldest.usage.event_micros > kLiveUsage.count()) {
+    reins.for_leaders = share;
+    // Those that it will reach in about a second go with it, so the pace of all can rise.
+    reins.leaders_after = *oldest.reached + Duration(std::llround(std::min(oldest.usage.event_micros, 1e15)));
+  }
 }
 
 }  // namespace millrace::partition

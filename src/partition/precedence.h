@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
+#include "partition/slowdown.h"
 #include "partition/table.h"
 
 namespace millrace::partition {
@@ -24,6 +26,12 @@ struct FeedKey {
 //
 // The other takes the feed that has lately been let through the least event time. That is a live feed while
 // others catch up. Yet when all are behind it lets none get ahead, as equal shares of bytes would the small.
+//
+// A feed that outruns the wall clock can also be reined in, and then waits though the node has room:
+// - While its table's finals are late. That slows the watermark, and leaves the processors to the windows.
+// - While others contend for the node, and it is ahead of the oldest and gaining. Or else it would fill the
+// node
+//   whenever the oldest's next requests were still on their way, and those would always wait.
 class Precedence {
  public:
   struct Request {
@@ -35,6 +43,10 @@ class Precedence {
     Instant first_tried_at;
   };
 
+  using FinalsAreLate = std::function<bool(TableId)>;
+
+  explicit Precedence(FinalsAreLate finals_are_late) : finals_are_late_(std::move(finals_are_late)) {}
+
   void add(const FeedKey& feed, Request request);
   void withdraw(const FeedKey& feed, uint64_t number);
   // The number of the request whose turn it is, which leaves its line. Empty if none may go.
@@ -43,6 +55,8 @@ class Precedence {
   // A feed gets no turn until it has been resumed as often as suspended.
   void suspend(const FeedKey& feed);
   void resume(const FeedKey& feed);
+  // Why it gets no turn even if the node has room, if it is reined in.
+  std::optional<Slowdown::Cause> reined_by(const FeedKey& feed) const;
 
  private:
   // Both end in the number of a line's first request.
@@ -62,24 +76,37 @@ class Precedence {
     Usage usage;
     std::optional<Timestamp> reached;
     bool is_at_front = false;
+    std::optional<Slowdown::Cause> reined_by;
     Share share;  // Its key in by_share_.
 
-    bool may_go() const { return !requests.empty() && suspensions == 0; }
+    bool may_go() const { return !requests.empty() && suspensions == 0 && !reined_by; }
+  };
+
+  // The greatest shares that a table's feeds may have.
+  struct Reins {
+    std::optional<double> for_finals;
+    std::optional<double> for_leaders;
+    Timestamp leaders_after;
   };
 
   Line& line_of(const FeedKey& feed);
   static Age age_of(const Line& line);
-  Share share_of(const Line& line) const;
+  double share_of(const Line& line, bool is_awaited) const;
+  std::optional<Slowdown::Cause> reined_by(const Line& line) const;
   // Keeps the two orders right across `change`.
   void amend(Line& line, const auto& change);
   void fade(Instant now);
+  void adjust_reins(TableId table, const Line& oldest, double kept, Instant now);
 
+  FinalsAreLate finals_are_late_;
   std::map<FeedKey, Line> lines_;
   // The lines that may go.
   std::map<Age, Line*> by_age_;
   std::map<Share, Line*> by_share_;
   int64_t bytes_owed_to_oldest_ = 0;
   double bytes_per_event_micro_ = 0;  // Of the median feed.
+  std::map<TableId, Reins> reins_;
+  Instant contended_until_;
   Instant faded_at_;
 };
 

@@ -14,6 +14,7 @@ struct Slowdown {
     kMemory,         // Rows that are not flushed, or are being worked on, fill their share.
     kDiskSpace,      // The disk is nearly full.
     kEarlierWrites,  // The feed's own are overdue.
+    kFinals,         // It moves through event time faster than the table's windows are published.
   };
 
   std::string feed;  // Empty for unnamed writes.
@@ -23,7 +24,8 @@ struct Slowdown {
 };
 
 inline std::string_view name_of(Slowdown::Cause cause) {
-  constexpr std::array<std::string_view, 4> kNames = {"load", "memory", "disk space", "earlier writes"};
+  constexpr std::array<std::string_view, 5> kNames = {"load", "memory", "disk space", "earlier writes",
+                                                      "finals"};
   return kNames.at(std::to_underlying(cause));
 }
 

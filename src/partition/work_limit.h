@@ -18,7 +18,7 @@ class WorkLimit {
 
   size_t bytes(Instant now) const;
   // Work that takes this long is held up by something other than the load.
-  Duration overdue_after() const { return 3 * moment(); }
+  Duration overdue_after() const;
 
   // `bytes_beside` were being worked on when it began or when it ended, whichever is more.
   void note_finished(size_t bytes, size_t bytes_beside, Instant began, Instant now);
@@ -29,7 +29,7 @@ class WorkLimit {
 
   double finished_bytes_ = 0;  // They fade by a factor of e in each moment.
   Instant finished_at_;
-  Duration least_time_{};  // That work takes when there is little else.
+  Duration idle_time_{};  // That work typically takes when there is little else.
 };
 
 }  // namespace millrace::partition

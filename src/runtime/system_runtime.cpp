@@ -19,7 +19,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-// Scans and merges get about a quarter of a core that they share with anything more urgent.
+// Flushes, scans and merges get about a quarter of a core that they share with anything more urgent.
 constexpr int kBackgroundNiceness = 5;
 
 std::mt19937_64 seeded_engine() {
@@ -65,7 +65,7 @@ struct SystemRuntime::Parts {
   std::unique_ptr<Network> network;
   WorkerPool log{"log", 1};
   // These jobs wait for syncs, so on a slow disk they would take every worker from the finals.
-  WorkerPool flushes{"flush", std::max<size_t>(threads, 2)};
+  WorkerPool flushes{"flush", std::max<size_t>(threads, 2), kBackgroundNiceness};
   // Two at least, so that a long job does not hold up a final.
   WorkerPool foreground{"worker", std::max<size_t>(threads, 2)};
   // Threads of their own, because an unprivileged thread cannot take back the priority that it gave up.

@@ -61,8 +61,9 @@ class IntakeTest : public testing::Test {
   sim::World world;
   Runtime& runtime = world.add_node("a:1").runtime();
   std::optional<Cause> shortage;
+  bool finals_are_late = false;
   Duration age{};
-  Intake intake{runtime, [this] { return shortage; }};
+  Intake intake{runtime, [this] { return shortage; }, [this](TableId) { return finals_are_late; }};
   std::deque<Call> calls;
 };
 
@@ -118,6 +119,27 @@ TEST_F(IntakeTest, WorkThatIsStuckHoldsUpOnlyItsOwnFeed) {
   stuck.place.reset();
   world.run_for(1ms);
   EXPECT_TRUE(next.place);
+}
+
+TEST_F(IntakeTest, ANodeThatIsNotFullKeepsNobodyWaiting) {
+  for (int round = 0; round < 100; ++round, calls.clear()) {
+    for (int feed = 0; feed < 40; ++feed) ASSERT_TRUE(send(std::to_string(feed), round * feed, 1000).place);
+  }
+  EXPECT_EQ(runtime.metrics()["intake_full_micros_total{cause=\"load\"}"], 0);
+}
+
+TEST_F(IntakeTest, AFeedThatWaitsForFinalsIsToldApart) {
+  for (int second = 0; second < 5000; second += 10, calls.clear())
+    ASSERT_TRUE(send("north", second, 100'000).place);
+  finals_are_late = true;
+  world.run_for(200ms);
+  const Call& reined = send("north", 5000, 100'000);
+  world.run_for(300ms);
+  EXPECT_TRUE(!reined.answered && send("live", 9000, 1000).place);
+  EXPECT_EQ(intake.slowdowns(1).at(0).cause, Cause::kFinals);
+  finals_are_late = false;
+  world.run_for(200ms);
+  EXPECT_TRUE(reined.place);
 }
 
 TEST_F(IntakeTest, ARequestThatCannotBeKeptKeepsItsTurn) {

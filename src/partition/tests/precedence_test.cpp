@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 namespace millrace::partition {
@@ -17,6 +18,7 @@ class PrecedenceTest : public testing::TestWithParam<int> {
     double bytes_per_second = 0;  // Of event time.
     size_t in_flight_max = 0;
     double speed = 1;
+    double answer_seconds = 0;  // From a request's turn until another can take its place.
     double backlog_seconds = 0;
     // Of a request that begins so many seconds into its records.
     std::function<double(double)> stated = std::identity();
@@ -24,6 +26,7 @@ class PrecedenceTest : public testing::TestWithParam<int> {
     double sent_seconds = 0;
     double taken_seconds = 0;
     size_t in_flight = 0;
+    std::deque<double> answered_at;
     double longest_wait_seconds = 0;
   };
 
@@ -49,6 +52,8 @@ class PrecedenceTest : public testing::TestWithParam<int> {
   void send(Feed& feed) {
     constexpr double kTickSeconds = 0.1;
     constexpr double kRequestBytesMax = 50e3;
+    for (; !feed.answered_at.empty() && feed.answered_at.front() <= now_; feed.answered_at.pop_front())
+      --feed.in_flight;
     for (; feed.in_flight < feed.in_flight_max; ++feed.in_flight) {
       const double ready = feed.backlog_seconds + now_ * feed.speed - feed.sent_seconds;
       const double seconds = std::min(ready, kRequestBytesMax / feed.bytes_per_second);
@@ -66,14 +71,15 @@ class PrecedenceTest : public testing::TestWithParam<int> {
       for (Feed& feed : feeds_) send(feed);
       const std::optional<uint64_t> number =
           precedence_.take(Instant(Duration(static_cast<int64_t>(now_ * 1e6))));
-      ASSERT_EQ(number.has_value(), !sent_.empty());
+      if (number || sent_.empty() || !late_.empty()) busy_at_ = now_;
+      ASSERT_LT(now_ - busy_at_, 0.4) << "it is idle while requests wait";
       now_ += number ? sent_.at(*number).bytes / kNodeBytesPerSecond : 0.01;
       if (!number) continue;
       const auto [feed, due_at, through_seconds, bytes] = sent_.extract(*number).mapped();
       ASSERT_GT(through_seconds, std::exchange(feed->taken_seconds, through_seconds))
           << "a feed keeps its order";
       feed->longest_wait_seconds = std::max(feed->longest_wait_seconds, now_ - due_at);
-      --feed->in_flight;
+      feed->answered_at.push_back(now_ + feed->answer_seconds);
     }
   }
 
@@ -90,11 +96,13 @@ class PrecedenceTest : public testing::TestWithParam<int> {
   void SetUp() override { feeds_.reserve(100); }
 
   std::mt19937 random_{static_cast<uint32_t>(GetParam())};
-  Precedence precedence_;
+  std::set<TableId> late_;  // Tables whose finals are.
+  Precedence precedence_{[this](TableId table) { return late_.contains(table); }};
   std::vector<Feed> feeds_;
   std::map<uint64_t, Sent> sent_;
   uint64_t last_number_ = 0;
   double now_ = 0;
+  double busy_at_ = 0;
 };
 
 TEST_P(PrecedenceTest, FeedsOfAllSizesStayTogetherPastThePeak) {
@@ -102,6 +110,15 @@ TEST_P(PrecedenceTest, FeedsOfAllSizesStayTogetherPastThePeak) {
   for (Feed& feed : add_feeds(10 + random_() % 30, 0.5)) feed.speed = speed;
   run_for(30);
   EXPECT_LT(spread_of(feeds_), 3);
+}
+
+TEST_P(PrecedenceTest, OthersDoNotRunAwayFromAFeedThatWaitsLongForItsAnswers) {
+  for (Feed& feed : add_feeds(20, 0.1)) feed.backlog_seconds = 1e6;
+  // By itself it could have four fifths of their pace.
+  Feed& slow = feeds_[0];
+  slow.answer_seconds = slow.in_flight_max * 50e3 / slow.bytes_per_second / 8;
+  run_for(60);
+  EXPECT_LT(spread_of(feeds_), 0.1 * slow.taken_seconds);
 }
 
 TEST_P(PrecedenceTest, TheOldestCatchUpWithThoseThatAreLessBehind) {
@@ -141,6 +158,29 @@ TEST_P(PrecedenceTest, OneTablesHistoryDoesNotGoBeforeAnothers) {
   for (Feed& feed : newer) feed.backlog_seconds = 1e3;
   run_for(20);
   EXPECT_NEAR(newer[0].taken_seconds / older[0].taken_seconds, 1, 0.2);
+}
+
+TEST_P(PrecedenceTest, LateFinalsSlowTheirTablesBacklogAndNothingElse) {
+  const std::span<Feed> live = add_feeds(1 + random_() % 20, 0.02);
+  const std::span<Feed> returned = add_feeds(1 + random_() % 20, 0.02);
+  const std::span<Feed> other = add_feeds(2, 0.01, 2);
+  for (Feed& feed : returned) feed.backlog_seconds = 1e6;
+  for (Feed& feed : other) feed.speed = 10;
+  const auto pace_over = [&](double seconds) {
+    const auto taken = returned | std::views::transform(&Feed::taken_seconds);
+    const double before = std::accumulate(taken.begin(), taken.end(), 0.0);
+    run_for(seconds);
+    return (std::accumulate(taken.begin(), taken.end(), 0.0) - before) / returned.size() / seconds;
+  };
+  const double free_pace = pace_over(5);
+  late_ = {1};
+  EXPECT_LT(pace_over(2), free_pace / 2);
+  run_for(30);
+  const double reined_pace = pace_over(20);
+  EXPECT_TRUE(reined_pace > 1.5 && reined_pace < free_pace / 2) << reined_pace << " of " << free_pace;
+  late_.clear();
+  EXPECT_GT(pace_over(5), 0.9 * free_pace);
+  EXPECT_LT(std::max(longest_wait_of(live), longest_wait_of(other)), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PrecedenceTest, testing::Range(0, 20));

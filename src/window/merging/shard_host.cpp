@@ -20,7 +20,8 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
                context.rpc.serve<GetLayout>(
                    [this](const Caller&, GetLayout request) { return answer_layout(request); }),
                context.rpc.serve<CopyPanes>(
-                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
+                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); }),
+               context.partitions.yield_to_finals(std::bind_front(&ShardHost::finals_are_late, this))};
   tasks_.spawn(run());
   tasks_.spawn(clear_shelves());
   tasks_.spawn(keep_gauge());
@@ -65,6 +66,16 @@ Task<> ShardHost::keep_gauge() {
     }
     context_.runtime.metrics()["finals_behind_seconds"] = most / 1s;
   }
+}
+
+bool ShardHost::finals_are_late(partition::TableId table) const {
+  for (auto next = replicas_.lower_bound({table, 0}); next != replicas_.end() && next->first.first == table;
+       ++next) {
+    const auto& [key, replica] = *next;
+    const std::shared_ptr<Tenure> tenure = replica->tenure({key.second, replica->shard_count()});
+    if (tenure && tenure->finals_are_late()) return true;
+  }
+  return false;
 }
 
 Task<> ShardHost::clear_shelves() {

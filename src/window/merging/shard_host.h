@@ -29,6 +29,7 @@ class ShardHost {
   void follow_catalog();
   Task<> clear_shelves();
   Task<> keep_gauge();
+  bool finals_are_late(partition::TableId table) const;
   std::shared_ptr<ShardReplica> find(partition::TableId table, uint32_t index) const;
   Address leader_of(partition::TableId table, uint32_t index) const;
   Task<GetLayout::Reply> answer_layout(GetLayout request) const;

@@ -16,6 +16,9 @@ constexpr size_t kEditionBytesMax = size_t{64} << 20;
 constexpr size_t kReadCellsMax = 1 << 20;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kPagesKeptFor = 30s;
+// From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
+// promised.
+constexpr Duration kLateAfter = 1500ms;
 
 TimeRange window_asked_first(const Windows& windows, const ReadWindows& request) {
   return request.descending ? windows.last_ending_by(request.ends.end - 1us)
@@ -113,8 +116,16 @@ Task<> Tenure::follow_clock() {
   for (uint32_t restated = marks().restatements_done();;) {
     co_await clock_->changed().wait();
     if (std::exchange(restated, marks().restatements_done()) != restated) restated_.notify();
+    note_seal();
     wake();
   }
+}
+
+void Tenure::note_seal() {
+  const Instant now = context_.runtime.now();
+  if (recent_seals_.empty() || recent_seals_.back().second != marks().seal())
+    recent_seals_.emplace_back(now, marks().seal());
+  while (recent_seals_.size() > 1 && now - recent_seals_[1].first >= kLateAfter) recent_seals_.pop_front();
 }
 
 Task<> Tenure::run() {
@@ -456,6 +467,19 @@ Duration Tenure::finals_behind() const {
         std::max(most, marks().seal() - member.view->windows.first_ending_after(set->holding.sealed.end).end);
   }
   return most;
+}
+
+bool Tenure::finals_are_late() const {
+  if (recent_seals_.empty() || !clock_->reading().unavailable.empty()) return false;
+  const auto [heard_at, seal] = recent_seals_.front();
+  if (context_.runtime.now() - heard_at < kLateAfter) return false;
+  return std::ranges::any_of(board_.outlets(), [&](const auto& followed) {
+    const auto& [view, outlet] = followed;
+    const SharedSet set = set_of(view);
+    return set && merger_.phase(set->set->id) == Merger::Phase::kLive &&
+           !is_restating(set->holding.restated, marks()) &&
+           outlet->bulletin.through() < closed_through(members_.at(view).view->windows, seal);
+  });
 }
 
 Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, DescribeShard /*request*/) {

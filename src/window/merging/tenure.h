@@ -42,6 +42,8 @@ class Tenure {
   void nudge(const Address& node) { board_.nudge(node); }
   // How far the watermark is past the end of the first window that is not yet final.
   Duration finals_behind() const;
+  // Whether a subscriber has long waited for a final that needs only work, and not a partition's leader.
+  bool finals_are_late() const;
 
  private:
   struct Set {
@@ -76,6 +78,7 @@ class Tenure {
   void wake();
   Task<> run();
   Task<> follow_clock();
+  void note_seal();
   void follow_demand();
   void note_demand(const Set& set);
   void pass_over_unserved();
@@ -109,6 +112,7 @@ class Tenure {
   std::map<ViewId, Member> members_;
   std::map<PagedKey, Paged> paged_;
   Charge paged_charge_;
+  std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
   bool is_stopped_ = false;
   bool is_woken_ = false;
   bool has_new_demand_ = false;
