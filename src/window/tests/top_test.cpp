@@ -65,11 +65,9 @@ TEST_F(TopViews, NomineesThatComeInPagesAreRankedTogether) {
   subscribe(0, all_views());
   // In every shard but one, all meters tie for the first place.
   write(std::vector<Record>{{0, kStart - 15s}}, {});
-  for (int64_t first = 0; first < 200'000; first += 2000) {
-    std::vector<Record> many;
-    for (int64_t meter = first; meter < first + 2000; ++meter) many.push_back({meter, kStart - 20s});
-    write(many, {});
-  }
+  std::vector<Record> many(200'000, {.time = kStart - 20s});
+  for (int64_t meter = 0; Record& record : many) record.meter = meter++;
+  write(many, {});
   write({}, kStart - 10s);
   expect_finals(view);
   EXPECT_EQ(read(1, {.view = view.def, .in_parts = true}).size(), 1);
