@@ -50,6 +50,9 @@ constexpr size_t kBackloggedBytes = 64 << 10;
 constexpr Duration kDetourAfter = 400ms;
 // How long a peer is probed after suspects() has asked about it, and remembered after its link broke.
 constexpr Duration kInterest = 10s;
+// A node that misses this many peers, and hears nobody at all, is itself cut off. It then dials no others,
+// until it hears from one or has forgotten those.
+constexpr size_t kMissedPeersWhenCutOff = 8;
 
 }  // namespace
 
@@ -73,10 +76,16 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   Task<Result<Bytes>> call(Address to, Frame frame, Duration timeout) {
+    if (is_cut_off_ && to != network_.self()) return fail_after(std::min(timeout, kTick), std::move(to));
     const auto peer = peers_.find(to);
     if (peer == peers_.end() || peer->second.via.empty())
       return call_directly(std::move(to), Kind::kRequest, std::move(frame), timeout);
     return call_through(peer->second.via, std::move(to), std::move(frame), timeout);
+  }
+
+  Task<Result<Bytes>> fail_after(Duration delay, Address to) {
+    co_await sleep(runtime_, delay);
+    co_return fail(sqlstate::kUnavailable, "this node hears no other, so it did not call node {}", to);
   }
 
   Task<Result<Bytes>> call_through(Address via, Address to, Frame frame, Duration timeout) {
@@ -131,9 +140,20 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
 
   bool suspects(const Address& address) {
     if (address == network_.self()) return false;
+    if (is_cut_off_) return true;
     Peer& peer = watch(address);
     peer.probed_until = runtime_.now() + kInterest;
     return peer.suspected_since.has_value();
+  }
+
+  bool doubts(const Address& address) {
+    const auto found = peers_.find(address);
+    if (found == peers_.end() || address == network_.self()) return false;
+    Peer& peer = found->second;
+    if (peer.calls.empty() || peer.suspected_since || (peer.has_spoken && peer.silent_ticks <= 2))
+      return false;
+    if (!std::exchange(peer.pinged, true)) transmit(address, Lane::kUrgent, {.kind = Kind::kPing});
+    return true;
   }
 
   void give_up_on(const Address& address) {
@@ -180,6 +200,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     int silent_ticks = 0;
     int unanswered_ticks = 0;
     std::optional<Instant> suspected_since;
+    bool has_spoken = false;
     bool silent = false;
     bool pinged = false;  // In this tick.
     Address via;          // The node that makes its calls, while it is suspected.
@@ -224,6 +245,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       Reader in(message);
       const auto header = in.get<Header>();
       if (cluster_ != 0 && header.cluster != 0 && header.cluster != cluster_) return warn_of_stranger(from);
+      if (from != network_.self()) {
+        heard_at_tick_ = ticks_;
+        is_cut_off_ = false;
+      }
       if (const auto peer = peers_.find(from); peer != peers_.end()) hear(from, peer->second, header);
       dispatch(from, header, in.bytes(in.remaining()));
     } catch (const Error& error) {
@@ -235,6 +260,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   // Only an answer shows that messages pass both ways, and only as of when it was asked for.
   void hear(const Address& address, Peer& peer, Header header) {
     peer.silent_ticks = 0;
+    peer.has_spoken = true;
     peer.silent = false;
     if (header.kind == Kind::kReply || header.kind == Kind::kFailure || header.kind == Kind::kPong) {
       peer.unanswered_ticks = std::min(peer.unanswered_ticks, age_of_answer(address, peer, header));
@@ -422,7 +448,14 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       if (watched && address != network_.self()) probe(address, peer);
       next = watched || now < peer.remembered_until ? std::next(next) : peers_.erase(next);
     }
+    is_cut_off_ = ticks_ - heard_at_tick_ >= kSilentTicksMax - 1 && !network_.self().empty() &&
+                  missed_peers() >= kMissedPeersWhenCutOff;
     ticker_ = peers_.empty() ? nullptr : runtime_.after(kTick, [this] { tick(); });
+  }
+
+  size_t missed_peers() const {
+    return std::ranges::count_if(
+        peers_, [](const auto& peer) { return peer.second.suspected_since || peer.second.silent_ticks > 2; });
   }
 
   void probe(const Address& address, Peer& peer) {
@@ -442,6 +475,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Gate gate_;
   Timer ticker_;
   int64_t ticks_ = 0;
+  int64_t heard_at_tick_ = 0;  // From any other process.
+  bool is_cut_off_ = false;
   std::map<Address, Peer> peers_;
   boost::container::flat_map<uint32_t, std::unique_ptr<Service>> services_;
   std::map<uint32_t, Listener> listeners_;
@@ -454,6 +489,8 @@ Rpc::Rpc(Runtime& runtime) : runtime_(runtime), impl_(std::make_shared<Impl>(run
 Rpc::~Rpc() = default;
 
 bool Rpc::suspects(const Address& peer) { return impl_->suspects(peer); }
+
+bool Rpc::doubts(const Address& peer) { return impl_->doubts(peer); }
 
 void Rpc::give_up_on(const Address& peer) { impl_->give_up_on(peer); }
 

@@ -73,6 +73,10 @@ class Rpc {
   // keeps the peer probed for a while, so that the answer follows its going down and coming back.
   bool suspects(const Address& peer);
 
+  // True if calls wait for a peer that is not yet suspected, but has said nothing since the first of them, or
+  // has left a ping unanswered. Asking pings it.
+  bool doubts(const Address& peer);
+
   // Says that `peer` does not hear this node. Its calls fail now, and it is suspected until it answers.
   void give_up_on(const Address& peer);
 

@@ -1,5 +1,7 @@
 #include "consensus/peers.h"
 
+#include "consensus/protocol.h"
+
 namespace millrace::consensus {
 namespace {
 
@@ -77,6 +79,10 @@ Peers::Peers(Rpc& rpc, Listener listener)
       envelopes_sent_(rpc.runtime().metrics()["raft_envelopes_sent_total"]),
       listening_(rpc.listen<Envelope>(
           [this](const Address& from, Envelope envelope) { receive(from, std::move(envelope)); })),
+      testifying_(rpc.serve<HasLost>([this](Caller /*caller*/, HasLost request) -> Task<bool> {
+        const auto peer = peers_.find(request.peer);
+        co_return peer != peers_.end() && peer->second.silent;
+      })),
       watching_links_(rpc.on_link_broken([this](const Address& peer) { lose(peer); })) {}
 
 Peers::Peer& Peers::watch(const Address& address) {

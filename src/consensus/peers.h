@@ -60,6 +60,7 @@ class Peers {
   Instant swept_at_;
   Metrics::Value& envelopes_sent_;
   std::shared_ptr<void> listening_;
+  std::shared_ptr<void> testifying_;
   std::shared_ptr<void> watching_links_;
 };
 

@@ -81,6 +81,7 @@ Task<> Channel::finish(uint64_t request, Progress progress) {
   // A sender that states its progress may have nothing more to send, so it is told if that was not recorded.
   const bool stated = progress.is_stated();
   if (!stated && !counts.ready()) co_return;  // It is reported when those before it end.
+  if (!stated && is_streaming()) co_return;
   const Timer timer =
       stated ? runtime_.after(kWaitForStatedProgress, [counts] { counts.set(false); }) : nullptr;
   if (!co_await counts && stated) {
@@ -90,6 +91,12 @@ Task<> Channel::finish(uint64_t request, Progress progress) {
   const Duration patience = stated ? kWaitForStatedProgress : clock_reachable_ ? kWaitForClock : 0ms;
   const Result<> verdict = co_await report_soon(heard, patience);
   if (!verdict && (stated || !verdict.error().is(sqlstate::kUnavailable))) throw Error(verdict.error());
+}
+
+// A wide table's clock would spend a core on a report for each request, and moves no more often for it.
+bool Channel::is_streaming() const {
+  return named() && runtime_.now() < reported_at_ + kReportPeriod &&
+         router_.branches(*router_.table(table_)).is_wide();
 }
 
 void Channel::abandon(uint64_t request) {
@@ -157,6 +164,7 @@ Task<> Channel::keep_reporting() {
   while (urgent_ || uncommitted || !accounts_.empty() || next_.active) {
     if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
     urgent_ = false;
+    if (!waiters_.empty()) reported_at_ = runtime_.now();
     const std::vector<Waiter> waiters = std::exchange(waiters_, {});
     FeedReport report = std::exchange(next_, {.feed = feed(), .sender = next_.sender});
     report.active |= writes_ > 0;

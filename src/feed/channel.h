@@ -49,6 +49,8 @@ class Channel {
   };
 
   bool named() const { return !feed().empty(); }
+  // Whether a request had better leave its progress to the next periodic report.
+  bool is_streaming() const;
   void release_finished();
   void release(Account& account);
   void add_waiter(Waiter waiter);
@@ -72,6 +74,7 @@ class Channel {
   bool urgent_ = false;
   std::vector<Waiter> waiters_;
 
+  Instant reported_at_ = Instant::min();  // On a request.
   std::optional<Instant> opened_at_;
   bool clock_reachable_ = true;
   Signal wanted_;

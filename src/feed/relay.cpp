@@ -14,8 +14,7 @@ using partition::Outcome;
 
 // A request with this many rows for each node fills its own messages.
 constexpr size_t kDirectRowsPerNode = 192;
-// Beyond this many nodes, each gets so few rows that relays depart only at every third beat.
-constexpr size_t kPromptNodesMax = 128;
+// In a wide table each node gets so few rows that relays depart only at every third beat.
 constexpr int kBeatsPerSlowDeparture = 3;
 // Longer than an election takes, so that a failover does not make every sender send again.
 constexpr Duration kPatience = 2s;
@@ -62,7 +61,8 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     co_return partition::Redirects();
   };
   const auto used = std::views::keys(rows_of);
-  co_await partition::scatter_to_agents(router, table.id, {used.begin(), used.end()}, partition::kRelaySeed,
+  const uint64_t seed = router.branches(table).relay_seed(checksum(router.rpc().self() + write.feeds[0]));
+  co_await partition::scatter_to_agents(router, table.id, {used.begin(), used.end()}, seed,
                                         deadline - runtime.now(), std::cref(attempt));
   co_return !is_refused;
 }
@@ -102,9 +102,7 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   co_return or_throw(co_await answer);
 }
 
-bool Relay::is_slow(const partition::TableDef& table) const {
-  return router_.branches(table).node_count() > kPromptNodesMax;
-}
+bool Relay::is_slow(const partition::TableDef& table) const { return router_.branches(table).is_wide(); }
 
 // Relays skip the same ones, by their wall clocks, so that one sync takes a leader's entries and its peers'.
 bool Relay::is_beat_to_skip() const {

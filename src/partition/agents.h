@@ -9,12 +9,6 @@
 
 namespace millrace::partition {
 
-// Seeds that give each kind of agent another node of the branch.
-inline constexpr uint64_t kHeadSeed = 0;  // Passes on the table clock's readings.
-inline constexpr uint64_t kRelaySeed = 1;
-inline constexpr uint64_t kJoinerSeed = 2;
-constexpr uint64_t gatherer_seed(uint32_t shard) { return 3 + shard; }
-
 // The reply of a node that is asked to play a role.
 template <class Answer>
 struct FromRole {

@@ -3,8 +3,20 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <list>
+
+#include "consensus/protocol.h"
 
 namespace millrace::partition {
+namespace {
+
+// A call is slow after the first of these, and is then looked at again at the second.
+constexpr Duration kSlowCall = 100ms;
+constexpr Duration kLookAgainEvery = 200ms;
+// Time for a pong, before a witness is troubled, and again before it is asked anew.
+constexpr Duration kInquiryPause = 60ms;
+
+}  // namespace
 
 TablePtr Router::table(TableId id) const {
   TablePtr table = lookup_(id);
@@ -49,6 +61,28 @@ void Router::redirect(const TableDef& table, const Address& asked, const Redirec
   }
 }
 
+void Router::inquire_after(const TableDef& table, const Address& asked, PartitionId partition) {
+  if (inquired_after_.contains(asked) || !rpc_.doubts(asked)) return;
+  const Replicas& replicas = table.replicas(partition);
+  const auto witness = std::ranges::find_if(
+      replicas, [&](const Address& node) { return node != asked && rpc_.can_reach(node); });
+  if (witness == replicas.end()) return;
+  inquired_after_.insert(asked);
+  inquiries_.spawn(inquire(asked, *witness));
+}
+
+Task<> Router::inquire(Address node, Address witness) {
+  for (bool is_lost = false; !is_lost;) {
+    co_await sleep(runtime(), kInquiryPause);
+    if (!rpc_.doubts(node)) break;
+    const Result<bool> testimony = co_await rpc_.call(witness, consensus::HasLost{node}, Rpc::kSilenceMax);
+    if (!testimony) break;
+    is_lost = *testimony && rpc_.doubts(node);
+    if (is_lost) rpc_.give_up_on(node);
+  }
+  inquired_after_.erase(node);
+}
+
 // If all the others are suspected, the one that was just tried is asked again, unless it is too.
 void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId partition) {
   const Replicas replicas =
@@ -78,6 +112,7 @@ class Scatter {
     left_ = partitions.size();
     if (left_ == 0) co_return partitions;
     start(partitions, 0);
+    look_after(kSlowCall);
     if (const std::exception_ptr failure = co_await ended_) std::rethrow_exception(failure);
     std::ranges::sort(unserved_);
     co_return std::move(unserved_);
@@ -92,9 +127,23 @@ class Scatter {
     for (auto& [node, share] : by_node) tasks_.spawn(ask(node, std::move(share), failures));
   }
 
+  void look_after(Duration delay) {
+    timer_ = router_.runtime().after(delay, [this] {
+      try {
+        const TablePtr table = router_.table(table_);
+        for (const auto& [node, partition] : waiting_) router_.inquire_after(*table, node, partition);
+      } catch (const Error&) {
+        return;  // The table has been dropped, which the attempts will find too.
+      }
+      look_after(kLookAgainEvery);
+    });
+  }
+
   Task<> ask(Address node, std::vector<PartitionId> partitions, int failures) {
     try {
+      const auto place = waiting_.emplace(waiting_.end(), node, partitions.front());
       Result<Redirects> answer = co_await attempt_(node, partitions);
+      waiting_.erase(place);
       if (!answer && !answer.error().is(sqlstate::kUnavailable)) throw Error(answer.error());
       if (!answer) {
         answer.emplace();
@@ -136,6 +185,8 @@ class Scatter {
   size_t left_ = 0;
   std::vector<PartitionId> unserved_;
   Future<std::exception_ptr> ended_;
+  std::list<std::pair<Address, PartitionId>> waiting_;  // One partition of each attempt under way.
+  Timer timer_;
   TaskScope tasks_;
 };
 

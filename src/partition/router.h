@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/rpc.h"
 #include "partition/branches.h"
@@ -49,6 +50,10 @@ class Router {
   const Address& leader(const TableDef& table, PartitionId partition);
   // Notes that `asked` did not serve a partition.
   void redirect(const TableDef& table, const Address& asked, const Redirect& redirect);
+  // For a call to `asked` that is slow. If that node seems silent, asks the replica that would take its place
+  // whether it has lost it too, and if so fails the call at once. Otherwise each process in a chain would
+  // take its own second to find out, and only then open a link to the successor.
+  void inquire_after(const TableDef& table, const Address& asked, PartitionId partition);
 
  private:
   struct Guess {
@@ -61,12 +66,15 @@ class Router {
 
   Guess& guess(const TableDef& table, PartitionId partition);
   void try_next_replica(Guess& guess, const TableDef& table, PartitionId partition);
+  Task<> inquire(Address node, Address witness);
 
   Rpc& rpc_;
   Lookup lookup_;
   Refresh refresh_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
+  std::set<Address> inquired_after_;
+  TaskScope inquiries_;
 };
 
 // Asks one node for some partitions. It either uses the node's answer and returns the partitions that the

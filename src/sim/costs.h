@@ -27,6 +27,7 @@ struct Costs {
 
   // On the network. A node opens or accepts one link at a time.
   Cost opening = 20ms;
+  Cost reaching = 0ms;  // What a new link then waits, beside any others.
   Cost byte_on_link = 8ns;
 };
 

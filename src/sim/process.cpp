@@ -69,7 +69,7 @@ Duration Process::shake_hands() {
   const Duration now = world_.elapsed();
   processor_->charge_loop(now, processor_->costs().handshake);
   links_open_at_ = std::max(links_open_at_, now) + std::chrono::ceil<Duration>(processor_->costs().opening);
-  return links_open_at_ - now;
+  return links_open_at_ - now + std::chrono::ceil<Duration>(processor_->costs().reaching);
 }
 
 Duration Process::time_on_link(size_t bytes) const {

@@ -182,7 +182,7 @@ TEST(ScaleTest, WritesAndTheWatermarkOutliveRelaysAndHeads) {
   std::set<Address> spared;
   const auto pick = [&](auto victim_in) {
     for (size_t branch = 0;; ++branch) {
-      Address victim = victim_in(branches.nodes(branch));
+      Address victim = victim_in(branch);
       if (spared.contains(victim)) continue;
       for (const partition::Replicas& replicas : cluster.table->partitions) {
         if (std::ranges::count(replicas, victim) > 0) spared.insert(replicas.begin(), replicas.end());
@@ -190,11 +190,13 @@ TEST(ScaleTest, WritesAndTheWatermarkOutliveRelaysAndHeads) {
       return victim;
     }
   };
-  const auto head = [](std::span<const Address> nodes) { return nodes.front(); };
-  const auto relay = [](std::span<const Address> nodes) {
-    return nodes[partition::kRelaySeed % nodes.size()];
+  const auto agent = [&](uint64_t seed) {
+    return
+        [&, seed](size_t branch) { return cluster.table->partitions[branches.agent(branch, seed)].front(); };
   };
-  const auto clock = [&](std::span<const Address> /*nodes*/) { return cluster.table->clock.front(); };
+  const auto head = agent(partition::kHeadSeed);
+  const auto relay = agent(branches.relay_seed(checksum("0")));  // The first feed's.
+  const auto clock = [&](size_t /*branch*/) { return cluster.table->clock.front(); };
   const std::vector<std::vector<Address>> rounds = {{pick(clock)}, {pick(head), pick(relay)}};
   Duration worst_lag{};
   for (const std::vector<Address>& victims : rounds) {

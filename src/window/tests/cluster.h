@@ -48,6 +48,7 @@ class ClusterTest : public testing::Test {
   void form(size_t nodes = 3, uint64_t seed = 1, partition::TableOptions options = {},
             size_t memory_bytes = size_t{256} << 20);
   void start(size_t node);
+  partition::Router& route(sim::Machine& machine);
   int64_t metric(std::string_view name);
 
   const TestView& create(ModelView model);
@@ -82,7 +83,6 @@ class ClusterTest : public testing::Test {
   void TearDown() override;
 
  private:
-  partition::Router& route(sim::Machine& machine);
   Task<> listen(Runtime& runtime, std::unique_ptr<Subscription> subscription);
 };
 
