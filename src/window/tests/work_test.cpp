@@ -206,5 +206,70 @@ TEST_F(WorkOfAFault, AtTheBusiestMergerIsBounded) {
   expect_right_finals();
 }
 
+class WorkOfAHiccup : public ClusterTest {
+ protected:
+  // What a metric gains over `step`.
+  int64_t gain_of(std::string_view name, const std::function<void()>& step) {
+    const int64_t before = metric(name);
+    step();
+    return metric(name) - before;
+  }
+
+  void follow_all_on(const Address& address) {
+    const auto node =
+        std::ranges::find(nodes, address, [](const Node& one) { return one.machine->address(); });
+    node->machine->emplace<TaskScope>().spawn(drain(node->windows->subscribe(all_views())));
+  }
+
+  static Task<> drain(std::unique_ptr<Subscription> subscription) {
+    while (true) co_await subscription->next();
+  }
+};
+
+TEST_F(WorkOfAHiccup, APartitionThatComesBackHasEachWindowSentAboutOnce) {
+  costs = {.job = 2ms};  // So that requests come between the steps of a round.
+  form(6);
+  for (int n = 1; n <= 20; ++n) create({.window = {n * kSlide, kSlide}, .keys = {"meter"}});
+  create({.window = {1s, 1s}});
+  for (const Address& node : table->clock) follow_all_on(node);
+  feed_for(30s);
+  const auto stretch = [&] { feed_for(2 * kSlide); };
+  const int64_t calm = gain_of("window_renderings_total", stretch);
+  const int64_t calm_bytes = gain_of("network_sent_bytes_total", stretch);
+
+  const auto& others = *std::ranges::find_if(table->partitions, [&](const partition::Replicas& replicas) {
+    return std::ranges::count(table->clock, replicas[0]) == 0;
+  });
+  for (const Address& node : others | std::views::take(2)) world->machine(node).pause();
+  world->run_for(7s);
+  for (const Address& node : others) world->machine(node).resume();
+  int64_t bytes = 0;
+  EXPECT_LT(gain_of("window_renderings_total", [&] { bytes = gain_of("network_sent_bytes_total", stretch); }),
+            2 * calm);
+  EXPECT_LT(bytes, 2 * calm_bytes);
+}
+
+TEST_F(WorkOfAHiccup, AMergerThatIsSilentForAMomentHasOneSuccessorAndNoWindowIsReadAgain) {
+  form(12);
+  const TestView& view = create({.window = {5min, kSlide}, .keys = {"district"}});
+  for (const Node& node : nodes) follow_all_on(node.machine->address());
+  subscribe(0, all_views());
+  feed_for(100s);
+  sim::Machine& merger = *nodes[merger_of(view.def)].machine;
+  const int64_t tenures = metric("window_tenures_total");
+  const int64_t recomputations = metric("window_recomputations_total");
+  const size_t saved = records.size();
+  const int64_t scanned = gain_of("window_records_scanned_total", [&] {
+    merger.pause();
+    world->run_for(1500ms);
+    merger.resume();
+    feed_for(2 * kSlide);
+  });
+  EXPECT_LT(scanned, (records.size() - saved) * 5 / 4);
+  EXPECT_LE(metric("window_tenures_total") - tenures, 2);  // The second is its own, when it is handed back.
+  EXPECT_EQ(metric("window_recomputations_total"), recomputations);
+  expect_finals(view);
+}
+
 }  // namespace
 }  // namespace millrace::window
