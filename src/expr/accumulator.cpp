@@ -22,6 +22,10 @@ void Cells::update_runs(const Batch& inputs, const Runs& groups) {
 
 void Cells::add_blocks(const Blocks& /*blocks*/) { panic("this state does not suit a block"); }
 
+void Cells::flag_changes(const Cells& /*from*/, const Mapping& /*mapping*/, uint8_t* /*flags*/) const {
+  panic("this state picks no row");
+}
+
 std::unique_ptr<Cells> make_cells(const State& state) {
   if (state.distinct) return make_distinct(state);
   switch (state.kind) {
@@ -118,6 +122,12 @@ void Accumulator::subtract(const Accumulator& from, RowSpan groups, Selection fr
 void Accumulator::merge(const Accumulator& from) {
   grow(from.size());
   cells_->merge(*from.cells_, {from.size()}, Direction::kAdd);
+}
+
+void Accumulator::flag_changes(const Accumulator& from, RowSpan groups, Selection from_groups,
+                               std::span<uint8_t> flags) const {
+  invariant(flags.size() == groups.size(), "each group has a flag");
+  cells_->flag_changes(*from.cells_, mapping_of(groups, from_groups, from.size()), flags.data());
 }
 
 void Accumulator::merge(const Blocks& blocks) { cells_->add_blocks(blocks); }

@@ -42,6 +42,10 @@ class Accumulator {
   // Adds each group of `from` to the one with the same id, growing if needed. Faster than through ids.
   void merge(const Accumulator& from);
   void subtract(const Accumulator& from);
+  // Sets flags[i] if merging the i-th selected group of `from` would change groups[i]. Only if the state
+  // picks a row.
+  void flag_changes(const Accumulator& from, RowSpan groups, Selection from_groups,
+                    std::span<uint8_t> flags) const;
   // Adds what a Tally has kept of this state's input.
   void merge(const Blocks& blocks);
 

@@ -264,6 +264,8 @@ bool State::invertible() const {
 // A spelling that has left could not be replaced by the next greatest.
 bool State::can_undo_merges() const { return distinct ? !is_spelled(inputs[0].type) : invertible(); }
 
+bool State::picks_a_row() const { return !distinct && kind >= Kind::kMin && kind <= Kind::kLast; }
+
 bool is_aggregate(std::string_view name) {
   return std::ranges::find(kAggregates, name, &Definition::name) != std::end(kAggregates);
 }

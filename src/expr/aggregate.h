@@ -34,6 +34,8 @@ struct State {
   bool invertible() const;
   // or at least an accumulator that was merged.
   bool can_undo_merges() const;
+  // Whether it keeps one row's value, so that other rows may leave no trace.
+  bool picks_a_row() const;
 
   auto operator<=>(const State&) const = default;
 };

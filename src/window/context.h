@@ -12,10 +12,17 @@ namespace millrace::window {
 
 // This layer's part of the node's memory budget.
 struct Ledger {
+  // Its own part, and some of what the rest of the node is not using.
+  size_t room_bytes() const {
+    const size_t others = node.used_bytes() - used_bytes;
+    const size_t shared = node.limit_bytes() / 100 * 70;
+    return std::clamp(shared - std::min(others, shared), limit_bytes, limit_bytes / 5 * 8);
+  }
   // Whether what is kept only in case it is wanted should go.
-  bool is_short() const { return used_bytes > limit_bytes / 4 * 3; }
+  bool is_short() const { return used_bytes > room_bytes() / 4 * 3; }
 
-  size_t limit_bytes = 0;
+  const MemoryBudget& node;
+  size_t limit_bytes = node.windows_bytes_max();
   size_t used_bytes = 0;
   std::multiset<size_t> charges;
 };
@@ -31,7 +38,7 @@ struct Context {
         views(views),
         partitions(partitions),
         router(router),
-        memory(std::make_shared<Ledger>(runtime.memory().windows_bytes_max())),
+        memory(std::make_shared<Ledger>(runtime.memory())),
         clock_reads(std::make_unique<ClockReads>(
             runtime, [&router](partition::TableId table) { return partition::read_clock(router, table); })) {}
 
@@ -62,11 +69,12 @@ class Charge {
     node_.set(bytes);
   }
 
-  // One user may have half the budget. When that is spent the largest must give way, and if that one is slow
+  // One user may have half the room. When that is spent the largest must give way, and if that one is slow
   // to notice, so must any that is large.
   bool is_excessive() const {
-    const auto& [limit, used, charges] = *ledger_;
-    return *entry_ > limit / 2 || (used > limit && *entry_ == *charges.rbegin()) ||
+    const size_t limit = ledger_->room_bytes();
+    const size_t used = ledger_->used_bytes;
+    return *entry_ > limit / 2 || (used > limit && *entry_ == *ledger_->charges.rbegin()) ||
            (used > limit + limit / 4 && *entry_ > limit / 16);
   }
 

@@ -81,6 +81,10 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   // Each class would repeat a huge grouping, and one view's size would become another's trouble.
   if (is_fragile || (groups_by_identity(plan, table) && !term_implied_by_having(plan)))
     encode(traits, view.terms);
+  // One sum, or one window that does not slide, would keep a huge set's panes from being thinned.
+  if (groups_by_identity(plan, table))
+    encode(traits, plan.window.size > plan.window.slide &&
+                       std::ranges::all_of(plan.states, &expr::State::picks_a_row));
   if (view.depends_on_window) encode(traits, view.id());
   return FamilyId{XXH3_64bits(traits.data(), traits.size())};
 }

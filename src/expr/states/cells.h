@@ -48,6 +48,8 @@ class Cells {
   virtual void update_runs(const Batch& inputs, const Runs& groups);
   // `from` is of the same class. Only states that can undo merges are asked to subtract.
   virtual void merge(const Cells& from, const Mapping& mapping, Direction direction) = 0;
+  // Only states that pick a row.
+  virtual void flag_changes(const Cells& from, const Mapping& mapping, uint8_t* flags) const;
   // Only counts, sums, minima and maxima of values that fit a 64-bit slot.
   virtual void add_blocks(const Blocks& blocks);
   virtual Column finish() const = 0;

@@ -86,6 +86,12 @@ class Champions final : public ObjectCells<Champion> {
       offer(group, values, order, std::exchange(best_rows_[group], kNoRow));
   }
 
+  void flag_changes(const Cells& from, const Mapping& mapping, uint8_t* flags) const override {
+    const std::vector<Champion>& others = static_cast<const Champions&>(from).cells();
+    mapping.for_each(
+        [&](size_t to, size_t source) { *flags++ |= beats(others[source], cells()[to]) ? 1 : 0; });
+  }
+
   Column finish() const override {
     ColumnBuilder out(type_);
     for (const Champion& champion : cells()) {
@@ -126,8 +132,12 @@ class Champions final : public ObjectCells<Champion> {
   }
 
   void merge_cell(Champion& champion, const Champion& other, Direction) const override {
-    if (other.order.empty()) return;
-    if (champion.order.empty() || (other > champion) == wants_greatest_) champion = other;
+    if (beats(other, champion)) champion = other;
+  }
+
+  bool beats(const Champion& other, const Champion& champion) const {
+    if (other.order.empty() || champion.order.empty()) return !other.order.empty();
+    return wants_greatest_ ? other > champion : other < champion;
   }
 
   Type type_;

@@ -74,6 +74,14 @@ class Extremes final : public Cells {
     mapping.for_each([&](size_t to, size_t source) { saw_none_[to] |= other.saw_none_[source]; });
   }
 
+  void flag_changes(const Cells& from, const Mapping& mapping, uint8_t* flags) const override {
+    const auto& other = static_cast<const Extremes&>(from);
+    mapping.for_each([&](size_t to, size_t source) {
+      const bool saw_none = !other.saw_none_.empty() && other.saw_none_[source] != 0;
+      *flags++ |= other.keys_[source] < keys_[to] || saw_none ? 1 : 0;
+    });
+  }
+
   void add_blocks(const Blocks& blocks) override {
     blocks.for_each([keys = keys_.data(), is_max = inversion_ != 0](size_t group, const Block& block) {
       keys[group] = lesser<Key>(keys[group], is_max ? block.inverted_greatest : block.least);

@@ -44,7 +44,14 @@ Recomputation::Recomputation(const Context& context, SharedView view, Options op
 
 void Recomputation::start_over(const SharedView& view) {
   set_ = unshared(view);
-  workspace_ = std::make_shared<Workspace>(set_, window::bind(view, *set_));
+  SharedBinding binding = window::bind(view, *set_);
+  // Slices are of one window, so no edge need cut it into panes, each of which would repeat the groups.
+  if (slice_.count > 1) {
+    PaneSetDef uncut = set_->def;
+    uncut.windows.clear();
+    set_ = std::make_shared<PaneSet>(std::move(uncut));
+  }
+  workspace_ = std::make_shared<Workspace>(set_, std::move(binding));
   panes_ = workspace_->store.snapshot();
   held_ = {kEndOfTime, kEndOfTime};
   charge_.set(0);

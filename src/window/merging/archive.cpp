@@ -20,10 +20,17 @@ Timestamp needed_once_sealed(const PaneSet& set, Timestamp sealed) {
   return sealed == kBeginningOfTime ? sealed : set.needed_from(sealed - kGrace);
 }
 
+Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed) {
+  if (sealed == kBeginningOfTime) return sealed;
+  Timestamp edge = sealed;
+  for (const Windows& kind : set.windows) edge = std::min(edge, kind.last_ending_by(sealed - kGrace).end);
+  return edge;
+}
+
 PaneCopy Archive::copy_after(Reach reach, size_t bytes_max) const {
-  const Timestamp from =
-      reach.restated == restated_ ? std::clamp(reach.through, sealed_.begin, sealed_.end) : sealed_.begin;
-  PaneCopy copy{sealed_.begin, {from, sealed_.end}, restated_};
+  const bool goes_on = reach.restated == restated_ && reach.thinned_before == thinned_before_;
+  const Timestamp from = goes_on ? std::clamp(reach.through, sealed_.begin, sealed_.end) : sealed_.begin;
+  PaneCopy copy{sealed_.begin, {from, sealed_.end}, restated_, {}, thinned_before_};
   size_t bytes = 0;
   auto pane = std::ranges::upper_bound(panes_, from, {}, [](const PackedPane& one) { return one.range.end; });
   for (; pane != panes_.end() && bytes <= bytes_max; ++pane) {
@@ -39,6 +46,7 @@ void Archive::absorb(PaneCopy copy) {
   if (seam <= copy.whole_from || seam <= sealed_.begin) {
     panes_.clear();
     bytes_ = 0;
+    thinned_before_ = kBeginningOfTime;
     sealed_ = {std::max(seam, copy.whole_from), seam};
   }
   // Mergers join neighbouring panes, and two may have done so differently.
@@ -49,6 +57,7 @@ void Archive::absorb(PaneCopy copy) {
   if (sealed_.end < seam) return;
 
   restated_ = copy.restated;
+  thinned_before_ = std::max(thinned_before_, copy.thinned_before);
   sealed_.end = copy.range.end;
   bytes_ += copy.bytes();
   std::ranges::move(copy.panes, std::back_inserter(panes_));

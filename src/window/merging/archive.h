@@ -12,6 +12,7 @@ namespace millrace::window {
 struct Reach {
   uint32_t restated = 0;  // How many restatements they include.
   Timestamp through = kBeginningOfTime;
+  Timestamp thinned_before = kBeginningOfTime;  // They serve no window that ends before this.
 
   auto operator<=>(const Reach&) const = default;
 };
@@ -24,17 +25,20 @@ struct PaneCopy {
   TimeRange range{kBeginningOfTime, kBeginningOfTime};  // They are all that lie here, and replace any others.
   uint32_t restated = 0;
   std::vector<PackedPane> panes;
+  Timestamp thinned_before = kBeginningOfTime;  // As in Reach.
 };
 
 // Where the panes start that must be kept, once the set is sealed through `sealed`.
 Timestamp needed_once_sealed(const PaneSet& set, Timestamp sealed);
+// The latest edge before which its panes may then be thinned. That spares each view's newest final.
+Timestamp thinnable_once_sealed(const PaneSet& set, Timestamp sealed);
 
 class Archive {
  public:
   explicit Archive(SharedPaneSet set) : set_(std::move(set)) {}
 
   const SharedPaneSet& set() const { return set_; }
-  Reach reach() const { return {restated_, sealed_.end}; }
+  Reach reach() const { return {restated_, sealed_.end, thinned_before_}; }
   size_t memory_bytes() const { return bytes_; }
 
   // What an archive of that reach lacks, or the first `bytes_max` or so of it.
@@ -48,6 +52,7 @@ class Archive {
   SharedPaneSet set_;
   TimeRange sealed_{kBeginningOfTime, kBeginningOfTime};
   uint32_t restated_ = 0;
+  Timestamp thinned_before_ = kBeginningOfTime;
   std::deque<PackedPane> panes_;  // In order. None overlaps another.
   size_t bytes_ = 0;
 };

@@ -103,8 +103,13 @@ Edit Merger::start(Progress& progress, PaneCopy sealed, Timestamp watermark) {
   progress.seal_span = kSealSpan;
   progress.sealing_by.reset();
   forget_open(progress);
-  return {progress.set->id, Edit::Kind::kStart, sealed.range,
-          sealed.restated,  kBeginningOfTime,   std::move(sealed.panes)};
+  return {.set = progress.set->id,
+          .kind = Edit::Kind::kStart,
+          .sealed = sealed.range,
+          .restated = sealed.restated,
+          .dropped_from = kBeginningOfTime,
+          .added = std::move(sealed.panes),
+          .thinned_before = sealed.thinned_before};
 }
 
 void Merger::forget_open(Progress& progress) const {
@@ -213,6 +218,9 @@ Edit Merger::follow_restatements(Progress& progress, const partition::Marks& mar
       if (changed.end > needed && changed.begin < kept.end)
         kept.end = changed.begin > needed ? set.between_edges(changed.begin).begin : needed;
     }
+    // The cells that lost records had made needless are gone too.
+    if (restatement.cause == partition::Restatement::Cause::kLoss && set.can_be_thinned())
+      kept = {needed, needed};
     progress.restated = restatement.number;
   }
   progress.sealed_through = kept.end;

@@ -58,6 +58,7 @@ struct Edit {
   Timestamp dropped_from = kEndOfTime;  // Panes from here on go first.
   std::vector<PackedPane> added;
   std::optional<Freshness> freshness;
+  Timestamp thinned_before = kBeginningOfTime;  // With kStart: as in Reach.
 };
 
 class Merger {

@@ -120,7 +120,7 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
       return std::pair(std::move(editions), ends.begin - 1us);
     };
-    const auto [editions, reached] = co_await offload(runtime_, Priority::kPane, assemble);
+    const auto [editions, reached] = co_await offload(runtime_, holding.priority(Priority::kPane), assemble);
     for (size_t i = 0; i < editions.size(); ++i) {
       Bulletin& bulletin = waiting[i % waiting.size()]->outlet->bulletin;
       if (bulletin.restated() == holding.restated) bulletin.add_final(editions[i], runtime_.now());
@@ -196,7 +196,7 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
     std::erase_if(stale, [&](const Served* view) { return too_large.contains(view); });
     if (stale.empty()) continue;
     std::vector<SharedEdition> made =
-        co_await offload(runtime_, Priority::kRevision,
+        co_await offload(runtime_, holding.priority(Priority::kRevision),
                          [track = revision.track, ahead = revision.ahead, panes = holding.panes, window,
                           basis, bindings = bindings_of(stale), bytes_max = piece_bytes_max_] {
                            ahead->move_to(*panes, window);

@@ -82,7 +82,7 @@ void Shelf::save(const Archive& archive, Reach saved) const {
   while (true) {
     write_document(*disk_, path_of(copy.range.begin), kPaneFormat, to_bytes(copy).view());
     if (copy.range.end == archive.reach().through) return;
-    copy = archive.copy_after({copy.restated, copy.range.end}, kFileBytes);
+    copy = archive.copy_after({copy.restated, copy.range.end, copy.thinned_before}, kFileBytes);
   }
 }
 

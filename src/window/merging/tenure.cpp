@@ -13,6 +13,9 @@ constexpr Duration kRefreshPatience = 3s;
 constexpr Duration kSealPatience = 24h;
 // Of all the shards' pieces of one window. Beyond it they are fetched in pages.
 constexpr size_t kEditionBytesMax = size_t{64} << 20;
+// With more, a final takes a second and a pane nears the limit of a message, so the table asks for more
+// shards.
+constexpr size_t kShardGroupsMax = 4'000'000;
 constexpr size_t kReadCellsMax = 1 << 20;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kPagesKeptFor = 30s;
@@ -252,14 +255,15 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
   const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
   try {
     set.holding = co_await offload(
-        context_.runtime, Priority::kPane,
+        context_.runtime, set.holding.priority(Priority::kPane),
         [panes = set.panes, edit = std::move(edit), spare_bytes] { return panes->apply(edit, spare_bytes); });
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
+    if (set.holding.is_newly_thinned) set.publisher.clear();  // Its sums hold on to the old panes.
     if (kind != Edit::Kind::kRefresh) co_await publish_finals(set);
     if (kind != Edit::Kind::kRefresh && !is_restored) {
       const auto pack = [holding = set.holding, changed_from] { return holding.copy_after(changed_from); };
-      PaneCopy copy = co_await offload(context_.runtime, Priority::kPane, pack);
+      PaneCopy copy = co_await offload(context_.runtime, set.holding.priority(Priority::kPane), pack);
       if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
     }
   } catch (const Error& error) {
@@ -267,9 +271,11 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
     co_return shed(set, Edit::Kind::kSeal);
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
-  if (kind == Edit::Kind::kSeal && set.holding.panes->memory_bytes > memory.limit_bytes / 4)
+  const Panes& panes = *set.holding.panes;
+  if (panes.keys.rows > kShardGroupsMax ||
+      (kind == Edit::Kind::kSeal && panes.memory_bytes > memory.limit_bytes / 4))
     listener_.on_short_of_memory();
-  if (set.charge.is_excessive() && !set.holding.panes->list.empty()) shed(set, kind);
+  if (set.charge.is_excessive() && !panes.list.empty()) shed(set, kind);
 }
 
 bool Tenure::is_current(const Set& set) const {

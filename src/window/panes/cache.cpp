@@ -37,7 +37,10 @@ Error for_caller(const Error& error) {
 }  // namespace
 
 PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
-    : panes(std::move(panes)), made_at(context.runtime.now()), charge(context) {}
+    : panes(std::move(panes)),
+      made_at(context.runtime.now()),
+      seals_fetched(this->panes.shard_count(), kBeginningOfTime),
+      charge(context) {}
 
 PaneCache::PaneCache(const Context& context)
     : context_(context), long_scans_(context.runtime, kLongScansMax), updated_(context.runtime) {
@@ -237,6 +240,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       if (!panes.can_serve(wanted.range) ||
           (!has_range && !is_seal && entry->state != Entry::State::kCrowded))
         co_return std::nullopt;
+      if (is_seal) entry->seals_fetched.at(terms.shard.index) = wanted.range.end;
       all[set].add(has_range ? panes.answer(wanted, terms.shard.index) : PanesFound{.is_too_much = true});
     }
   }
@@ -381,9 +385,14 @@ void PaneCache::trim() {
       return !entry->is_updating && now - entry->used_at > kept_for;
     });
     for (const SharedEntry& entry : entries) {
-      for (auto& seals = entry->seals; !seals.empty() && now - seals.front().first > sealed_kept_for;
-           seals.pop_front())
-        entry->panes.forget_before(seals.front().second);
+      // Else a shard that is slow would have them read again, and be slower still.
+      const bool waits = entry->state == Entry::State::kFilling && !entry->charge.is_excessive();
+      for (auto& seals = entry->seals; !seals.empty(); seals.pop_front()) {
+        const auto [sealed_at, end] = seals.front();
+        const bool is_awaited = waits && std::ranges::min(entry->seals_fetched) < end;
+        if (now - sealed_at <= (is_awaited ? kOpenKeptFor : sealed_kept_for)) break;
+        entry->panes.forget_before(end);
+      }
       entry->charge.set(entry->panes.memory_bytes());
       if (entry->is_updating || !entry->charge.is_excessive()) continue;
       ++context_.runtime.metrics()["window_open_panes_dropped_total"];

@@ -55,6 +55,7 @@ class PaneCache {
     Instant filled_at;
     Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
+    std::vector<Timestamp> seals_fetched;  // By shard: how far.
     Charge charge;
   };
 

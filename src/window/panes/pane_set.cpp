@@ -49,6 +49,11 @@ std::vector<Type> PaneSetDef::key_types() const {
   return types;
 }
 
+bool PaneSet::can_be_thinned() const {
+  return std::ranges::all_of(def.states, &expr::State::picks_a_row) &&
+         std::ranges::any_of(def.windows, [](const WindowSpec& spec) { return spec.size > spec.slide; });
+}
+
 std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underlying(id) >> 32); }
 
 SharedBinding bind(SharedView view, const PaneSet& set) {

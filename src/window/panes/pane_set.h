@@ -11,7 +11,7 @@ enum class PaneSetId : uint64_t {};
 
 // Raise it with any change to PaneSetDef, PackedPane, how groups are split or a saved aggregate state. What
 // was stored with another is ignored, and computed again.
-inline constexpr uint32_t kPaneFormat = 3;
+inline constexpr uint32_t kPaneFormat = 4;
 
 // Complete in itself, so that a request which carries it needs no catalog.
 struct PaneSetDef {
@@ -36,6 +36,8 @@ struct PaneSet {
   // The start of the earliest window that ends after `time`, or `time` if that is earlier.
   Timestamp needed_from(Timestamp time) const;
 
+  // Whether later panes can make a cell of an earlier one needless: see PaneStore::thin_before().
+  bool can_be_thinned() const;
   std::string name() const;
 
   PaneSetDef def;

@@ -1,6 +1,7 @@
 #include "window/panes/pane_store.h"
 
 #include <bit>
+#include <ranges>
 
 #include "column/flags.h"
 #include "column/kernels.h"
@@ -205,6 +206,32 @@ void PaneStore::compact(TimeRange range, Joining joining) {
     parts[0] = std::move(whole);
   }
   std::erase(panes_, nullptr);
+}
+
+void PaneStore::thin_before(Timestamp edge) {
+  std::vector<Accumulator> later = empty_states_;
+  for (Accumulator& state : later) state.grow(groups_.size());
+  std::vector<uint8_t> is_unseen(groups_.size(), 1);
+  for (SharedPane& shared : starting_in(panes_, {.end = edge}) | std::views::reverse) {
+    const Pane& pane = *shared;
+    if (pane.groups.empty()) continue;
+    std::vector<uint8_t> matters(pane.groups.size());
+    for (size_t i = 0; i < matters.size(); ++i) matters[i] = std::exchange(is_unseen[pane.groups[i]], 0);
+    const expr::Selection sources = pane.is_dense ? expr::Selection(pane.groups) : std::nullopt;
+    for (uint32_t state = 0; state < later.size(); ++state) {
+      later[state].flag_changes((*pane.states)[state], pane.groups, sources, matters);
+      pane.add_to(later[state], state);
+    }
+    const Rows kept =
+        rows_where(matters.size(), [matters = matters.data()](size_t i) { return matters[i] != 0; });
+    if (kept.size() == matters.size()) continue;
+    Pane thin{pane.range, pane.records, pane.error, expr::gather(pane.groups, kept)};
+    std::vector<Accumulator> states = empty_states_;
+    for (size_t state = 0; state < states.size() && !kept.empty(); ++state)
+      states[state] = (*pane.states)[state].take(pane.is_dense ? thin.groups : kept);
+    shared = completed(std::move(thin), std::move(states));
+  }
+  start_new_generation();
 }
 
 void PaneStore::collect_garbage() {

@@ -81,6 +81,10 @@ class PaneStore {
   };
   // Joins neighbouring panes that start in `range`, and have no edge between them.
   void compact(TimeRange range, Joining joining);
+  // Drops each cell that would change nothing in the sum of the later panes before `edge`. A window that ends
+  // there or later has those too, so it stays right, and a maximum of the time keeps one cell for each group
+  // however long its windows are. Earlier windows become wrong. Only if the set can be thinned.
+  void thin_before(Timestamp edge);
   // Forgets groups that no pane has any more, once they are the majority.
   void collect_garbage();
 

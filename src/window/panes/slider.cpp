@@ -6,6 +6,8 @@ namespace {
 // A suffix has a cell for every group, so only a few are kept, and the panes between two are added singly.
 constexpr size_t kStrideMin = 3;
 constexpr size_t kSuffixesMax = 32;
+// Adding a pane costs about as much as this many cells, before its first.
+constexpr size_t kPaneOverheadCells = 64;
 
 }  // namespace
 
@@ -70,7 +72,11 @@ void Slider::pop() {
 
 void Slider::make_suffixes() {
   older_panes_ = panes_.size();
-  stride_ = std::max(kStrideMin, older_panes_ / kSuffixesMax);
+  size_t cells = 1;
+  for (const SharedPane& pane : panes_) cells += kPaneOverheadCells + pane->groups.size();
+  // Sparse panes are less to add, and to keep, than their suffixes.
+  const size_t panes_per_suffix_cost = presence_.size() * older_panes_ / cells;
+  stride_ = std::max(kStrideMin * std::max<size_t>(panes_per_suffix_cost, 1), older_panes_ / kSuffixesMax);
   for_each_lane([&](Lane& lane, uint32_t state, bool subtracts) {
     if (subtracts) return;
     lane.suffixes.clear();

@@ -1,4 +1,5 @@
 // Views that are large for their nodes, and history that is long.
+#include "column/builder.h"
 #include "partition/clock/client.h"
 #include "window/tests/cluster.h"
 
@@ -52,6 +53,23 @@ TEST_F(LargeViews, AWindowTooLargeToSendAtOnceComesInPagesAndInOrderThoughItsMer
   EXPECT_EQ(metric("window_recomputations_total"), 0);
 }
 
+TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
+  costs = {.byte_on_link = 4us};
+  form(4, 1, {}, size_t{128} << 20);
+  const TestView& large = create({.window = {10s, 10s}, .keys = {"meter"}});
+  const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
+  write({}, kStart - 20s);
+  const size_t home = (merger_of(large.def) + 1) % 4;
+  for (const TestView& view : views) subscribe(home, {.views = {view.def}, .finals_only = true});
+  write_meters(120'000, {kStart - 20s, kStart - 10s});
+  world->run_for(20s);
+  write({}, kStart - 10s);
+  EXPECT_TRUE(world->run_until([&] { return told[small.def->id].final_through >= kStart - 10s; }, 500ms));
+  EXPECT_LT(told[large.def->id].final_through, kStart - 10s);
+  world->run_for(10s);
+  for (const TestView& view : views) expect_finals(view);
+}
+
 TEST_F(LargeViews, ATableGainsShardsUntilItsMergersHoldAViewThatNoNodeCould) {
   form(8, 1, {}, size_t{32} << 20);
   const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
@@ -76,6 +94,70 @@ TEST_F(LargeViews, ATableGainsShardsUntilItsMergersHoldAViewThatNoNodeCould) {
   }
   expect_finals(alarm);
   EXPECT_GT(shard_count(), before);
+}
+
+// Whole, the panes of one window would take several times the memory that the cluster has for views.
+TEST_F(LargeViews, AnHourOfLatestReadingsTakesAFewCellsForEachMeterAndOutlivesItsMerger) {
+  constexpr int64_t kMeters = 12'000;
+  constexpr int kMinutes = 70;
+  form(3, 1, {}, size_t{32} << 20);
+  ModelView latest{.window = {1h, 1min}, .keys = {"meter"}};
+  ViewPlan plan = latest.plan();
+  plan.states.clear();
+  const auto aggregate = [&](const expr::AggregateCall& call) {
+    return expr::plan_aggregate(call, plan.states, ViewPlan::kFirstKey + 1);
+  };
+  const expr::Expr heard = aggregate({"max", {col("ts")}});
+  plan.outputs = {plan.outputs[0], heard, aggregate({"max", {col("district")}})};
+  const expr::Expr end = expr::column(ViewPlan::kWindowEnd, expr::kTimestamp);
+  plan.having = expr::call(
+      "<", {heard, expr::call("-", {end, expr::cast(expr::literal("2 minutes"), expr::kInterval)})});
+  catalog::ViewDef def{.name = "silent", .table = table->id, .plan = to_bytes(plan)};
+  for (const expr::Expr& output : plan.outputs)
+    def.columns.push_back({fmt::format("c{}", def.columns.size()), output.type});
+  const ViewPtr view = create(def);
+  const Timestamp begin = kStart - 2h;
+  write({}, begin);
+  subscribe(0, {.views = {view}, .finals_only = true, .from = begin});
+
+  // One meter in a hundred falls silent, each at a minute of its own, and each has one peak.
+  const auto last_minute = [](int64_t meter) { return meter % 100 == 0 ? meter / 100 : kMinutes; };
+  const auto record_of = [&](int64_t meter, int64_t minute) {
+    return Record{meter, begin + minute * 1min + meter * 1ms, minute == meter / 100 % 7 ? 1 : 0};
+  };
+  const auto expected_by = [&](int64_t minute) {
+    BatchBuilder rows(std::vector{expr::kBigint, expr::kTimestamp, expr::kInteger});
+    for (int64_t meter = 0; meter < kMeters; meter += 100) {
+      const int64_t last = last_minute(meter);
+      if (last >= minute - 2 || last < minute - 60) continue;
+      rows[0].add(meter);
+      rows[1].add(micros(record_of(meter, last).time));
+      rows[2].add<int32_t>(meter / 100 % 7 >= minute - 60 ? 1 : 0);
+    }
+    return lines_of(rows.view());
+  };
+  for (int minute = 0; minute < kMinutes; ++minute) {
+    std::vector<Record> many;
+    for (int64_t meter = 0; meter < kMeters; ++meter) {
+      if (minute <= last_minute(meter)) many.push_back(record_of(meter, minute));
+    }
+    const Timestamp closed = begin + (minute + 1) * 1min;
+    write(many, closed);
+    records.clear();
+    ASSERT_TRUE(world->run_until([&] { return told[view->id].final_through >= closed; }, 5s)) << minute;
+    EXPECT_EQ(told[view->id].closed()[closed], expected_by(minute + 1)) << minute;
+    if (minute != 50) continue;
+    world->run_for(5s);
+    const size_t merger = merger_of(view);
+    ASSERT_NE(merger, 0);
+    nodes[merger].machine->kill();
+  }
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+  EXPECT_EQ(metric("window_recomputations_total"), 0);
+  EXPECT_LT(metric("window_records_scanned_total"), kMeters * kMinutes * 11 / 10);
+  // The thinned panes have forgotten what this needs.
+  const Timestamp earlier = begin + 30min;
+  EXPECT_EQ(lines_of(read(0, {.view = view, .ends = {earlier, earlier + 1us}}).at(0).rows), expected_by(30));
 }
 
 TEST_F(LargeViews, NewShardsInheritTheirPanes) {
