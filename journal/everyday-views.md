@@ -56,7 +56,7 @@ From the seal to a subscriber that is sent one row:
 | 1,000,000 | 80 to 103 | 34 to 52 | 46 to 67 |
 
 `LIMIT` in a view counts within each window, since a limit on all history would mean nothing there. That made one old shortcut wrong: a view read inside the transaction that creates it ran
-its own SQL. It is now planned from the stored plan.
+its own SQL. It is now planned from the stored plan. And a review found that `ORDER BY window_end DESC LIMIT 10`, meant as the last ten windows, silently kept ten groups of every one. That is refused.
 
 What failed: nominees were first sent in no order. With 100,000 ties under `rank()` they came in pages, which are merged by key, and the reader never finished.
 

@@ -79,6 +79,10 @@ class AfterGrouping {
 
   void operator()(const Limit& limit) {
     if (!view_.top || view_.top->filter != Top().filter || has_ranks_) begin_top({});
+    // Whoever writes this means the last few windows.
+    refuse_if(view_.top->order.empty(),
+              "a LIMIT, which counts within each window, without ORDER BY a key or an aggregate in a "
+              "materialized view");
     const auto rank_is = [&](std::string_view relation, uint64_t number) {
       const auto bound = static_cast<int64_t>(std::min<uint64_t>(number, INT64_MAX));
       filter_top(expr::call(relation, {rank(), expr::constant(expr::kBigint, bound)}));
@@ -124,7 +128,8 @@ class AfterGrouping {
     Top& top = view_.top.emplace();
     for (const Order& key : order) {
       Expr value = over_groups(key.value);
-      if (!is_edge(value)) top.order.push_back({std::move(value), key.descending, key.nulls_first});
+      if (!uses_only(value, 0, ViewPlan::kFirstKey))
+        top.order.push_back({std::move(value), key.descending, key.nulls_first});
     }
     return top;
   }

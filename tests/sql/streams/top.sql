@@ -27,7 +27,7 @@ CREATE MATERIALIZED VIEW worst AS SELECT window_end, 70 / sum(kw) FROM TUMBLE(t,
 > CREATE MATERIALIZED VIEW
 SELECT * FROM worst;
 > ERROR 22012: division by zero
-CREATE MATERIALIZED VIEW nothing AS SELECT window_end FROM TUMBLE(t, ts, '1 minute') GROUP BY 1 LIMIT 0;
+CREATE MATERIALIZED VIEW nothing AS SELECT window_end FROM TUMBLE(t, ts, '1 minute') GROUP BY 1 ORDER BY count(*) LIMIT 0;
 > CREATE MATERIALIZED VIEW
 SELECT * FROM nothing;
 > SELECT 0
@@ -84,5 +84,9 @@ CREATE MATERIALIZED VIEW v AS SELECT * FROM TUMBLE(t, ts, '1 s') ORDER BY kw LIM
 > ERROR 0A000: a materialized view without GROUP BY window_start or window_end is not supported
 CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM (SELECT id FROM TUMBLE(t, ts, '1 s') GROUP BY window_end, id) q;
 > ERROR 0A000: grouping twice in a materialized view is not supported
-CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1 LIMIT -1;
+CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1, id ORDER BY 1 DESC LIMIT 10;
+> ERROR 0A000: a LIMIT, which counts within each window, without ORDER BY a key or an aggregate in a materialized view is not supported
+CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1, id LIMIT 10;
+> ERROR 0A000: a LIMIT, which counts within each window, without ORDER BY a key or an aggregate in a materialized view is not supported
+CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 s') GROUP BY 1 ORDER BY count(*) LIMIT -1;
 > ERROR 2201W: LIMIT must not be negative
