@@ -46,7 +46,7 @@ records at its first step.
 | Every partition promises an edge, and the clock takes the least | One partition without a majority would stop all deletion |
 | **The retention that a leader judges by is in its log, and grows only with the clock's word** | Chosen |
 
-The clock takes reports only from nodes with the newest catalog that it has heard of, and publishes that epoch beside the cutoff. So a reading
+The clock takes reports only from nodes with the newest epoch that it has heard of, and publishes that epoch beside the cutoff. So a reading
 with a leader's epoch holds the last cutoff of every older retention, and the leader logs the two together. Until then older records are
 `expired`, as they were before the `ALTER`, which returns once every partition has logged this. A shorter retention is logged at once.
 The simulation has a table whose retention goes back and forth.

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterator
 from statistics import median_low
 
-from .history import (KILLED, LATENESS_MS, Breakdown, Count, Fault, History, Isolation, Outage, Progress,
-                      Refusal, Subscription, TableRead, Window, Write)
+from .history import (KILLED, LATENESS_MS, Audit, Breakdown, Count, Fault, History, Isolation, Outage,
+                      Progress, Refusal, Subscription, TableRead, Window, Write)
 from .ledger import Ledger, Rise
 from .verdict import Verdict
 
@@ -22,7 +22,7 @@ def whole_reads(history: History) -> list[TableRead | Count]:
 
 def check_isolations(ledger: Ledger, verdict: Verdict) -> None:
     """Such an answer is seldom stale, but nothing other than luck keeps it from being so."""
-    reads = whole_reads(ledger.history)
+    reads: list[TableRead | Count | Audit] = [*whole_reads(ledger.history), *ledger.history.all(Audit)]
     for cut in ledger.history.all(Isolation):
         answered = [read.start for read in reads
                     if read.node == cut.node and cut.start < read.start and read.end < cut.end]

@@ -227,6 +227,27 @@ class NamedWrite:
 
 
 @dataclass
+class Transfer:
+    """A transaction that enters its number in two reference tables. If not `done`, it may yet be made."""
+    start: float
+    end: float
+    number: int
+    commits: bool   # Or it ends with ROLLBACK.
+    done: bool
+
+
+@dataclass
+class Audit:
+    """The numbers from `since` on that one query found in those two tables."""
+    start: float
+    end: float
+    node: int
+    since: int
+    debits: list[int]
+    credits: list[int]
+
+
+@dataclass
 class Fault:
     start: float
     end: float
@@ -261,7 +282,7 @@ class Breakdown:
 
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
                                           Progress, Refusal, Stored, RecentWrite, RecentRead, RecentFinal,
-                                          NamedWrite, Fault, Outage, Isolation, Breakdown)}
+                                          NamedWrite, Transfer, Audit, Fault, Outage, Isolation, Breakdown)}
 E = TypeVar("E")
 
 

@@ -8,6 +8,7 @@ import traceback
 from collections.abc import Callable, Iterable
 
 from .actor import Run, now_ms
+from .books import CREATE_BOOKS, Bookkeeper
 from .columns import ColumnAdder
 from .feeds import DenseFeed, Feed, FrailFeed, NativeFeed, SqlFeed, UntidyFeed
 from .history import Breakdown, Stored
@@ -35,7 +36,7 @@ class Clients:
         self._load = self._start([
             *feeds, ViewMaker(run, "views"), Restater(run, "restater"), Sealer(run, "sealer"),
             RecentFeed(run, "recent_feed"), RecentSubscriber(run, "recent_subscriber"),
-            ColumnAdder(run, "columns"),
+            ColumnAdder(run, "columns"), Bookkeeper(run, "bookkeeper"),
             *(Reader(run, f"reader_{n}", n) for n in nodes), *(Prober(run, f"prober_{n}", n) for n in nodes)])
         self._watchers = self._start([
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
@@ -51,8 +52,8 @@ class Clients:
     def _create(self, feeds: Iterable[Feed]) -> None:
         self._caller.insist(CREATE_TABLE)
         if self._caller.insist("SELECT count(*) FROM readings") != [[0]]:
-            raise ValueError("the table readings has records: drop it, and the table recent, first")
-        for statement in CREATE_RECENT:
+            raise ValueError("the table readings has records: drop it, recent, debits and credits first")
+        for statement in CREATE_RECENT + CREATE_BOOKS:
             self._caller.insist(statement)
         for view in STANDING_VIEWS:
             self._run.recorder.add(view)

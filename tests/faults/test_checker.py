@@ -7,9 +7,9 @@ import pytest
 
 from .check import check
 from .check_faults import assured_progress
-from .history import (LATENESS_MS, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite, Outage,
-                      Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored, Subscription,
-                      TableRead, View, ViewRead, Window, Write)
+from .history import (LATENESS_MS, Audit, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite,
+                      Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored,
+                      Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
 LATE = Record(3, 100_500, 0, 70)
@@ -50,6 +50,9 @@ class Story:
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
+        self.transfer = Transfer(110.0, 110.1, 1, commits=True, done=True)
+        self.given_up = Transfer(110.2, 110.3, 2, commits=True, done=False)
+        self.audit = Audit(111.0, 111.1, 1, 0, [1, 2], [1, 2])
         self.extra: object = None
 
     def violated(self) -> str:
@@ -77,6 +80,11 @@ def test_an_honest_history_passes() -> None:
     ("1: an acknowledged record is stored", change("stored", records=[A, B, C._replace(value=0), LATE])),
     ("1: a new column has the value", change("named", stored=None)),
     ("6: an error says to try again", change("named", status=400)),
+    ("1: a transaction is whole", change("audit", credits=[1])),
+    ("1: only COMMIT makes a change", change("transfer", commits=False)),
+    ("5: a reference table has what was committed", change("audit", debits=[2], credits=[2])),
+    ("5: a reference table has what was committed", add(Audit(112.0, 112.1, 2, 0, [1], [1]))),
+    ("5: a node that is cut off", add(Isolation(110.9, 111.2, 1))),
     ("1: restate moves late records", change("stored", records=[A, B, C])),
     ("1: a record set aside is kept", change("stored", records=[A, B, C])),
     ("1: a record is set aside for a true reason", change("late", records=[A])),

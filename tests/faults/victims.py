@@ -47,6 +47,8 @@ class Victims:
         for number, (node, front) in enumerate(zip(self.nodes, self._fronts)):
             node.address = str(front)
             node.arguments += ["--advertise", node.address]
+            # Or a node that is cut off would reach the catalog past the proxies.
+            node.arguments[node.arguments.index("--join") + 1] = ",".join(map(str, self._fronts))
             node.forget_witness()
             node.environment = {"LD_PRELOAD": str(self._shim), "SHIM_FILE": str(self._shim_file(number))}
             self._shim_file(number).write_bytes(bytes(8 * len(SHIM_SETTINGS)))

@@ -185,8 +185,9 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*m
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
-  if (report.views.catalog_version < record_.catalog_version) return;  // Its retention may be too short.
   Marks& marks = record_.marks;
+  // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
+  if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   marks.retention_epoch = report.epoch;
   const Timestamp cutoff = std::min(report.expiring_end, marks.expiring_before);
   if (cutoff <= marks.cutoff) return;

@@ -198,7 +198,7 @@ TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
   EXPECT_EQ(marks().cutoff, at(5'000));
 }
 
-TEST_F(TimekeeperTest, OnlyNodesWithTheNewestCatalogMoveTheCutoff) {
+TEST_F(TimekeeperTest, OnlyNodesWithTheNewestEpochMoveTheCutoff) {
   moment_.options.retention = 1'000s;
   pass(100s);
   keeper_.advance(moment_);
@@ -206,6 +206,11 @@ TEST_F(TimekeeperTest, OnlyNodesWithTheNewestCatalogMoveTheCutoff) {
   keeper_.hear_of_node({.views = {1}, .epoch = 0, .expiring_end = at(9'000)});
   EXPECT_EQ(marks().cutoff, at(2'000));
   EXPECT_EQ(marks().retention_epoch, 1);
+
+  // Other changes to the catalog may come faster than reports do.
+  keeper_.hear_of_node({.views = {4}, .epoch = 1});
+  keeper_.hear_of_node({.views = {3}, .epoch = 1, .expiring_end = at(3'000)});
+  EXPECT_EQ(marks().cutoff, at(3'000));
 }
 
 TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
