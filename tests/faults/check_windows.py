@@ -9,9 +9,11 @@ from typing import Any
 
 from .history import Progress, Subscription, View, ViewRead, Window
 from .ledger import Ledger, Rise, window_ends
+from .schema import AGGREGATES
 from .verdict import Verdict
 
 CLOSED = ("final", "restated")
+TOTAL = list(AGGREGATES).index("total")
 
 
 def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any]], start: float, end: float,
@@ -20,12 +22,16 @@ def differences(ledger: Ledger, view: View, window_end: int, rows: list[list[Any
     groups = ledger.groups(view, window_end)
     got = {row[0]: row[1:] for row in rows}
     found = ["a group is repeated"] if len(got) < len(rows) else []
+    if view.top and len(got) > view.top:
+        found.append(f"{len(got)} groups are in the top")
+    least_total = min(row[TOTAL] for row in got.values()) if len(got) == view.top else -1
     for member in sorted({*groups, *got}):
         group, row = groups.get(member), got.get(member)
         if group and row == group.aggregates and group.possible <= end:
             continue
         bounds = ledger.bounds(group.records if group else [], start, end, final)
-        if not bounds.admits(row):
+        is_outranked = row is None and sum(record.value for record in bounds.required) <= least_total
+        if not is_outranked and not bounds.admits(row):
             found.append(f"group {member} has {row}, not {bounds}")
     return found
 

@@ -44,6 +44,7 @@ class View:
     size: int
     group: str
     least_value: int = 0
+    top: int | None = None   # It keeps only so many groups of a window: those with the greatest totals.
 
 
 @dataclass

@@ -84,7 +84,7 @@ class Reader(Actor):
             self.run.recorder.add(Count(start, time.time(), self.node, rows[0][0]))
 
     def read_view(self) -> None:
-        view = self.random.choices(STANDING_VIEWS, [5, 4, 1])[0]
+        view = self.random.choices(STANDING_VIEWS, [5, 4, 1, 2])[0]
         since, until = self.period(4000)
         start = time.time()
         rows = self.ask(f"SELECT window_end, window_status, {', '.join(VIEW_COLUMNS)} FROM {view.name} "

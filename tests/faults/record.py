@@ -15,7 +15,7 @@ from .history import Breakdown, Stored
 from .operators import Caller, Restater, Sealer, ViewMaker
 from .readers import Prober, Reader, Sleeper, Subscriber, record_of
 from .retention import CREATE_RECENT, RecentFeed, RecentReader, RecentSubscriber
-from .schema import BY_METER, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, create_view
+from .schema import BY_METER, CREATE_TABLE, EACH_SECOND, SLIDING, STANDING_VIEWS, TOP_METERS, create_view
 
 PATIENCE_S = 180
 
@@ -42,7 +42,7 @@ class Clients:
             *(Subscriber(run, f"on_node_{n}", EACH_SECOND, n) for n in nodes),
             Subscriber(run, "roamer", SLIDING), Subscriber(run, "finals_only", EACH_SECOND, emit="final"),
             Subscriber(run, "wide_roamer", BY_METER, emit="final"), Sleeper(run, "sleeper", BY_METER),
-            RecentReader(run, "recent_reader")])
+            Subscriber(run, "top_roamer", TOP_METERS, emit="final"), RecentReader(run, "recent_reader")])
 
     def finish(self) -> None:
         """Ends the load, closes the windows and reads everything back. The faults must be over."""

@@ -15,7 +15,8 @@ AGGREGATES = {"n": "count(*)", "total": "sum(value)", "low": "min(value)", "mete
 EACH_SECOND = View("each_second", 1000, 1000, "site")
 SLIDING = View("sliding", 2000, 20_000, "site", VALUES // 4)
 BY_METER = View("by_meter", 2000, 4000, "meter")
-STANDING_VIEWS = [EACH_SECOND, SLIDING, BY_METER]
+TOP_METERS = View("top_meters", 1000, 3000, "meter", top=5)
+STANDING_VIEWS = [EACH_SECOND, SLIDING, BY_METER, TOP_METERS]
 
 CREATE_TABLE = f"""
     CREATE TABLE IF NOT EXISTS readings (meter bigint, ts timestamptz, site int, value bigint,
@@ -26,11 +27,12 @@ CREATE_TABLE = f"""
 
 def create_view(view: View) -> str:
     aggregates = ", ".join(f"{call} AS {name}" for name, call in AGGREGATES.items())
+    top = f"ORDER BY total DESC LIMIT {view.top}" if view.top else ""
     return f"""
         CREATE MATERIALIZED VIEW IF NOT EXISTS {view.name} AS
         SELECT window_start, window_end, {view.group} AS member, {aggregates}
         FROM HOP(readings, ts, INTERVAL '{view.slide} milliseconds', INTERVAL '{view.size} milliseconds')
-        WHERE value >= {view.least_value} GROUP BY window_start, window_end, {view.group}"""
+        WHERE value >= {view.least_value} GROUP BY window_start, window_end, {view.group} {top}"""
 
 
 def aggregate(records: Sequence[Record]) -> list[Any]:

@@ -10,6 +10,7 @@ from .check_faults import assured_progress
 from .history import (LATENESS_MS, Audit, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite,
                       Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored,
                       Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
+from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
 LATE = Record(3, 100_500, 0, 70)
@@ -142,6 +143,15 @@ def test_a_doctored_history_fails(rule: str, doctor: Callable[[Story], None]) ->
     story = Story()
     doctor(story)
     assert rule in story.violated()
+
+
+@pytest.mark.parametrize("meters, is_right", [([2], True), ([1], False), ([], False), ([1, 2], False)])
+def test_a_top_has_the_greatest_groups_and_no_others(meters: list[int], is_right: bool) -> None:
+    story = Story()
+    rows = [[record.meter, *aggregate([record])] for record in (A, B) if record.meter in meters]
+    story.view_read = ViewRead(102.6, 102.7, 2, "top", 100_000, 101_000, [(101_000, "final", rows)])
+    story.extra = View("top", 1000, 1000, "meter", top=1)
+    assert (story.violated() == "") == is_right
 
 
 @pytest.mark.parametrize("cause, excuses", [
