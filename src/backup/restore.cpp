@@ -1,10 +1,13 @@
 #include "backup/archive.h"
 #include "backup/backup.h"
 #include "catalog/client.h"
+#include "catalog/rollups.h"
 #include "column/flags.h"
 #include "feed/client.h"
 #include "partition/clock/client.h"
 #include "window/demands.h"
+#include "window/marks.h"
+#include "window/rollup/records.h"
 
 namespace millrace::backup {
 namespace {
@@ -30,6 +33,11 @@ struct Target {
   }
 };
 
+uint32_t id_of(const catalog::State& state, const std::string& relation) {
+  if (const std::optional<uint32_t> id = state.id_of(relation)) return *id;
+  throw Error(sqlstate::kUndefinedTable, "{} was dropped during the restore", relation);
+}
+
 std::vector<Batch> read_chunk(Disk& disk, const std::string& path) {
   const std::optional<Bytes> document = read_document(disk, path, kFormatVersion);
   if (!document) throw Error(sqlstate::kDamaged, "the backup lacks its file {}", path);
@@ -45,9 +53,10 @@ class TableRestorer {
   TableRestorer(const Target& target, const Manifest& manifest, const TableDef& original)
       : target_(target),
         runtime_(target.rpc.runtime()),
-        views_(manifest.catalog.views),
+        manifest_(manifest),
         original_(original),
         saved_(manifest.tables.at(original.id)),
+        kept_{.begin = saved_.cutoff},
         router_(target.rpc, [this](auto) { return table_; }) {}
 
   Task<> run() {
@@ -82,6 +91,24 @@ class TableRestorer {
   }
 
  private:
+  // Only those that `records` has lost. The view saves the others again, and so as the restored records have
+  // them.
+  Task<> restore_saved_windows(const TableDef& source, const catalog::ViewDef& view,
+                               const SavedTable& records) {
+    const window::Windows windows(window::parse_plan(view.plan).window);
+    kept_.end = window::first_whole_end(windows, records.cutoff);
+    const partition::Rollup rollup{view.id, original_.rollup->retention, true};
+    co_await target_.change(
+        {catalog::CreateTable{window::define_saved_windows(source, view.name, rollup, view.id)}});
+    co_await refresh();
+    feed::Request request = feeds_.begin(table_, "");
+    co_await each_batch(false, [&](const Batch& batch) { return send_records(request, batch); });
+    co_await request.finish({feed::Progress::Kind::kUnchanged});
+    co_await partition::expire(router_, table_->id, saved_.cutoff);
+    target_.report(fmt::format("Table {}: {} records", original_.name,
+                               request.tally()[Outcome::kSaved] + request.tally()[Outcome::kDuplicate]));
+  }
+
   Task<> refresh() {
     table_ = catalog::find((co_await target_.state()).tables, original_.name);
     if (!table_)
@@ -108,8 +135,7 @@ class TableRestorer {
   }
 
   Task<> send_records(feed::Request& request, const Batch& batch) {
-    const Rows kept =
-        rows_where(batch.rows, [&](size_t row) { return time_of(batch, row) >= saved_.cutoff; });
+    const Rows kept = rows_where(batch.rows, [&](size_t row) { return kept_.contains(time_of(batch, row)); });
     if (kept.empty()) co_return;
     for (const Outcome outcome : co_await request.write(batch.take(kept), kWritePatience)) {
       if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
@@ -139,11 +165,16 @@ class TableRestorer {
   }
 
   Task<> restore_views() {
-    for (const auto& [name, def] : views_) {
+    for (const auto& [name, def] : manifest_.catalog.views) {
       if (def->table != original_.id) continue;
       catalog::ViewDef view = *def;
       view.table = table_->id;
-      co_await target_.change({catalog::CreateView{std::move(view)}});
+      co_await target_.change({catalog::CreateView{view}});
+      const partition::TablePtr saved_windows = catalog::saved_windows_of(manifest_.catalog, def->id);
+      if (!saved_windows) continue;
+      view.id = id_of(co_await target_.state(), name);
+      TableRestorer restorer(target_, manifest_, *saved_windows);
+      co_await restorer.restore_saved_windows(*table_, view, saved_);
     }
     co_await window::announce_views(router_, co_await target_.state(), table_->id);
   }
@@ -164,9 +195,10 @@ class TableRestorer {
 
   const Target& target_;
   Runtime& runtime_;
-  const catalog::ByName<catalog::ViewDef>& views_;
+  const Manifest& manifest_;
   const TableDef& original_;
   const SavedTable& saved_;
+  TimeRange kept_;  // Other records are left out.
   partition::TablePtr table_;
   partition::Router router_;
   feed::Client feeds_{router_};
@@ -175,7 +207,9 @@ class TableRestorer {
 // The ids of all relations, by name.
 std::map<std::string, uint32_t> ids_in(const catalog::State& state) {
   std::map<std::string, uint32_t> ids;
-  for (const auto& [name, def] : state.tables) ids[name] = def->id;
+  for (const auto& [name, def] : state.tables) {
+    if (!def->rollup) ids[name] = def->id;
+  }
   for (const auto& [name, def] : state.reference_tables) ids[name] = def->id;
   for (const auto& [name, def] : state.views) ids[name] = def->id;
   for (const auto& [name, def] : state.plain_views) ids[name] = def->id;
@@ -253,7 +287,10 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
       throw Error(sqlstate::kDuplicateObject, "the cluster already has the subscription \"{}\"", name);
   }
 
+  size_t tables = original.reference_tables.size();
   for (const auto& [name, table] : original.tables) {
+    if (table->rollup) continue;
+    ++tables;
     TableRestorer restorer(target, manifest, *table);
     co_await restorer.run();
   }
@@ -262,8 +299,7 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
   co_await restore_plain_views(target, original);
   if (with_subscriptions) co_await restore_sources(target, original);
   co_await restore_users(target, original);
-  report(fmt::format("Restored {} tables and {} views",
-                     original.tables.size() + original.reference_tables.size(),
+  report(fmt::format("Restored {} tables and {} views", tables,
                      original.views.size() + original.plain_views.size()));
 }
 

@@ -90,15 +90,19 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
 
   Manifest manifest{or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}))};
   const catalog::State& state = manifest.catalog;
-  for (const auto& [name, table] : state.tables) {
+  // A window is saved before any of its records expires, so those that the records lack are there by then.
+  const auto all = std::views::values(state.tables);
+  std::vector<partition::TablePtr> tables(all.begin(), all.end());
+  const auto saved_windows = std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
+  for (const partition::TablePtr& table : tables) {
     TableSaver saver(rpc, table);
     const SavedTable& saved = manifest.tables[table->id] = co_await saver.run();
-    report(fmt::format("Table {}: {} records, and {} set aside", name, saved.rows(&SavedPartition::records),
-                       saved.rows(&SavedPartition::aside)));
+    report(fmt::format("Table {}: {} records, and {} set aside", table->name,
+                       saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
   }
   write_document(disk, kManifestPath, kFormatVersion, to_stored(manifest).view());
   report(fmt::format("Saved {} tables, {} views and {} users",
-                     state.tables.size() + state.reference_tables.size(),
+                     tables.size() - saved_windows.size() + state.reference_tables.size(),
                      state.views.size() + state.plain_views.size(), state.users.size()));
 }
 

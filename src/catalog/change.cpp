@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/placement.h"
+#include "catalog/rollups.h"
 #include "catalog/shards.h"
 
 namespace millrace::catalog {
@@ -83,8 +84,12 @@ void apply_change(State& state, CreateTable create) {
   for (const Replicas& replicas : create.table.partitions) {
     for (const Address& node : replicas) existing_node(state, node);
   }
+  if (const auto rollup = create.table.rollup;
+      rollup && (!find(state.views, rollup->view) || saved_windows_of(state, rollup->view)))
+    throw Error(sqlstate::kChangedMeanwhile, "the view was changed by another statement");
   create.table.first_lineages = state.lineages();
   add_relation(state, state.tables, std::move(create.table));
+  follow_rollups(state);
 }
 
 void apply_change(State& state, AlterTable alter) {
@@ -92,8 +97,10 @@ void apply_change(State& state, AlterTable alter) {
   check_unchanged(table, alter.table);
   table.schema = std::move(alter.table.schema);
   table.options = alter.table.options;
+  if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;
   ++table.version;
   put(state.tables, std::move(table));
+  follow_rollups(state);
 }
 
 void apply_change(State& state, CreateReferenceTable create) {
@@ -129,6 +136,7 @@ void drop_dependents(State& state, uint32_t relation, std::string_view dropped, 
     std::erase_if(state.sources, goes_too);
     std::erase_if(state.plain_views, goes_too);
   }
+  follow_rollups(state);
 }
 
 void apply_change(State& state, const DropTable& drop) {
@@ -166,6 +174,12 @@ void apply_change(State& state, ReplaceView replace) {
   check_same(view.name, old ? old->id : 0, view.id);
   if (!old || view.table != old->table)
     throw Error(sqlstate::kInvalidView, "view \"{}\" must keep its table", view.name);
+  if (saved_windows_of(state, view.id)) {
+    throw Error(
+        sqlstate::kInvalidView,
+        "view \"{}\" has saved windows that a new query could not compute; RENAME it, and create another",
+        view.name);
+  }
   check_columns_kept(*old, view, std::equal_to());
   view.replacement = state.next_id++;
   put(state.views, std::move(view));
@@ -206,6 +220,7 @@ void apply_change(State& state, const RenameView& rename) {
   check_free(state, rename.name);
   if (!rename_in(state.views, rename) && !rename_in(state.plain_views, rename))
     throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  follow_rollups(state);
 }
 
 void apply_change(State& state, const DropView& drop) {
@@ -368,6 +383,8 @@ Grant Grant::decode(Reader& in) {
 }
 
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
+  if (auto* create = std::get_if<CreateTable>(&step); create && create->table.rollup)
+    visit(create->table.rollup->view);
   if (auto* alter = std::get_if<AlterTable>(&step)) visit(alter->table.id);
   if (auto* replace = std::get_if<ReplaceReferenceTable>(&step)) visit(replace->table.id);
   if (auto* drop = std::get_if<DropTable>(&step)) visit(drop->id);

@@ -97,7 +97,9 @@ Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
 void raise_epochs(const State& before, const Change& change, State& after) {
   const std::set<uint32_t> rights = rights_to_fence(before, change, after);
   for (auto& [name, table] : after.tables) {
-    const partition::TablePtr old = find(before.tables, name);
+    // Only saved windows are ever renamed.
+    const partition::TablePtr old =
+        table->rollup ? find(before.tables, table->id) : find(before.tables, name);
     if (!old || old->id != table->id) continue;
     const bool reads_alike =
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;

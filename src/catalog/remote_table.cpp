@@ -5,7 +5,7 @@
 namespace millrace::catalog {
 
 Task<> RemoteTable::open(std::string name) {
-  table_ = find(or_throw(co_await fetch_state(rpc_, seeds_)).tables, name);
+  table_ = or_throw(co_await fetch_state(rpc_, seeds_)).stream_table(name);
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
   tasks_.spawn(follow());
 }

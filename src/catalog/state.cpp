@@ -69,10 +69,17 @@ consensus::Lineages State::lineages() const {
   return known;
 }
 
-bool State::has_relation(std::string_view name) const { return id_of(name) || table_of_aside(name); }
+bool State::has_relation(std::string_view name) const {
+  return id_of(name) || tables.contains(name) || table_of_aside(name);
+}
+
+partition::TablePtr State::stream_table(std::string_view name) const {
+  const partition::TablePtr table = find(tables, name);
+  return table && !table->rollup ? table : nullptr;
+}
 
 std::optional<uint32_t> State::id_of(std::string_view relation) const {
-  if (const auto table = find(tables, relation)) return table->id;
+  if (const auto table = stream_table(relation)) return table->id;
   if (const auto table = find(reference_tables, relation)) return table->id;
   if (const auto view = find(views, relation)) return view->id;
   if (const auto view = find(plain_views, relation)) return view->id;
@@ -102,7 +109,7 @@ std::set<uint32_t> State::relations_under(uint32_t relation) const {
 
 partition::TablePtr State::table_of_aside(std::string_view name) const {
   if (!name.ends_with(kAsideSuffix)) return nullptr;
-  return find(tables, name.substr(0, name.size() - kAsideSuffix.size()));
+  return stream_table(name.substr(0, name.size() - kAsideSuffix.size()));
 }
 
 bool State::is_keeper(const Address& address) const {

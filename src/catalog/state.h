@@ -138,7 +138,9 @@ struct State {
   // Of the nodes that have announced one.
   consensus::Lineages lineages() const;
   bool has_relation(std::string_view name) const;
-  // Records set aside have no id of their own.
+  // Null unless it is one that users read and write.
+  partition::TablePtr stream_table(std::string_view name) const;
+  // Records set aside have no id of their own, and saved windows none that a statement may use.
   std::optional<uint32_t> id_of(std::string_view relation) const;
   std::optional<std::string> name_of(uint32_t relation) const;
   // All that a plain view reads, also through others. Empty for any other relation.

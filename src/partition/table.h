@@ -66,6 +66,13 @@ struct ShardDef {
   consensus::Lineages first_lineages;
 };
 
+// What makes a table the one in which a view saves its windows. No statement can name such a table.
+struct Rollup {
+  uint32_t view = 0;
+  std::optional<Duration> retention;  // The view's.
+  bool is_restored = false;           // It began with windows whose records were gone.
+};
+
 struct TableDef {
   TableId id = 0;
   std::string name;
@@ -87,6 +94,7 @@ struct TableDef {
   consensus::Lineages first_lineages;  // Of the nodes, when the table was made. Empty before 0.3.0.
   std::vector<ShardDef> shards;        // None until its first view. Adding some leaves `version` alone.
   uint32_t former_shard_count = 0;     // Before it last gained any.
+  std::optional<Rollup> rollup;
 
   const Replicas& replicas(PartitionId partition) const {
     if (is_shard_group(partition)) return shards.at(shard_index(partition)).replicas;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/rollups.h"
 #include "column/builder.h"
 #include "partition/clock/client.h"
 #include "query/deadline.h"
@@ -60,7 +61,8 @@ std::vector<partition::TablePtr> readable_tables(const Engine& engine, const std
   const std::shared_ptr<const catalog::State> state = engine.catalog.state();
   std::vector<partition::TablePtr> tables;
   for (const auto& [name, table] : state->tables) {
-    if (state->allows(user, Right::kRead, table->id)) tables.push_back(table);
+    if (state->allows(user, Right::kRead, table->rollup ? table->rollup->view : table->id))
+      tables.push_back(table);
   }
   return tables;
 }
@@ -207,9 +209,11 @@ Task<Table> views(Engine& engine, std::string user) {
   for (const window::ViewStatus& status : all) {
     const partition::TablePtr table = catalog::find(state->tables, status.view->table);
     if (!table || !state->allows(user, Right::kRead, status.view->id)) continue;
+    const partition::TablePtr saved = catalog::saved_windows_of(*state, status.view->id);
     rows.push_back({expr::text(status.view->name), expr::text(status.pane_set), time(status.final_through),
                     number(status.subscribers), expr::text(table->name), expr::text(status.merger),
-                    expr::text(status.view->sql)});
+                    expr::text(status.view->sql), interval(saved ? saved->rollup->retention : std::nullopt),
+                    time(saved ? status.saved_through : std::nullopt)});
   }
   co_return rows;
 }
@@ -292,7 +296,9 @@ void add_system_views(Engine& engine) {
        {"subscribers", kBigint},
        {"table_name", kText},
        {"merger", kText},
-       {"definition", kText}});
+       {"definition", kText},
+       {"retention", kInterval},
+       {"saved_through", kTimestamp}});
   add(engine, "shards", shards,
       {{"table_name", kText},
        {"shard", kBigint},

@@ -53,6 +53,8 @@ class Model {
 
   Moment now() const { return moment_; }
   Timestamp kept_from() const { return scenario_.kept_from(world_.elapsed()); }
+  // The view still has all windows that start from here on.
+  Timestamp kept_from(const ViewSpec& view) const { return view.is_rollup ? kBeginningOfTime : kept_from(); }
 
   // False if the key is taken.
   bool offer(const Reading& reading, bool may_be_late);

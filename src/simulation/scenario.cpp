@@ -21,12 +21,14 @@ std::string ViewSpec::create_statement() const {
                     : fmt::format("HOP(readings, ts, INTERVAL '{} seconds', INTERVAL '{} seconds')",
                                   slide / 1s, size / 1s);
   return fmt::format(
-      "CREATE MATERIALIZED VIEW IF NOT EXISTS {0} AS SELECT window_start, window_end, {1} AS g, count(*) AS "
+      "CREATE MATERIALIZED VIEW IF NOT EXISTS {0}{5} AS SELECT window_start, window_end, {1} AS g, count(*) "
+      "AS "
       "n, "
       "sum(load) AS total, max(load) AS top FROM {2}{3} GROUP BY window_start, window_end, {1}{4}",
       name, by_meter ? "meter" : "feeder", windows,
       load_min > 0 ? fmt::format(" WHERE load >= {}", load_min) : "",
-      count_min > 1 ? fmt::format(" HAVING count(*) >= {}", count_min) : "");
+      count_min > 1 ? fmt::format(" HAVING count(*) >= {}", count_min) : "",
+      is_rollup ? " WITH (retention = '5 years')" : "");
 }
 
 Scenario::Scenario(sim::Random& random)
@@ -50,6 +52,7 @@ Scenario::Scenario(sim::Random& random)
   if (retention) speed = std::max<int64_t>(speed, 2);
   for (size_t count = 1 + random.below(3); views.size() < count;)
     views.push_back(draw_view(random, views.size()));
+  views.front().is_rollup = random.chance(retention ? 0.6 : 0.1);
 }
 
 std::string Scenario::create_statement() const {

@@ -17,6 +17,7 @@ struct ViewSpec {
   bool by_meter = false;  // Otherwise by feeder.
   int32_t load_min = 0;
   int64_t count_min = 1;
+  bool is_rollup = false;
 
   std::string create_statement() const;
 };

@@ -130,7 +130,7 @@ Task<bool> SqlClients::read_view(size_t at, const ViewSpec& view, TimeRange ends
   std::map<Timestamp, Sighting> windows;
 
   for (Timestamp end = floor_to(ends.begin, view.slide) + view.slide; end < ends.end; end += view.slide) {
-    if (end > passed || end - view.size < stage_.model.kept_from()) continue;
+    if (end > passed || end - view.size < stage_.model.kept_from(view)) continue;
     windows[end] = {&view, end, window::Status::kProvisional, {}, began, stage_.world.elapsed()};
   }
   stage_.check([&] {

@@ -56,7 +56,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     while (seat == seat_.number()) {
       const std::vector<window::EventPtr> events = co_await subscription->next();
       if (seat != seat_.number() || !machine.running()) co_return;
-      if (cursor_.empty()) owed_from_ = stage_.model.kept_from();
+      if (cursor_.empty()) owed_from_ = stage_.model.kept_from(view_);
       for (const window::EventPtr& event : events) stage_.check([&] { take(*event); });
       if (!dawdles_ || stage_.healed || !stage_.random.chance(0.05)) continue;
       ++stage_.counters["subscribers_stalled"];
@@ -66,7 +66,7 @@ Task<> Subscriber::follow(node::Node& node, size_t at, window::ViewPtr view, uin
     }
   } catch (const Error& error) {
     if (seat != seat_.number() || !machine.running()) co_return;
-    if (final_through_ - view_.size >= stage_.model.kept_from())
+    if (final_through_ - view_.size >= stage_.model.kept_from(view_))
       stage_.fail("a subscription failed: " + error.message());
     ++stage_.counters["subscriptions_overtaken_by_retention"];
     cursor_.clear();
@@ -129,7 +129,7 @@ void Subscriber::judge_all(Timestamp through) const {
     const auto found = latest_.find(end);
     if (found != latest_.end() ? found->second == *expected : expected->empty()) continue;
     // Retention may take a window before its restatement is published.
-    require(end - view_.size < stage_.model.kept_from() &&
+    require(end - view_.size < stage_.model.kept_from(view_) &&
                 expected != stage_.model.window(view_, end, Model::Edition::kFirst),
             "the window of {} ending at {} was never {}", view_.name, show(end),
             found == latest_.end() ? "published" : "restated");

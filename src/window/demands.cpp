@@ -24,6 +24,12 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     const Duration size = window_size_of(*view);
     if (size > demands[view->table].window_size) demands[view->table] = {state.version, name, size};
   }
+  for (const auto& [name, table] : state.tables) {
+    if (!table->rollup) continue;
+    const auto view = catalog::find(state.views, table->rollup->view);
+    demands[view->table].rollups.push_back({view->plan_id(), view->name, table->id, window_size_of(*view),
+                                            table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});
+  }
   return demands;
 }
 

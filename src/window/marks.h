@@ -7,17 +7,24 @@
 
 namespace millrace::window {
 
+inline bool is_restated(TimeRange window, const partition::Marks& marks) {
+  return std::ranges::any_of(marks.recent_restatements, [&](const partition::Restatement& restatement) {
+    return restatement.done && window.end <= restatement.watermark &&
+           std::ranges::any_of(restatement.changed,
+                               [&](TimeRange changed) { return changed.overlaps(window); });
+  });
+}
+
 // Adds to a closed window what the clock knows of it. The marks' watermark has reached its end.
 inline void annotate(WindowResult& result, const partition::Marks& marks) {
   if (!is_closed(result.status)) return;
   result.missing_feeds = marks.missing_feeds(result.window.end);
-  for (const partition::Restatement& restatement : marks.recent_restatements) {
-    const bool replaced = restatement.done && result.window.end <= restatement.watermark &&
-                          std::ranges::any_of(restatement.changed, [&](TimeRange changed) {
-                            return changed.overlaps(result.window);
-                          });
-    if (replaced && result.status == Status::kFinal) result.status = Status::kRestated;
-  }
+  if (result.status == Status::kFinal && is_restated(result.window, marks)) result.status = Status::kRestated;
+}
+
+// The end of the oldest window that retention has not cut into.
+inline Timestamp first_whole_end(const Windows& windows, Timestamp cutoff) {
+  return cutoff == kBeginningOfTime ? cutoff : windows.first_starting_from(cutoff).end;
 }
 
 // The end of the newest window that `watermark` closes.

@@ -1,10 +1,13 @@
 #include "window/service.h"
 
+#include "catalog/rollups.h"
 #include "window/delivery/subscriber.h"
 #include "window/delivery/verify.h"
+#include "window/marks.h"
 #include "window/merging/shard_host.h"
 #include "window/panes/explain.h"
 #include "window/panes/server.h"
+#include "window/rollup/saver.h"
 
 namespace millrace::window {
 namespace {
@@ -78,12 +81,15 @@ class Service::Impl {
         pane_server(context),
         shards(context),
         channels(context),
-        backlog(context.runtime) {
+        backlog(context.runtime),
+        savers(context) {
     const auto handler = [this](const Caller& caller, auto request) {
       return answer(caller.address, std::move(request));
     };
     handlers = {
         rpc.serve<Follow>(handler), rpc.serve<ReadWindows>(handler),
+        rpc.serve<ReadSaved>(
+            [this](const Caller&, ReadSaved request) { return answer_saved(context, request); }),
         rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); })};
   }
 
@@ -106,6 +112,16 @@ class Service::Impl {
     shards.nudge(node, role);
   }
 
+  std::optional<Timestamp> saved_through(const catalog::ViewDef& def) {
+    const SharedView view = catalog::saved_windows_of(*context.catalog.state(), def.id)
+                                ? views.find(ViewId{def.plan_id()})
+                                : nullptr;
+    const partition::RollupMark* mark =
+        view ? context.partitions.clock(def.table)->reading().marks.rollups.of_view(def.plan_id()) : nullptr;
+    if (mark == nullptr || mark->saved.through == kBeginningOfTime) return std::nullopt;
+    return closed_through(view->windows, mark->saved.through);
+  }
+
   bool has_shards(partition::TableId id) const {
     const partition::TablePtr table = catalog::find(context.catalog.state()->tables, id);
     return table && !table->shards.empty();
@@ -117,6 +133,7 @@ class Service::Impl {
   ShardHost shards;
   Channels channels;
   Backlog backlog;
+  Savers savers;
   std::vector<std::shared_ptr<void>> handlers;
 };
 
@@ -138,7 +155,10 @@ Task<std::vector<ViewStatus>> Service::status() {
   const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();
   const std::vector<Described> described = co_await describe_shards(impl_->context, *state);
   std::vector<ViewStatus> by_name;
-  for (const auto& [name, view] : state->views) by_name.push_back(status_of(view, described));
+  for (const auto& [name, view] : state->views) {
+    by_name.push_back(status_of(view, described));
+    by_name.back().saved_through = impl_->saved_through(*view);
+  }
   co_return by_name;
 }
 

@@ -71,7 +71,8 @@ struct ViewStatus {
   std::string pane_set;
   Address merger;  // Of the first shard.
   std::optional<Timestamp> final_through;
-  int64_t subscribers = 0;  // On all nodes.
+  int64_t subscribers = 0;                 // On all nodes.
+  std::optional<Timestamp> saved_through;  // Of a roll-up, as this node last heard.
 };
 
 // A row of millrace.shards.

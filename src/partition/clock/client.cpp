@@ -58,6 +58,10 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
+  co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
+}
+
 Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
   const ClockCommand::Restate restate{period, router.runtime().random()};

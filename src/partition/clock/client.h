@@ -31,6 +31,9 @@ Task<> seal(Router& router, TableId table, Timestamp through);
 // Moves the retention cutoff by hand: older records go, and views stop answering for their windows.
 Task<> expire(Router& router, TableId table, Timestamp before);
 
+// Lets retention take the records of the windows that a roll-up has saved.
+Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved);
+
 // Moves the period's late records into the table, and returns once every partition has done so.
 Task<> restate(Router& router, TableId table, TimeRange period);
 

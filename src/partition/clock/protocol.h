@@ -115,7 +115,11 @@ struct ClockCommand {
     uint32_t restated = UINT32_MAX;
     uint64_t token = 0;
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, FollowViews, Seal, Restate, Expire, Lose>;
+  struct NoteSaved {
+    TableId saved_in;
+    SavedWindows saved;
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, FollowViews, Seal, Restate, Expire, Lose, NoteSaved>;
 
   struct Answer {
     ClockReading reading;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "partition/clock/rollups.h"
 #include "partition/slowdown.h"
 #include "partition/table.h"
 
@@ -45,6 +46,7 @@ struct ViewDemands {
   uint64_t catalog_version = 0;
   std::string longest_view;  // Empty if the table has no view.
   Duration window_size{};    // That view's.
+  std::vector<RollupMark> rollups;
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.
@@ -67,6 +69,8 @@ struct Marks {
   Timestamp expiring_before = kBeginningOfTime;
   // The cutoff will not move again by the retention of an epoch before this.
   Epoch retention_epoch = 0;
+
+  RollupMarks rollups;
 
   // What partitions log as their seal.
   Timestamp seal() const { return sealing ? watermark.value_or(kBeginningOfTime) : kBeginningOfTime; }

@@ -201,7 +201,10 @@ void Timekeeper::follow_views(const ViewDemands& views) {
   record_.catalog_version = views.catalog_version;
   record_.longest_view = views.longest_view;
   record_.window_size_max = views.window_size;
-  if (!views.longest_view.empty()) record_.marks.sealing = true;
+  Marks& marks = record_.marks;
+  if (!views.longest_view.empty()) marks.sealing = true;
+  marks.rollups.follow(views.rollups, marks.cutoff);
+  marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
 }
 
 void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
@@ -358,7 +361,12 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;
-  if (watermark >= due + record_.window_size_max) return {};
+  const RollupMarks& rollups = record_.marks.rollups;
+  if (const RollupMark* behind =
+          rollups.behind(record_.marks.restatements_issued(), watermark >= due ? due : kBeginningOfTime))
+    return fmt::format("view {}, which has yet to save its windows", behind->name);
+  if (watermark >= due + record_.window_size_max)
+    return rollups.longest() != nullptr ? "view " + rollups.longest()->name : "";
   std::string view = "view " + record_.longest_view;
   // Its windows alone are the cause if even the freshest watermark would not do.
   if (moment.options.lateness + record_.window_size_max > *moment.options.retention && watermark >= due)
@@ -374,6 +382,10 @@ void Timekeeper::follow_retention(const Moment& moment) {
   const std::optional<Duration> retention = moment.options.retention;
   Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
   Marks& marks = record_.marks;
+  due = marks.rollups.needed_from(due);
+  // Which windows a restatement changes is known only when it is done.
+  if (marks.rollups.behind(marks.restatements_issued()) != nullptr)
+    due = std::min(due, marks.expiring_before);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
   if (doubts_time(moment)) return;

@@ -121,6 +121,9 @@ class Timekeeper {
   void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
     follow_views(command.views);
   }
+  void apply(const ClockCommand::NoteSaved& command, const Moment& /*moment*/) {
+    record_.marks.rollups.note_saved(command.saved_in, command.saved);
+  }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
   void apply(const ClockCommand::Restate& command, const Moment& moment);

@@ -56,7 +56,7 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
 std::optional<Relation> find_in_catalog(Binder& binder, const std::string& name,
                                         const PgQuery__Alias* alias) {
   const catalog::State& state = *binder.environment.catalog;
-  if (const auto table = catalog::find(state.tables, name)) return scan(binder, table, false, alias);
+  if (const auto table = state.stream_table(name)) return scan(binder, table, false, alias);
   if (const auto view = catalog::find(state.views, name)) {
     binder.environment.require(Right::kRead, view->id, name);
     binder.reads_records = true;

@@ -73,7 +73,13 @@ void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits) {
   catalog::Together together;
   for (const Edit& edit : edits) together.steps.push_back(edit.step);
   catalog::State state = or_throw(drafted(*seen, std::move(together)));
-  if (state.next_id != catalog::next_draft_id(*seen)) edits.front().created = catalog::next_draft_id(*seen);
+  uint32_t next_id = catalog::next_draft_id(*seen);
+  for (Edit& edit : edits) {
+    // A view is followed by the grant to its owner, or by the table of its saved windows.
+    const bool may_create =
+        &edit == &edits.front() || std::holds_alternative<catalog::CreateTable>(edit.step);
+    if (may_create && next_id < state.next_id) edit.created = next_id++;
+  }
   for (Edit& edit : edits) {
     if (const catalog::ReferenceTable* table = replacement_in(edit.step)) {
       edit.holding = std::make_shared<Holding>(std::make_shared<QueryMemory>(engine_->pool, Allowance()));
@@ -138,6 +144,10 @@ Task<> Draft::announce_views() const {
   for (const auto& [name, view] : result_->views) {
     const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
     if (created) tables.insert(created->table);
+  }
+  for (const auto& [name, table] : result_->tables) {
+    if (!table->rollup || !is_draft_id(table->id)) continue;
+    if (const auto view = catalog::find(saved->views, table->rollup->view)) tables.insert(view->table);
   }
   for (const partition::TableId table : tables)
     co_await window::announce_views(engine_->router(), *saved, table);

@@ -30,7 +30,9 @@ uint8_t rights_of(Nodes privileges, bool grants) {
 std::vector<uint32_t> all_tables(const catalog::State& state) {
   std::vector<uint32_t> ids;
   ids.reserve(state.tables.size() + state.reference_tables.size() + state.plain_views.size());
-  for (const auto& [name, table] : state.tables) ids.push_back(table->id);
+  for (const auto& [name, table] : state.tables) {
+    if (!table->rollup) ids.push_back(table->id);
+  }
   for (const auto& [name, table] : state.reference_tables) ids.push_back(table->id);
   for (const auto& [name, view] : state.plain_views) ids.push_back(view->id);
   return ids;

@@ -3,6 +3,7 @@
 #include "format/parse.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
+#include "query/command/retention.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -95,7 +96,7 @@ void set_option(TableDef& table, const Option& option) {
   } else if (option.name == "max_ahead") {
     options.max_ahead = option.value ? duration_of(option) : defaults.max_ahead;
   } else if (option.name == "retention") {
-    options.retention = positive_or_never(defaults.retention);
+    options.retention = option.value ? retention_of(option) : defaults.retention;
   } else if (option.name == "feed_timeout") {
     options.feed_timeout = positive_or_never(defaults.feed_timeout);
   } else if (option.name == "idle_advance") {
@@ -233,7 +234,7 @@ Duration duration_of(const Option& option) {
 }
 
 partition::TablePtr stream_table(const catalog::State& state, const std::string& name) {
-  if (partition::TablePtr table = catalog::find(state.tables, name)) return table;
+  if (partition::TablePtr table = state.stream_table(name)) return table;
   if (!state.has_relation(name)) throw undefined_relation(name);
   throw Error(code::kWrongObjectType, "\"{}\" is not a stream table", name);
 }
@@ -258,7 +259,11 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const PgQu
 }
 
 Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
-  refuse_if(alter.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER of anything but a table or user");
+  if (alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW ||
+      alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW)
+    co_return co_await alter_view(session, binder, alter);
+  refuse_if(alter.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
+            "ALTER of anything but a table, view or user");
   const Environment& environment = binder.environment;
   const std::string name = relation_name(*alter.relation);
   if (const auto reference = catalog::find(environment.catalog->reference_tables, name)) {

@@ -1,6 +1,8 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
+#include "catalog/rollups.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
+#include "query/command/retention.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -38,6 +40,13 @@ uint32_t id_to_replace(const Environment& environment, const auto& views, const 
   return old->id;
 }
 
+// A roll-up cannot be replaced, but the script that made it may be run again.
+bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
+  const auto old = catalog::find(state.views, view.id);
+  return catalog::saved_windows_of(state, view.id) && old->table == view.table && old->plan == view.plan &&
+         old->columns == view.columns;
+}
+
 }  // namespace
 
 catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& create) {
@@ -45,11 +54,12 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
   refuse_if(create.into->skip_data, "WITH NO DATA");
   std::optional<Duration> revise_every;
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
-    if (option.name != "revise_every") {
-      throw Error(sqlstate::kInvalidParameter, "unrecognized view option \"{}\"; there is only revise_every",
-                  option.name);
+    if (option.name == "revise_every") {
+      revise_every = duration_of(option);
+    } else if (option.name != "retention") {
+      throw Error(sqlstate::kInvalidParameter,
+                  "unrecognized view option \"{}\"; there are retention and revise_every", option.name);
     }
-    revise_every = duration_of(option);
   }
   catalog::ViewDef view =
       bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
@@ -69,9 +79,16 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.id = may_replace
                 ? id_to_replace(environment, environment.catalog->views, view.name, "materialized view")
                 : 0;
-  co_await change_catalog(session, environment,
-                          view.id != 0 ? std::vector<catalog::Step>{catalog::ReplaceView{view}}
-                                       : with_owner(environment, catalog::CreateView{view}),
+  std::vector<catalog::Step> steps;
+  if (view.id == 0) {
+    steps = with_owner(environment, catalog::CreateView{view});
+  } else if (!repeats_rollup(*environment.catalog, view)) {
+    steps.emplace_back(catalog::ReplaceView{view});
+  }
+  for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
+    if (option.name == "retention") steps.push_back(give_retention(environment, view, option));
+  }
+  co_await change_catalog(session, environment, std::move(steps),
                           create.if_not_exists ? sqlstate::kDuplicateTable : "");
   co_return "CREATE MATERIALIZED VIEW";
 }

@@ -59,7 +59,7 @@ feed::Progress progress_of(const Request& request, const format::Options& option
 
 Task<partition::TablePtr> find_table(const Call& call, std::string name) {
   const auto state = co_await call.catalog_for(Right::kWrite, name);
-  partition::TablePtr table = catalog::find(state->tables, name);
+  partition::TablePtr table = state->stream_table(name);
   if (!table && state->has_relation(name)) throw Error("42809", "\"{}\" is not a stream table", name);
   if (!table) throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", name);
   call.require(Right::kWrite, table->id, name);

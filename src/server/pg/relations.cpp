@@ -85,6 +85,7 @@ std::vector<Relation> relations_of(const catalog::State& state, std::span<const 
     all.push_back(std::move(relation));
   };
   for (const auto& [name, table] : state.tables) {
+    if (table->rollup) continue;
     add({oid_of(table->id), "public", name, kTable, table->schema, table->key, options_of(*table)},
         table->id);
     add({oid_of(table->id) + 2, "public", name + std::string(catalog::kAsideSuffix), kTable,

@@ -3,6 +3,7 @@
 #include "column/kernels.h"
 #include "window/delivery/recomputation.h"
 #include "window/merging/protocol.h"
+#include "window/rollup/saved.h"
 
 namespace millrace::window {
 namespace {
@@ -32,9 +33,12 @@ PageReader::PageReader(const Context& context, SharedView view, SharedEdition ed
       shards_(edition_->pieces.size()) {}
 
 bool PageReader::has_more() const {
-  return std::ranges::any_of(shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
-         std::ranges::any_of(std::views::iota(size_t{0}, shards_.size()),
-                             [&](size_t index) { return has_pages_left(index); });
+  return saved_pages_read_ < edition_->saved.count ||
+         std::ranges::any_of(
+             shards_, [](const Part& shard) { return shard.rows.rows.rows > 0; }) ||
+         std::ranges::any_of(
+             std::views::iota(size_t{0}, shards_.size()),
+             [&](size_t index) { return has_pages_left(index); });
 }
 
 // A piece that came whole counts as one page.
@@ -77,12 +81,15 @@ Task<WindowResult> PageReader::whole() {
     charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
     if (charge.is_excessive()) throw too_large(*view_);
   }
-  co_return co_await offload(context_.runtime, Priority::kScan, [view = view_, parts = std::move(parts)] {
-    return view->finished(united(parts));
-  });
+  co_return co_await offload(context_.runtime, Priority::kScan,
+                             [view = view_, parts = std::move(parts), is_saved = edition_->saved.count > 0] {
+                               return is_saved ? concatenated(parts) : view->finished(united(parts));
+                             });
 }
 
 Task<WindowResult> PageReader::next_part() {
+  if (edition_->saved.count > 0)
+    co_return co_await read_saved_page(context_, view_, edition_, ++saved_pages_read_);
   std::vector<Task<>> fetches;
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index].rows.rows.rows == 0 && has_pages_left(index)) fetches.push_back(fetch(index));

@@ -15,7 +15,7 @@ class PageReader {
   bool has_more() const;
   // The next rows. Those of a closed window come in the order of their keys. Throws
   // kUnavailable if the window is no longer to be had.
-  Task<WindowResult> next() { return view_->ranking ? whole() : next_part(); }
+  Task<WindowResult> next() { return view_->ranking && edition_->saved.count == 0 ? whole() : next_part(); }
   // Instead, all rows at once. Also throws if they do not fit in memory.
   Task<WindowResult> whole();
 
@@ -33,6 +33,7 @@ class PageReader {
   SharedView view_;
   SharedEdition edition_;
   std::vector<Part> shards_;
+  uint32_t saved_pages_read_ = 0;
 };
 
 }  // namespace millrace::window

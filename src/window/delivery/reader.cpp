@@ -94,7 +94,8 @@ WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest 
       view_(std::move(view)),
       request_(std::move(request)),
       recomputation_(context, view_,
-                     {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}) {
+                     {.descending = request_.descending, .allow_incomplete = request_.allow_incomplete}),
+      saved_reader_(context, view_, request_.descending) {
   request_.ends = intersection(request_.ends, kUsableTime);
 }
 
@@ -112,11 +113,25 @@ Task<> WindowReader::read_marks() {
   }
   TimeRange& ends = request_.ends;
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
-  if (marks.cutoff == kBeginningOfTime) co_return;
+  find_sources();
+}
+
+// Also passes over the windows that have no source.
+void WindowReader::find_sources() {
+  const partition::Marks& marks = clock_.marks;
   const Windows& windows = view_->windows;
-  const TimeRange retired =
-      windows.trimmed(intersection(ends, {.end = windows.first_starting_from(marks.cutoff).end}));
-  if (is_empty(retired)) co_return;
+  whole_.begin = first_whole_end(windows, marks.cutoff);
+  saved_ = {kEndOfTime, kEndOfTime};
+  if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
+      rollup && !saved_unreachable_) {
+    const bool is_current = rollup->saved.restated == marks.restatements_done();
+    saved_ = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
+              std::max(whole_.begin, is_current ? rollup->saved.through + 1us : kBeginningOfTime)};
+  }
+  TimeRange& ends = request_.ends;
+  const TimeRange before = intersection(ends, {.end = std::min(whole_.begin, saved_.begin)});
+  const TimeRange retired = is_empty(before) ? before : windows.trimmed(before);
+  if (is_empty(retired)) return;
   last_retired_ = windows.last_ending_by(retired.end - 1us);
   ends.begin = retired.end;
 }
@@ -136,13 +151,13 @@ Task<> WindowReader::begin() {
 
 // The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
 // without some partitions. It never is because a merger is slow.
-Task<ReadWindows::Answer> WindowReader::ask_mergers() {
+Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
   if (view_->depends_on_window || !recomputation_.missing().empty() || !context_.views.exists(view_->id()))
     co_return {};
   const partition::Marks& marks = clock_.marks;
   const ReadWindows request{{view_->table()},
                             view_->id(),
-                            request_.ends,
+                            ends,
                             request_.descending,
                             windows_wanted_,
                             marks.seal(),
@@ -158,10 +173,38 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers() {
 
 Task<WindowReader::Stretch> WindowReader::take() {
   const TimeRange ends = request_.ends;
+  const bool is_whole = whole_.contains(request_.descending ? ends.end - 1us : ends.begin);
+  const TimeRange some = view_->windows.trimmed(intersection(ends, is_whole ? whole_ : saved_));
+  Stretch stretch = co_await (is_whole ? take_whole(some) : take_saved(some));
+  stretch.rest = left_of(ends, some, stretch.rest, request_.descending);
+  co_return stretch;
+}
+
+Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
+  const partition::Marks& marks = clock_.marks;
+  SavedReader::Stretch saved{.rest = ends};
+  try {
+    saved = co_await saved_reader_.take(marks.rollups.of_view(view_->def->plan_id())->saved_in, ends);
+  } catch (const Error& error) {
+    if (error.is(sqlstate::kUndefinedTable) && context_.views.exists(view_->id()))
+      throw Error(kClockMoved, "view \"{}\" no longer saves its windows", view_->def->name);
+    if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
+    saved_unreachable_ = error;
+  }
+  Stretch stretch{.rest = saved.rest};
+  for (Edition& edition : saved.editions) {
+    if (edition.result.status == Status::kFinal && is_restated(edition.result.window, marks))
+      edition.result.status = Status::kRestated;
+    stretch.editions.push_back(std::make_shared<Edition>(std::move(edition)));
+  }
+  co_return stretch;
+}
+
+Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
   const bool descending = request_.descending;
   const Timestamp first = descending ? ends.end - 1us : ends.begin;
   if (!unheld_.contains(first)) {
-    ReadWindows::Answer answer = co_await ask_mergers();
+    ReadWindows::Answer answer = co_await ask_mergers(ends);
     if (answer.rest) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
       co_return {co_await offload(context_.runtime, Priority::kScan,
@@ -177,8 +220,15 @@ Task<WindowReader::Stretch> WindowReader::take() {
               : first < held.begin                   ? TimeRange{.end = held.begin}
                                                      : TimeRange{.begin = held.end};
   }
+  TimeRange some = intersection(ends, unheld_);
+  if (saved_.contains(first)) {
+    some = intersection(some, saved_);
+    Stretch stretch = co_await take_saved(some);
+    stretch.rest = left_of(ends, some, stretch.rest, descending);
+    co_return stretch;
+  }
+  if (!is_empty(saved_) && descending && first >= saved_.end) some.begin = std::max(some.begin, saved_.end);
   ++context_.runtime.metrics()["window_recomputations_total"];
-  const TimeRange some = intersection(ends, unheld_);
   Chunk chunk = co_await recomputation_.take(some, clock_.marks);
   Stretch stretch{.rest = left_of(ends, some, chunk.rest, descending)};
   for (WindowResult& result : chunk.results)
@@ -214,6 +264,7 @@ Task<SharedEdition> WindowReader::next_edition() {
       Stretch stretch = co_await take();
       add_empty(stretch);
       request_.ends = stretch.rest;
+      find_sources();
       std::ranges::move(stretch.editions, std::back_inserter(ready_));
       deadline = context_.runtime.now() + kRestatementPatience;
       continue;
@@ -291,7 +342,7 @@ Task<> WindowReader::watch_partitions(Future<Outcome> outcome) const {
 }
 
 std::optional<Error> WindowReader::warning() const {
-  if (recomputation_.missing().empty()) return {};
+  if (recomputation_.missing().empty()) return saved_unreachable_;
   return partition::unreachable(*context_.router.table(view_->table()), recomputation_.missing());
 }
 

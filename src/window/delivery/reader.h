@@ -1,5 +1,5 @@
-// Reads a range of a view's windows: from the mergers' panes as far as those go, and else from stored
-// records.
+// Reads a range of a view's windows: from the mergers' panes as far as those go, else from what a roll-up has
+// saved, and else from stored records.
 #pragma once
 
 #include <deque>
@@ -7,6 +7,7 @@
 #include "window/delivery/pages.h"
 #include "window/delivery/recomputation.h"
 #include "window/merging/protocol.h"
+#include "window/rollup/saved.h"
 #include "window/service.h"
 
 namespace millrace::window {
@@ -46,8 +47,11 @@ class WindowReader final : public Reading {
   Task<> watch_partitions(Future<Outcome> outcome) const;
   Task<> read_marks();
   Task<> begin();
+  void find_sources();
   Task<Stretch> take();
-  Task<ReadWindows::Answer> ask_mergers();
+  Task<Stretch> take_whole(TimeRange ends);
+  Task<Stretch> take_saved(TimeRange ends);
+  Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
   void add_empty(Stretch& stretch) const;
 
   const Context& context_;
@@ -61,6 +65,11 @@ class WindowReader final : public Reading {
   bool has_begun_ = false;
   partition::ClockReading clock_;
   Recomputation recomputation_;
+  SavedReader saved_reader_;
+  std::optional<Error> saved_unreachable_;
+  // The ends of the windows that have all their records, and of those that are saved as they are now.
+  TimeRange whole_;
+  TimeRange saved_{kEndOfTime, kEndOfTime};
   // The mergers are not asked again for a window that ends in here.
   TimeRange unheld_{kEndOfTime, kEndOfTime};
   uint32_t windows_wanted_ = 8;

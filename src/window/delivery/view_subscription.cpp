@@ -276,6 +276,7 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
+  retained_from_ = std::min(retained_from_, result.window.begin);
   cursor_ = next;
   advance(next.through);
 }

@@ -8,7 +8,9 @@ namespace {
 
 constexpr size_t kOverheadBytes = 256;
 
-Batch concatenated(std::span<const WindowResult> shards, Batch WindowResult::* part, size_t rows) {
+Batch concatenated(std::span<const WindowResult> shards, Batch WindowResult::* part) {
+  size_t rows = 0;
+  for (const WindowResult& shard : shards) rows += shard.rows.rows;
   std::vector<Type> types;
   for (const Column& column : (shards[0].*part).columns) types.push_back(column.type);
   BatchBuilder all(types);
@@ -82,6 +84,13 @@ SharedEdition decoded(const View& view, const Edition& edition) {
   return std::make_shared<Edition>(slice_of(result, 0, 0), edition.basis, edition.pieces);
 }
 
+WindowResult concatenated(std::span<const WindowResult> parts) {
+  WindowResult all = parts.front();
+  all.rows = concatenated(parts, &WindowResult::rows);
+  all.keys = concatenated(parts, &WindowResult::keys);
+  return all;
+}
+
 WindowResult united(std::vector<WindowResult> shards) {
   const auto failed =
       std::ranges::find_if(shards, [](const WindowResult& shard) { return shard.error.has_value(); });
@@ -90,10 +99,9 @@ WindowResult united(std::vector<WindowResult> shards) {
   std::erase_if(shards, [](const WindowResult& shard) { return shard.rows.rows == 0; });
   if (shards.size() < 2) return shards.empty() ? all : shards[0];
 
-  size_t rows = 0;
-  for (const WindowResult& shard : shards) rows += shard.rows.rows;
-  all.rows = concatenated(shards, &WindowResult::rows, rows);
-  all.keys = concatenated(shards, &WindowResult::keys, rows);
+  const WindowResult rows = concatenated(shards);
+  all.rows = rows.rows;
+  all.keys = rows.keys;
   if (!is_closed(all.status)) return all;
   const Rows order = order_of(all.keys);
   all.rows = all.rows.take(order);

@@ -24,18 +24,26 @@ struct Piece {
   Basis basis;         // Tells which edition those are of.
 };
 
+// Where a roll-up keeps the rows of a large window.
+struct SavedPages {
+  partition::TableId table = 0;
+  int64_t revision = 0;
+  uint32_t count = 0;
+};
+
 struct Edition {
   // These leave out `result`, apart from its window.
   void encode(Buffer& out) const;
   static Edition decode(Reader& in);
 
-  bool is_paged() const { return std::ranges::any_of(pieces, &Piece::pages); }
+  bool is_paged() const { return saved.count > 0 || std::ranges::any_of(pieces, &Piece::pages); }
   size_t memory_bytes() const;  // Only on the event loop.
 
   // Has rows once it is decoded, unless it is paged. On a merger, has them only if it is paged.
   WindowResult result;
   Basis basis;
   std::vector<Piece> pieces;  // By shard.
+  SavedPages saved;           // In their stead. It is not encoded.
   mutable size_t known_bytes = 0;
 };
 
@@ -48,6 +56,8 @@ SharedEdition joined(std::span<const SharedEdition> shards);
 // Not for the event loop.
 SharedEdition decoded(const View& view, const Edition& edition);
 
+// The parts' rows, in order. Each has some.
+WindowResult concatenated(std::span<const WindowResult> parts);
 // The rows of several shards as one result. Those of a closed window come in the order of their keys.
 WindowResult united(std::vector<WindowResult> shards);
 WindowResult slice_of(const WindowResult& result, size_t begin, size_t end);

@@ -9,8 +9,8 @@ CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (lateness = '
 > ERROR 42P16: a table with options or partitions needs the option event_time
 CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', latenes = '1 s');
 > ERROR 22023: unrecognized table option "latenes"; there are event_time, lateness, retention, partitions, open_column, max_ahead, feed_timeout and idle_advance
-CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', retention = '1 month');
-> ERROR 0A000: giving retention in months or years is not supported
+CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts', lateness = '1 month');
+> ERROR 0A000: giving lateness in months or years is not supported
 CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) PARTITION BY HASH (n) WITH (event_time = 'ts');
 > ERROR 42P16: PARTITION BY column "n" is not in the primary key
 CREATE TABLE t (id int DEFAULT 1);

@@ -1,0 +1,50 @@
+#include "partition/clock/rollups.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+
+const RollupMark* RollupMarks::of_view(uint32_t view) const {
+  const auto found = std::ranges::find(all_, view, &RollupMark::view);
+  return found == all_.end() ? nullptr : &*found;
+}
+
+void RollupMarks::follow(std::vector<RollupMark> wanted, Timestamp cutoff) {
+  for (RollupMark& rollup : wanted) {
+    const auto known = std::ranges::find(all_, rollup.saved_in, &RollupMark::saved_in);
+    rollup.from = known == all_.end() ? std::min(rollup.from, cutoff) : known->from;
+    if (known != all_.end()) rollup.saved = known->saved;
+  }
+  all_ = std::move(wanted);
+}
+
+void RollupMarks::note_saved(TableId saved_in, SavedWindows saved) {
+  const auto known = std::ranges::find(all_, saved_in, &RollupMark::saved_in);
+  if (known != all_.end()) known->saved = std::max(known->saved, saved);
+}
+
+Timestamp RollupMarks::needed_from(Timestamp due) const {
+  Timestamp from = due;
+  for (const RollupMark& rollup : all_)
+    from = std::min(from, std::min(due, rollup.saved.through) - rollup.window_size);
+  return std::max(from, kBeginningOfTime);
+}
+
+const RollupMark* RollupMarks::behind(uint32_t restated, Timestamp through) const {
+  const auto found = std::ranges::find_if(all_, [&](const RollupMark& rollup) {
+    return rollup.saved.restated < restated || rollup.saved.through < through;
+  });
+  return found == all_.end() ? nullptr : &*found;
+}
+
+const RollupMark* RollupMarks::longest() const {
+  return all_.empty() ? nullptr : &*std::ranges::max_element(all_, {}, &RollupMark::window_size);
+}
+
+RollupMarks RollupMarks::decode(Reader& in) {
+  RollupMarks marks;
+  marks.all_ = millrace::decode<std::vector<RollupMark>>(in);
+  return marks;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,53 @@
+// How far a table's roll-ups, the views that outlive its records, have saved their windows, and so which
+// records retention must leave alone. See journal/rollups.md.
+#pragma once
+
+#include "partition/table.h"
+
+namespace millrace::partition {
+
+// The windows that end by `through` are saved as they were after restatement `restated`.
+struct SavedWindows {
+  uint32_t restated = 0;
+  Timestamp through = kBeginningOfTime;
+
+  auto operator<=>(const SavedWindows&) const = default;
+};
+
+struct RollupMark {
+  uint32_t view = 0;  // The id of its plan.
+  std::string name;
+  TableId saved_in = 0;
+  Duration window_size{};
+  // Retention had cut into the windows that start earlier before they could be saved.
+  Timestamp from = kEndOfTime;
+  SavedWindows saved;
+
+  bool operator==(const RollupMark&) const = default;
+};
+
+class RollupMarks {
+ public:
+  // Null if the view is no roll-up.
+  const RollupMark* of_view(uint32_t view) const;
+
+  // Keeps what is known of those that remain. `cutoff` is the table's.
+  void follow(std::vector<RollupMark> wanted, Timestamp cutoff);
+  void note_saved(TableId saved_in, SavedWindows saved);
+
+  // The time from which records are needed, if those before `due` are past retention. A window's records
+  // stay until it is saved and the last of them is due, so a record that the table takes always counts.
+  Timestamp needed_from(Timestamp due) const;
+  // One that has yet to save the windows that end by `through`, or what restatement `restated` changed.
+  const RollupMark* behind(uint32_t restated, Timestamp through = kBeginningOfTime) const;
+  const RollupMark* longest() const;
+
+  void encode(Buffer& out) const { millrace::encode(out, all_); }
+  static RollupMarks decode(Reader& in);
+  bool operator==(const RollupMarks&) const = default;
+
+ private:
+  std::vector<RollupMark> all_;
+};
+
+}  // namespace millrace::partition

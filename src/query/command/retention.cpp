@@ -1,0 +1,84 @@
+#include "query/command/retention.h"
+
+#include "catalog/rollups.h"
+#include "format/parse.h"
+#include "query/errors.h"
+#include "window/rollup/records.h"
+
+namespace millrace::query {
+namespace {
+
+// Saved windows take the cluster's disks, and hold back the table's retention.
+partition::TablePtr administered_table(const Environment& environment, const catalog::ViewDef& view) {
+  partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
+  if (environment.catalog->allows(environment.user, Right::kAdmin, table->id)) return table;
+  throw Error(sqlstate::kNotAllowed, "permission denied: a view's retention needs admin on \"{}\"",
+              table->name);
+}
+
+// Without a value if it is reset.
+Option retention_in(const PgQuery__AlterTableStmt& alter) {
+  const PgQuery__AlterTableCmd& command = *alter.cmds[0]->alter_table_cmd;
+  const bool sets = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions;
+  const bool resets = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+  const std::vector<Option> options =
+      sets || resets ? options_of(items_of(*command.def)) : std::vector<Option>();
+  refuse_if(alter.n_cmds != 1 || options.size() != 1 || options[0].name != "retention",
+            "ALTER of a view other than RENAME, and SET or RESET of its retention,");
+  return {"retention", sets ? std::optional(options[0].value.value_or("")) : std::nullopt};
+}
+
+}  // namespace
+
+std::optional<Duration> retention_of(const Option& option) {
+  if (option.value.value_or("").empty())
+    throw Error(sqlstate::kInvalidParameter, "option \"{}\" needs a value", option.name);
+  if (option.value == "never" || option.value == "forever") return std::nullopt;
+  Interval interval = format::parse_interval(*option.value);
+  const int64_t months = std::exchange(interval.months, 0);
+  interval.days = static_cast<int32_t>(
+      std::clamp<int64_t>(interval.days + months / 12 * 366 + months % 12 * 31, INT32_MIN, INT32_MAX));
+  const Duration length = duration_of(interval, option.name);
+  if (length == 0s) throw Error(sqlstate::kInvalidParameter, "{} must be longer than zero", option.name);
+  return length;
+}
+
+catalog::Step give_retention(const Environment& environment, const catalog::ViewDef& view,
+                             const Option& option) {
+  const catalog::State& state = *environment.catalog;
+  const partition::TablePtr source = administered_table(environment, view);
+  const partition::Rollup rollup{view.id != 0 ? view.id : catalog::next_draft_id(state),
+                                 retention_of(option)};
+  const partition::TablePtr saved = catalog::saved_windows_of(state, view.id);
+  if (!saved)
+    return catalog::CreateTable{
+        window::define_saved_windows(*source, view.name, rollup, state.tables.size())};
+  partition::TableDef edited = *saved;
+  edited.rollup = rollup;
+  return catalog::AlterTable{std::move(edited)};
+}
+
+Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuery__AlterTableStmt& alter) {
+  const Environment& environment = binder.environment;
+  const catalog::State& state = *environment.catalog;
+  const Option option = retention_in(alter);
+  const std::string name = relation_name(*alter.relation);
+  if (const auto view = catalog::find(state.views, name)) {
+    administered_table(environment, *view);
+    if (option.value) {
+      co_await change_catalog(session, environment, {give_retention(environment, *view, option)});
+    } else if (const partition::TablePtr saved = catalog::saved_windows_of(state, view->id)) {
+      co_await change_catalog(session, environment,
+                              {catalog::DropTable{.name = saved->name, .id = saved->id}});
+    }
+  } else if (state.has_relation(name)) {
+    throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view", name);
+  } else if (alter.missing_ok) {
+    session.notice_skipping(undefined_relation(name));
+  } else {
+    throw undefined_relation(name);
+  }
+  co_return alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? "ALTER VIEW" : "ALTER MATERIALIZED VIEW";
+}
+
+}  // namespace millrace::query

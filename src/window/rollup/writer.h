@@ -1,0 +1,39 @@
+// Writes some of a roll-up's windows into its table.
+#pragma once
+
+#include "feed/client.h"
+#include "window/context.h"
+#include "window/rollup/records.h"
+
+namespace millrace::window {
+
+// Any number may write the same windows, side by side or after a failure: the first head of a revision stays.
+// Its calls throw Error, after which it is of no use.
+class WindowWriter {
+ public:
+  WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
+               int64_t revision);
+
+  // `edition` is closed.
+  Task<> add(SharedEdition edition);
+  // On return, all that were added are saved, or are past the roll-up's retention. Storage can then settle
+  // as far as `through`.
+  Task<> finish(Timestamp through);
+
+ private:
+  Task<> add_pages(WindowResult part, SavedPages& pages);
+  Task<> flush();
+  Task<> write(std::vector<SavedRecord> records);
+  Task<> give_up_expired();
+
+  const Context& context_;
+  SharedView view_;
+  int64_t revision_;
+  feed::Request request_;
+  std::vector<std::pair<SharedEdition, SavedPages>> waiting_;  // For their heads.
+  size_t waiting_bytes_ = 0;
+  std::optional<Timestamp> expired_through_;  // The newest window's end that the table refused.
+  Charge charge_;
+};
+
+}  // namespace millrace::window

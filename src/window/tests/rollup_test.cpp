@@ -1,0 +1,209 @@
+// Views whose windows outlive the table's records.
+#include "partition/clock/client.h"
+#include "window/demands.h"
+#include "window/rollup/records.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+using testing::HasSubstr;
+
+class Rollups : public ClusterTest {
+ protected:
+  void keep(const TestView& view, std::optional<Duration> retention = {}) {
+    or_throw(world->run(catalog->change(
+        catalog::CreateTable{define_saved_windows(*table, view.def->name, {view.def->id, retention}, 0)})));
+    world->run(announce_views(*router, *catalog->state(), table->id));
+  }
+
+  partition::ClockReading clock() { return world->run(partition::read_clock(*router, table->id)); }
+
+  // Until retention has taken every record so far.
+  void outlive_records() {
+    const Timestamp now = world->wall_time();
+    for (int round = 0; clock().marks.cutoff < now; ++round) {
+      ASSERT_LT(round, 100);
+      feed_for(10s, 2);
+    }
+  }
+
+  std::map<Timestamp, Lines> finals(size_t node, const TestView& view, ReadRequest request = {}) {
+    request.view = view.def;
+    request.finals_only = true;
+    std::map<Timestamp, Lines> found;
+    std::optional<Timestamp> last;
+    for (const WindowResult& result : read(node, request)) {
+      if (last) EXPECT_EQ(*last > result.window.end, request.descending);
+      last = result.window.end;
+      EXPECT_TRUE(found.emplace(result.window.end, lines_of(result.rows)).second);
+    }
+    return found;
+  }
+
+  void expect_all(const TestView& view, Timestamp after = kBeginningOfTime) {
+    const TimeRange ends{after + 1us, watermark() + 1us};
+    const std::map<Timestamp, Lines> expected = view.model.results(records, ends);
+    EXPECT_EQ(finals(0, view, {.ends = ends}), expected);
+    EXPECT_EQ(finals(1, view, {.ends = ends, .descending = true}), expected);
+  }
+
+  // Each is late, and then moved in.
+  void restate(std::vector<Record> late) {
+    write(late, {});
+    world->run(partition::restate(*router, table->id, {late.front().time, late.back().time + 1us}));
+    std::ranges::move(late, std::back_inserter(records));
+  }
+};
+
+TEST_F(Rollups, ReadersAndSubscribersGetWindowsWhoseRecordsAreGone) {
+  form(3, 1, {.retention = 30s});
+  create({.window = {10s, 10s}, .keys = {"district", "tariff"}});
+  create({.window = {1min, 15s}, .keys = {"meter"}, .skipped = 1});
+  create({.window = {4s, 20s}});
+  for (const TestView& view : views) keep(view);
+  feed_for(200s);
+  outlive_records();
+  for (const TestView& view : views) expect_all(view);
+
+  SubscribeRequest request = all_views();
+  request.from = kBeginningOfTime;
+  subscribe(2, request);
+  for (const TestView& view : views) expect_finals(view);
+}
+
+TEST_F(Rollups, NothingIsMissingThoughNodesKeepDying) {
+  form(3, 1, {.retention = 20s});
+  const TestView& view = create({.window = {6s, 2s}, .keys = {"meter"}});
+  keep(view);
+  for (int round = 0; round < 30; ++round) {
+    const size_t victim = world->random().below(nodes.size());
+    nodes[victim].machine->kill();
+    feed_for(world->random().between(1s, 8s));
+    start(victim);
+    feed_for(world->random().between(2s, 30s));
+  }
+  outlive_records();
+  expect_all(view);
+}
+
+TEST_F(Rollups, ARestatementReplacesASavedWindowAndCanEmptyIt) {
+  form(3, 1, {.retention = 1min});
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 2});
+  keep(view);
+  const Timestamp start = floor_to(world->wall_time(), 10s);
+  write(std::vector<Record>{{1, start + 1s}, {1, start + 11s}, {2, start + 12s}}, {});
+  world->run_for(40s);
+  write({}, start + 30s);
+  ASSERT_TRUE(world->run_until([&] { return metric("window_finals_saved_total") == 2; }, 20s));
+
+  // The first window loses its only group, the second one of two, and the third gains its first.
+  restate({{1, start + 2s}, {2, start + 13s}, {3, start + 25s}});
+  expect_all(view);
+  outlive_records();
+  expect_all(view);
+  const std::vector<WindowResult> windows = read(0, {view.def, {.end = start + 31s}});
+  ASSERT_EQ(windows.size(), 2);
+  for (const WindowResult& window : windows) EXPECT_EQ(window.status, Status::kRestated);
+}
+
+TEST_F(Rollups, AWindowKeepsAllItsRecordsWhileOneCanBeRestatedIntoIt) {
+  form(3, 1, {.retention = 2min});
+  const TestView& view = create({.window = {5min, 5min}, .keys = {"district"}});
+  keep(view);
+  const Timestamp end = floor_to(world->wall_time(), 5min) + 10min;
+  feed_for(end + 100s - world->wall_time(), 2);
+  EXPECT_EQ(clock().retention_held_by, "view v0");
+  restate({{100, end - 1s, 1, "day", 7}});
+  outlive_records();
+  expect_all(view);
+}
+
+TEST_F(Rollups, NoRecordExpiresWhileWindowsCannotBeSaved) {
+  form(3, 1, {.retention = 30s});
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  // On a node of its own, so that only the saved windows lack a majority.
+  partition::TableDef saved = define_saved_windows(*table, view.def->name, {view.def->id}, 0);
+  saved.partitions = {saved.clock = {nodes[2].machine->address()}};
+  or_throw(world->run(catalog->change(catalog::CreateTable{saved})));
+  feed_for(30s);
+  const Timestamp lost_at = world->wall_time();
+  nodes[2].machine->kill();
+  feed_for(3min, 4);
+  EXPECT_LT(clock().marks.cutoff, lost_at);
+  EXPECT_THAT(clock().retention_held_by, HasSubstr("view v0, which has yet to save"));
+
+  start(2);
+  outlive_records();
+  expect_all(view);
+}
+
+TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
+  constexpr int64_t kMeters = 60'000;
+  form(3, 1, {.retention = 1min}, size_t{64} << 20);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  keep(view);
+  const Timestamp start = floor_to(world->wall_time(), 10s);
+  std::vector<Record> many;
+  for (int64_t meter = 0; meter < kMeters; ++meter) many.push_back({meter, start + 1s, 1, "day", meter});
+  write(many, {});
+  world->run_for(11s);
+  write({}, start + 10s);
+
+  // Its writer dies between the pages and the head.
+  const int64_t before = metric(R"(records_total{outcome="saved"})");
+  ASSERT_TRUE(world->run_until([&] { return metric(R"(records_total{outcome="saved"})") > before; }, 20s));
+  ASSERT_EQ(metric("window_finals_saved_total"), 0);
+  for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->kill();
+  for (size_t node = 0; node < nodes.size(); ++node) this->start(node);
+
+  outlive_records();
+  const std::map<Timestamp, Lines> expected = view.model.results(records, {.end = start + 11s});
+  EXPECT_EQ(finals(0, view, {.ends = {.end = start + 11s}}), expected);
+  EXPECT_GT(read(1, {.view = view.def, .ends = {.end = start + 11s}, .in_parts = true}).size(), 1);
+  subscribe(2, {.views = {view.def}, .finals_only = true, .from = start});
+  world->run_for(10s);
+  expect_finals(view);
+}
+
+TEST_F(Rollups, WindowsGoAfterTheViewsOwnRetentionAndACursorBeforeThemFails) {
+  form(3, 1, {.retention = 20s});
+  const TestView& view = create({.window = {10s, 10s}});
+  keep(view, 3min);
+  subscribe(0, all_views());
+  feed_for(40s, 2);
+  const std::string cursor = told[view.def->id].cursor;
+  const Timestamp through = told[view.def->id].final_through;
+  const auto resume = [&] {
+    const std::unique_ptr<Subscription> again =
+        nodes[1].windows->subscribe({.views = {view.def}, .after = {cursor}});
+    for (;;) {
+      for (const EventPtr& event : world->run(again->next())) {
+        if (event->type == Event::Type::kWindow) return event->window.end;
+      }
+    }
+  };
+  feed_for(2min, 2);
+  ASSERT_GT(clock().marks.cutoff, through + 10s);
+  EXPECT_EQ(resume(), through + 10s);
+
+  feed_for(2min, 2);
+  EXPECT_THROW(resume(), Error);
+  EXPECT_GT(finals(0, view).begin()->first, world->wall_time() - 200s);
+  expect_all(view, world->wall_time() - 3min);
+}
+
+TEST_F(Rollups, AViewThatGetsARetentionLaterSavesAllThatIsStillWhole) {
+  form(3, 1, {.retention = 1min});
+  const TestView& view = create({.window = {20s, 5s}, .keys = {"tariff"}});
+  feed_for(3min, 4);
+  keep(view);
+  const Timestamp first = finals(0, view).begin()->first;
+  ASSERT_GT(first, records.front().time + 1min);
+  outlive_records();
+  EXPECT_EQ(finals(0, view).begin()->first, first);
+  expect_all(view, first - 1us);
+}
+
+}  // namespace
+}  // namespace millrace::window

@@ -1,0 +1,161 @@
+"""Views with a retention of their own, whose windows outlive the table's records."""
+
+from collections.abc import Callable
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+from cluster import Cluster, Node, eventually
+from meters import Meters, at, next_with, reading, subscribe
+
+TUMBLE = "TUMBLE({table}, ts, INTERVAL '10 seconds')"
+
+
+def create_rollup(meters: Meters, having: str = "") -> None:
+    meters.node.sql(f"CREATE MATERIALIZED VIEW {meters.view} WITH (retention = '5 years') "
+                    f"AS {meters.select(TUMBLE)} {having}")
+
+
+def rows(node: Node, view: str, **login: Any) -> list[tuple[Any, ...]]:
+    return node.sql(f"SELECT * FROM {view} ORDER BY window_end, meter", **login)
+
+
+def expire_records(meters: Meters) -> None:
+    meters.node.sql(f"CALL seal('{meters.table}', now())")
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 seconds')")
+
+
+def test_windows_outlive_records_nodes_disks_and_the_cluster(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    meters = Meters(node, view=False)
+    create_rollup(meters, "HAVING sum(kw) > 0")
+    # The last window is saved in pages.
+    large = "".join(f"{meter},{at(35)},{meter % 1000 + 1}\n" for meter in range(60_000))
+    assert meters.send(reading(1, 1), reading(2, 2), reading(1, 11), reading(1, 21)).status == 200
+    assert meters.post("meter,ts,kw\n" + large, "text/csv").status == 200
+    node.sql(f"CALL seal('{meters.table}', '{at(40)}')")
+    eventually(lambda: node.sql("SELECT saved_through = final_through FROM millrace.views") == [(True,)])
+    with subscribe(node, view=meters.view, since=at(0)) as messages:
+        cursor = next_with(messages, status="final")["cursor"]
+
+    # One window loses a group, and another its only one.
+    meters.send(reading(2, 3, -1), reading(1, 12, -1), reading(7, 22))
+    node.sql(f"CALL restate('{meters.table}', '{at(0)}', '{at(30)}')")
+    cluster[1].kill()
+    expected = rows(node, meters.view)
+    assert [(row[2], row[-1]) for row in expected[:4]] == [
+        (1, "restated"), (1, "restated"), (7, "restated"), (0, "final")]
+    expire_records(meters)
+    eventually(lambda: meters.count() == 0, 120)
+    assert rows(node, meters.view) == expected
+
+    cluster[1].start()
+    for each in cluster.nodes:
+        cluster.await_health()
+        each.wipe()
+        each.start()
+    cluster.await_health()
+    cluster.restart()
+    assert rows(cluster[2], meters.view) == expected
+    with subscribe(cluster[1], view=meters.view, after=cursor) as messages:
+        first = next_with(messages, type="window")
+        assert (first["window_end"], first["status"], len(first["rows"])) == (at(10), "restated", 1)
+        assert len(next_with(messages, window_end=at(30))["rows"]) == 2
+
+    # A window that is still whole comes back from its records.
+    node.sql(f"ALTER TABLE {meters.table} SET (retention = '1 day')")
+    node.sql(f"INSERT INTO {meters.table} (meter, ts, kw) VALUES (9, now(), 9)")
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    restored = rows(target[0], meters.view)
+    assert restored[:-1] == expected and restored[-1][2:4] == (9, 9)
+    assert target[0].sql("SELECT retention FROM millrace.views") == [(timedelta(days=5 * 366),)]
+    with subscribe(target[0], view=meters.view, since=at(-3600)) as messages:
+        assert next_with(messages, type="window")["window_end"] == at(10)
+        assert next_with(messages, type="window")["window_end"] == at(30)
+
+
+def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node)
+    meters.create_view("other", TUMBLE)
+    meters.send(reading(1, 1), reading(1, 11))
+    for view in meters.view, "other":
+        node.sql(f"ALTER MATERIALIZED VIEW {view} SET (retention = '1 day')")
+    expire_records(meters)
+    expected = rows(node, "other")
+    eventually(lambda: meters.count() == 0, 120)
+    assert rows(node, meters.view) == expected and len(expected) == 2
+
+    def saved() -> list[tuple[Any, ...]]:
+        return node.sql("SELECT table_name, retention FROM millrace.tables "
+                        f"WHERE table_name <> '{meters.table}' ORDER BY 1")
+
+    node.sql(f"ALTER VIEW {meters.view} RENAME TO kept; ALTER VIEW kept SET (retention = 'forever')")
+    assert saved() == [("kept (saved windows)", None), ("other (saved windows)", timedelta(days=1))]
+    assert rows(cluster[1], "kept") == expected
+    for statement in ("SELECT * FROM {}", "INSERT INTO {} VALUES (0)", "DROP TABLE {}",
+                      "ALTER TABLE {} SET (retention = '1 second')", "CALL seal({!r}, now())"):
+        name = "kept (saved windows)"
+        with pytest.raises((psycopg.errors.WrongObjectType, psycopg.errors.UndefinedTable)):
+            node.sql(statement.format(name if "CALL" in statement else f'"{name}"'))
+
+    node.sql("ALTER MATERIALIZED VIEW other SET (retention = '1 minute')")
+    eventually(lambda: rows(node, "other") == [])
+    node.sql("ALTER MATERIALIZED VIEW kept RESET (retention)")
+    assert rows(node, "kept") == []
+    node.sql("DROP MATERIALIZED VIEW other")
+    assert saved() == []
+
+
+def test_a_top_keeps_its_order_and_cannot_be_replaced(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node, view=False)
+    create = (f"CREATE OR REPLACE MATERIALIZED VIEW top WITH (retention = '1 year') AS SELECT sum(kw) "
+              f"FROM TUMBLE({meters.table}, ts, '1 second') GROUP BY window_end, meter ORDER BY 1 DESC LIMIT ")
+    for _ in range(2):
+        node.sql(create + "90000")
+    with pytest.raises(psycopg.errors.InvalidTableDefinition, match="saved windows"):
+        node.sql(create + "10")
+    node.sql(f"INSERT INTO {meters.table} (meter, ts, kw) "
+             f"SELECT m, '{at(0)}', m FROM generate_series(1, 100000) m")
+    expire_records(meters)
+    eventually(lambda: meters.count() == 0, 120)
+    assert node.sql("SELECT sum FROM top") == [(kw,) for kw in range(100_000, 10_000, -1)]
+
+
+def test_only_an_administrator_of_the_table_decides_on_retention(cluster: Cluster) -> None:
+    node = cluster[0]
+    meters = Meters(node, view=False)
+    root, ann = {"user": "root", "password": "his"}, {"user": "ann", "password": "hers"}
+    node.sql("CREATE USER root PASSWORD 'his'")
+    node.sql(f"CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON {meters.table} TO ann", **root)
+    select = meters.select(TUMBLE)
+    node.sql(f"CREATE MATERIALIZED VIEW hers AS {select}", **ann)
+    node.sql("ALTER MATERIALIZED VIEW hers SET (retention = '1 month')", **root)
+    for statement in (f"CREATE MATERIALIZED VIEW another WITH (retention = '1 year') AS {select}",
+                      "ALTER MATERIALIZED VIEW hers SET (retention = '1 hour')",
+                      "ALTER MATERIALIZED VIEW hers RESET (retention)"):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            node.sql(statement, **ann)
+    assert node.sql("SELECT retention FROM millrace.views", **ann) == [(timedelta(days=31),)]
+
+
+def test_a_transaction_creates_a_table_with_its_rollups_and_records(cluster: Cluster) -> None:
+    view = ("CREATE MATERIALIZED VIEW {} WITH (retention = '1 year') AS SELECT window_end, count(*) "
+            "FROM TUMBLE(t, ts, INTERVAL '1 minute') GROUP BY window_end")
+    with cluster[0].connect(autocommit=False) as connection:
+        for statement in ("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts')",
+                          view.format("a"), view.format("b"), f"INSERT INTO t VALUES ('{at(1)}')",
+                          "ALTER VIEW b SET (retention = '2 days')", "DROP VIEW a", view.format("a")):
+            connection.execute(statement.encode())
+    assert cluster[1].sql("SELECT view_name, retention FROM millrace.views") == [
+        ("a", timedelta(days=366)), ("b", timedelta(days=2))]
+    cluster[0].sql("DROP TABLE t CASCADE")
+    assert cluster[0].sql("SELECT * FROM millrace.tables") == []
