@@ -30,6 +30,10 @@ narrowest of the first ten decides. A first row as wide as the header decides at
 Files with the ends of intervals call the moment of the change 03:00, which is not ambiguous as a local time. Telling them from files that lack the second hour
 would take looking ahead without bound, so the second 03:00 is an error. By then the first has been sent an hour late.
 
+That left the file whose sender gives no zone at all: equal readings in the two hours passed as duplicates, with exit status 0. Refusing every time without a zone
+would break each load that is in UTC. Refusing every repeated key would break exports that have true duplicates, and needs memory for the whole input. So only a key
+that repeats in the three nights a year when most clocks go back is refused. Other input pays one test of the weekday for each 64 rows.
+
 ## Resends
 
 Keys were already hashed and compared by value, so only the comparison of other columns changed. When a field has become a column, rewriting old records was

@@ -93,23 +93,19 @@ def test_an_export_loads_once_each_error_has_been_heeded(load: Load, meters: Met
                                           ("2026-10-25 01:30:00+00", 0.4), ("2026-10-25 02:30:00+00", None)]
 
 
-def test_an_hour_that_comes_twice_is_no_duplicate_in_silence(shared_cluster: Cluster, meters: Meters) -> None:
-    def warnings(rows: str, **options: str) -> list[str]:
-        """From `millrace feed` and HTTP, and without options from COPY too."""
-        flags = (f"--{name}={value}" for name, value in options.items())
-        said = [shared_cluster.run("feed", meters.table, *flags, input=f"meter,ts\n{rows}").stderr,
-                meters.post(f"meter,ts\n{rows}", "text/csv", **options).json().get("warning", "")]
-        with meters.node.connect() as connection:
-            connection.add_notice_handler(lambda notice: said.append(str(notice.message_primary)))
-            with connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as copy:
-                copy.write("" if options else rows)
-        return [text for text in said if "comes twice" in text]
+def test_without_a_zone_an_hour_that_comes_twice_is_refused(load: Load, meters: Meters) -> None:
+    twice = "7,2026-10-25 02:30\n" * 2
+    assert "zone" in str(load(f"meter,ts\n{twice}"))
+    assert load(f"meter,ts\n{twice}", ("zone", "UTC")) is None
+    with meters.node.connect() as connection:
+        def copy() -> None:
+            with connection.cursor().copy(f"COPY {meters.table} (meter, ts) FROM STDIN CSV") as rows:
+                rows.write(twice)
 
-    assert "warning" not in meters.post("meter,ts\n7,2026-10-25 01:30\n", "text/csv").json()
-    feed, http, copy = warnings("7,2026-10-25 02:30\n" * 2)
-    assert "--zone ZONE" in feed and "zone=ZONE" in http and "SET TIME ZONE" in copy
-    assert warnings("7,2026-10-25 02:30\n" * 2, zone="UTC") == []
-    assert warnings("7,2026-10-25 02:30Z\n" * 2) == []
+        with pytest.raises(psycopg.errors.InvalidDatetimeFormat, match="SET TIME ZONE"):
+            copy()
+        connection.execute("SET TIME ZONE 'Etc/UTC'")
+        copy()
 
 
 def test_copy_keeps_both_readings_of_an_hour_that_comes_twice(meters: Meters) -> None:

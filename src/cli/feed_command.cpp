@@ -203,7 +203,6 @@ class Feeder {
         if (++causes_ <= kCausesMax)
           fmt::print(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
       }
-      assumes_utc_ |= records->assumes_utc;
       if (!upload_) begin_request();
       co_await upload_->add(std::move(*records), feed::Request::kForever);
     }
@@ -260,10 +259,11 @@ class Feeder {
     fmt::print("{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
                tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
-    if (tally_.set_aside() > 0)
-      fmt::print(stderr, "{}; see {}_aside\n", tally_.describe_aside(), options_.table);
-    if (assumes_utc_ && tally_.repeated_keys() > 0)
-      fmt::print(stderr, "warning: {}\n", format::warn_of_repeated_hour(options_.conventions));
+    if (tally_.set_aside() == 0) return;
+    fmt::print(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table,
+               tally_[Outcome::kConflict] > 0
+                   ? format::advise_on_conflicts(options_.values, options_.conventions)
+                   : "");
   }
 
   const Options& options_;
@@ -273,7 +273,6 @@ class Feeder {
   feed::Client feeds_{table_.router()};
   Feed feed_ = Feed::kUntouched;
   std::optional<server::Upload> upload_;
-  bool assumes_utc_ = false;
   Instant began_ = client_.runtime.now();
   Instant request_began_;
   std::optional<uint64_t> total_bytes_ = 0;

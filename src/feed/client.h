@@ -45,7 +45,6 @@ struct Tally {
   uint64_t operator[](Outcome outcome) const { return rows[static_cast<size_t>(outcome)]; }
   void add(std::span<const Outcome> outcomes);
   uint64_t set_aside() const;
-  uint64_t repeated_keys() const { return (*this)[Outcome::kDuplicate] + (*this)[Outcome::kConflict]; }
   // Such as "3 rows were set aside (2 late, 1 conflict)".
   std::string describe_aside() const;
 };

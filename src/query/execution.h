@@ -54,8 +54,6 @@ class Execution {
   virtual Task<> write_invalid(std::vector<std::string> raw_rows);
   // Waits for every row's outcome. Throws unless all are saved, or the session expects rows set aside.
   virtual Task<> finish();
-  // Of the rows written, how many had the key of one that the table held.
-  virtual uint64_t repeated_keys() const { return 0; }
 
   // PostgreSQL's command tag, such as "INSERT 0 3", once the statement has ended.
   virtual std::string tag() const = 0;

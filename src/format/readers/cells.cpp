@@ -81,8 +81,14 @@ Cells::Cells(const ReadOptions& options)
       cells_(block_rows_ * width_) {
   readers_.reserve(width_);
   for (const Field& field : options.schema) readers_.push_back({ValueParser(field.type, options.values)});
-  if (options.event_time && options.values.zone != absl::UTCTimeZone())
-    local_times_.emplace(options.values, options.conventions);
+  if (!options.event_time) return;
+  const Conventions& conventions = options.conventions;
+  if (options.values.zone != absl::UTCTimeZone()) {
+    local_times_.emplace(options.values, conventions);
+  } else if (options.syntax >= Syntax::kCopyCsv ||
+             (conventions.spelling != Conventions::Spelling::kHasNoOptions && !conventions.names_zone)) {
+    unzoned_times_.emplace(options.values, conventions);
+  }
 }
 
 bool Cells::is_null_word(std::string_view text) const {
@@ -206,8 +212,10 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     out.add(code);
   } else if (type.id == TypeId::kTimestamp) {
     const int64_t time = parse_timestamp(cell, options_.values);
-    const bool placed = local_times_ && column == options_.event_time;
-    out.add(placed ? local_times_->place(cell, time, [&] { return series_of(row); }) : time);
+    const bool is_event_time = column == options_.event_time;
+    const auto series = [&] { return series_of(row); };
+    if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);
+    out.add(is_event_time && local_times_ ? local_times_->place(cell, time, series) : time);
   } else if (column == options_.open_column) {
     out.add_string(normalize_jsonb_fields(cell));
   } else {
@@ -231,6 +239,13 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
   builder_[column].add_null();
 }
 
+// To the general way. The times that have been read are all of one day, and name the same zone or none.
+void Cells::leave_watched_times(CellColumn cells, PlainValues& values) const {
+  const size_t first = std::countr_one(values.unread);
+  if (first >= rows_ || !UnzonedTimes::is_on_such_a_day(values.of_row[first])) return;
+  if (is_local_time(cells[first], options_.values)) values.unread = UINT64_MAX;
+}
+
 // False if the type has no plain reader.
 bool Cells::read_plain(size_t column, PlainValues& values) const {
   const Type type = options_.schema[column].type;
@@ -249,6 +264,7 @@ bool Cells::read_plain(size_t column, PlainValues& values) const {
     // A local time is placed by the time before it, so that one has to go the general way too.
     if (local_times_ && column == options_.event_time)
       values.unread |= values.unread >> 1 | uint64_t{1} << (rows_ - 1);
+    if (unzoned_times_ && column == options_.event_time) leave_watched_times(cells, values);
   } else {
     return false;
   }
@@ -325,25 +341,12 @@ Error Cells::located(size_t row, const Fault& fault) const {
                printable(fault.cause.message(), 600));
 }
 
-// The step's first valid record stands for the rest.
-void Cells::note_whether_utc_is_assumed() {
-  if (!options_.event_time || local_times_ || options_.conventions.has_zone ||
-      options_.syntax == Syntax::kCopyBinary)
-    return;
-  size_t row = 0;
-  while (faults_.contains(row)) ++row;
-  if (row == rows_) return;
-  const std::string_view time = cells_[row * width_ + *options_.event_time];
-  records_.assumes_utc = !time.empty() && is_local_time(time, options_.values);
-}
-
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
   for (size_t column = 0; column < width_ && rows_ > 0; ++column) {
     if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
     convert_column(column);
   }
-  if (converted_rows_ == records_.invalid.size()) note_whether_utc_is_assumed();
   for (const auto& [row, fault] : faults_) {
     if (!options_.keep_invalid) throw located(row, fault);
     if (may_hide_records(row, fault)) {

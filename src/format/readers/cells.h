@@ -29,7 +29,10 @@ class Cells {
 
   const FieldNames& names() const { return names_; }
   // What it holds from one step to the next.
-  size_t remembered_bytes() const { return local_times_ ? local_times_->memory_bytes() : 0; }
+  size_t remembered_bytes() const {
+    return (local_times_ ? local_times_->memory_bytes() : 0) +
+           (unzoned_times_ ? unzoned_times_->memory_bytes() : 0);
+  }
   bool is_null_word(std::string_view text) const;
   Error undeclared_field(std::string_view name) const;
 
@@ -125,9 +128,9 @@ class Cells {
   void fill_open_column();
   void join_parts();
   void follow_conventions(size_t column);
-  void note_whether_utc_is_assumed();
   void convert_block();
   void convert_column(size_t column);
+  void leave_watched_times(CellColumn cells, PlainValues& values) const;
   bool read_plain(size_t column, PlainValues& values) const;
   template <class Slot>
   void add_values(size_t column, const PlainValues& plain);
@@ -143,7 +146,8 @@ class Cells {
   size_t block_rows_;
   std::vector<Reader> readers_;
   FieldNames names_{options_.schema, options_.conventions};
-  std::optional<LocalTimes> local_times_;  // Unless the zone is UTC.
+  std::optional<LocalTimes> local_times_;      // Unless the zone is UTC.
+  std::optional<UnzonedTimes> unzoned_times_;  // If a zone could have been given, and was not.
 
   // Of the step.
   Records records_;

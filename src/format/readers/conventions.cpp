@@ -17,8 +17,8 @@ using Text = std::string_view;
 
 // An offset means what it would at the end of a timestamp. PostgreSQL's "UTC+2" counts the other way.
 void set_zone(Text value, Options& values, Conventions& conventions) {
+  conventions.names_zone = true;
   constexpr Text kExpected = "a name such as Europe/Berlin, or an offset such as +01:00 (in a URL, %2B01:00)";
-  conventions.has_zone = true;
   if (const std::optional<int> offset = parse_utc_offset(value)) {
     values.zone = absl::FixedTimeZone(*offset);
     return;
@@ -92,13 +92,9 @@ std::string Conventions::advise(Text condition, Text option, Text value) const {
                                      : fmt::format("; {}, give {}={}", condition, option, value);
 }
 
-std::string warn_of_repeated_hour(const Conventions& conventions) {
-  constexpr Text kCondition = "if they are local times";
-  const std::string advice = conventions.advise(kCondition, "zone", "ZONE");
-  return fmt::format(
-      "times without a zone were read as UTC, so a reading from the hour that comes twice in autumn may have "
-      "been taken for an earlier one{}",
-      advice.empty() ? fmt::format("; {}, SET TIME ZONE", kCondition) : advice);
+std::string advise_on_conflicts(const Options& values, const Conventions& conventions) {
+  if (values.zone != absl::UTCTimeZone()) return "";
+  return conventions.advise("if these are local times in the hour that comes twice", "zone", "ZONE");
 }
 
 }  // namespace millrace::format

@@ -20,7 +20,6 @@ struct Conventions {
   };
 
   Spelling spelling = Spelling::kHasNoOptions;
-  bool has_zone = false;
   size_t skip_lines = 0;
   std::optional<char> delimiter;
   std::vector<std::string> header;  // For CSV that has none.
@@ -28,6 +27,7 @@ struct Conventions {
   std::vector<std::string> ignored_fields;
   std::vector<std::string> null_words;
   bool decimal_comma = false;
+  bool names_zone = false;
 
   // The end of a message, such as "; if it is a date, give --date-order dmy". Empty if there are no options.
   std::string advise(std::string_view condition, std::string_view option, std::string_view value) const;
@@ -47,7 +47,7 @@ std::span<const InputOption> input_options();
 // "--date-order" for "date_order".
 std::string flag_for(std::string_view option);
 
-// For a load with duplicates or conflicts, whose records assumed UTC.
-std::string warn_of_repeated_hour(const Conventions& conventions);
+// For a load in which some rows were conflicts. Empty if a zone was given.
+std::string advise_on_conflicts(const Options& values, const Conventions& conventions);
 
 }  // namespace millrace::format

@@ -1,5 +1,8 @@
 #include "format/readers/local_times.h"
 
+#include <xxhash.h>
+
+#include "base/time.h"
 #include "format/parse.h"
 #include "format/scan.h"
 
@@ -7,6 +10,7 @@ namespace millrace::format {
 namespace {
 
 constexpr size_t kSeriesMax = 900'000;
+constexpr size_t kKeysSeenMax = 200'000;
 
 // What the clock on the wall showed. Nothing if the text has a zone of its own, or is only a date.
 std::optional<absl::Time> wall_time(std::string_view text, Options values) {
@@ -96,6 +100,34 @@ void LocalTimes::refuse_as_unclear(std::string_view text) const {
       "\"{}\" comes twice in {}, and the rows do not show which is meant: send the hour in order, together "
       "with the rows before it{}",
       excerpt(text), values_.zone.name(), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
+}
+
+// The last Sunday of October, and the first of November and of April.
+bool UnzonedTimes::is_on_such_a_day(int64_t micros) {
+  using namespace std::chrono;
+  const sys_days day = floor<days>(timestamp(micros));
+  if (weekday(day) != Sunday) return false;
+  const year_month_day date(day);
+  return date.month() == October ? date.day() >= 25d
+                                 : (date.month() == November || date.month() == April) && date.day() <= 7d;
+}
+
+void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+  const Duration time_of_day = timestamp(micros) - floor_to(timestamp(micros), 24h);
+  if (time_of_day < 1h || time_of_day > 4h || !is_on_such_a_day(micros) || !is_local_time(text, values_))
+    return;
+  const uint64_t key = XXH3_64bits_withSeed(&micros, sizeof micros, series());
+  if ((key & unsampled_) != 0) return;
+  if (!seen_.insert(key).second) {
+    const std::string advice = conventions_.advise("if it is local time", "zone", "ZONE") +
+                               conventions_.advise("if not", "zone", "UTC");
+    throw Error(kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",
+                excerpt(text),
+                advice.empty() ? "; SET TIME ZONE to that of the times, which may be 'Etc/UTC'" : advice);
+  }
+  if (seen_.size() < kKeysSeenMax) return;
+  unsampled_ = 2 * unsampled_ + 1;
+  absl::erase_if(seen_, [&](uint64_t seen) { return (seen & unsampled_) != 0; });
 }
 
 }  // namespace millrace::format

@@ -3,13 +3,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "format/readers/conventions.h"
 
 namespace millrace::format {
 
-// Whether a valid timestamp has a time of day, and no zone of its own.
+// Whether a valid timestamp has a time of day, and names no zone.
 bool is_local_time(std::string_view text, const Options& values);
 
 // Places the event times of one input, in the order of its rows. A series is the rows whose keys are the same
@@ -46,6 +47,26 @@ class LocalTimes {
   bool change_near_day_ = false;
   std::optional<int64_t> previous_;  // The last time that was not in such an hour.
   Series series_;                    // By their hash and the change of the clocks.
+};
+
+// Watches input that was given no zone, and so counts as UTC, for the sign that it is in local time: a key
+// that comes twice in a night when Europe, North America or Australia put their clocks back.
+class UnzonedTimes {
+ public:
+  UnzonedTimes(const Options& values, const Conventions& conventions)
+      : values_(values), conventions_(conventions) {}
+
+  static bool is_on_such_a_day(int64_t micros);
+  // Throws if the series has had this time before. `text` was parsed as `micros`, and `series` gives a hash.
+  void check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);
+
+  size_t memory_bytes() const { return seen_.capacity() * (sizeof(uint64_t) + 1); }
+
+ private:
+  const Options& values_;
+  const Conventions& conventions_;
+  absl::flat_hash_set<uint64_t> seen_;  // Hashes of keys.
+  uint64_t unsampled_ = 0;              // Of a very large input, those with any of these bits are not kept.
 };
 
 }  // namespace millrace::format

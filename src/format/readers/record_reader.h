@@ -57,9 +57,6 @@ struct Records {
   uint64_t first_row = 1;
   Batch batch;  // The valid ones, with every column of the schema.
   std::vector<InvalidRecord> invalid;
-  // The first event time named no zone, and none was given. If these are local times, the second reading in
-  // an hour that comes twice has the key of the first.
-  bool assumes_utc = false;
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.

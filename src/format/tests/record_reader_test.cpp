@@ -362,6 +362,24 @@ TEST(LocalTimes, AnHourThatComesTwiceIsTwoHours) {
             R"(1:["a","2026-10-25T01:00:00Z",null])");
 }
 
+TEST(LocalTimes, WithoutAZoneAnHourThatComesTwiceIsNoDuplicate) {
+  const auto twice = [](std::string_view time, const Given& given = {}) {
+    return read(told(given), fmt::format("meter,ts\na,{0}\nb,{0}\na,{0}\n", time));
+  };
+  for (const std::string_view time : {"2026-10-25 02:15", "2026-10-25 02:15:00", "2026-11-01T01:00:00",
+                                      "2027-04-04 03:00:00.5", "25 Oct 2026 04:00"}) {
+    EXPECT_THAT(twice(time), AllOf(HasSubstr("line 4"), HasSubstr("--zone ZONE"))) << time;
+    EXPECT_THAT(twice(time, {{"zone", "UTC"}}), HasSubstr("3:[")) << time;
+  }
+  for (const std::string_view time :
+       {"2026-10-25T02:15:00Z", "2026-10-25 02:15+01", "2026-10-25 00:00:00", "2026-10-18 02:15:00"})
+    EXPECT_THAT(twice(time), HasSubstr("3:[")) << time;
+
+  std::string hour;
+  for (int meter = 0; meter < 450'000; ++meter) hour += fmt::format("{},2026-10-25 02:00:00\n", meter);
+  EXPECT_THAT(read(told({}), "meter,ts\n" + hour + hour), HasSubstr("--zone ZONE"));
+}
+
 TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {
   EXPECT_EQ(read(keeping(options_for(Syntax::kCsv)), "meter_id,load\nx,1\n1,1\n2,\xFF\n3\n4,4\n"),
             R"(1!x,1 2:[1,1.000,null] 3!2,\xff 4!3 5:[4,4.000,null])");

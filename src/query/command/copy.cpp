@@ -87,7 +87,6 @@ class CopyIn : public Execution {
     return writer_->write_invalid(std::move(raw_rows));
   }
   Task<> finish() override { count_ = co_await writer_->finish(); }
-  uint64_t repeated_keys() const override { return writer_->repeated_keys(); }
 
  private:
   Schema table_;

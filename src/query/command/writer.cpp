@@ -41,8 +41,6 @@ class StreamWriter : public Writer {
     co_return saved;
   }
 
-  uint64_t repeated_keys() const override { return request_.tally().repeated_keys(); }
-
  private:
   void authorise() const {
     const partition::TableDef& table = *request_.table();

@@ -25,8 +25,6 @@ class Writer {
   virtual Task<> write_invalid(std::vector<std::string> raw_rows) = 0;
   // Returns the number of rows that are in the table. Throws, or warns, if that is not all of them.
   virtual Task<uint64_t> finish() = 0;
-  // As in Execution.
-  virtual uint64_t repeated_keys() const { return 0; }
 };
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);

@@ -121,7 +121,7 @@ class RecordsCall {
               feed::Purpose purpose)
       : call_(call),
         expects_aside_(options.keep_invalid),
-        conventions_(options.conventions),
+        advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
         table_(std::move(table)),
         stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
         upload_(call.services.runtime,
@@ -148,7 +148,9 @@ class RecordsCall {
       response = response_for(*error);
     } else if (!error && tally.set_aside() > 0) {
       response.status = expects_aside_ ? 207 : 422;
-      if (!expects_aside_) error = Error("22000", "{}", tally.describe_aside());
+      if (!expects_aside_)
+        error = Error("22000", "{}{}", tally.describe_aside(),
+                      tally[Outcome::kConflict] > 0 ? advice_on_conflicts_ : "");
     }
     co_await reply(std::move(response), std::move(error));
   }
@@ -159,7 +161,6 @@ class RecordsCall {
       std::optional<format::Records> records = co_await stream_.next();
       if (!records) co_return co_await upload_.drain();
       reply_due_ = call_.services.runtime.now() + kReplyTime;
-      assumes_utc_ |= records->assumes_utc;
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
       }
@@ -214,8 +215,6 @@ class RecordsCall {
       out.append("]");
     }
     if (!causes_.empty()) write_causes(out);
-    if (assumes_utc_ && upload_.tally().repeated_keys() > 0)
-      out.append(R"(,"warning":)" + format::to_json_string(format::warn_of_repeated_hour(conventions_)));
     if (error) out.append(",\"error\":" + to_json(*error));
     out.append("}\n");
     co_await body.finish();
@@ -232,8 +231,7 @@ class RecordsCall {
 
   const Call& call_;
   bool expects_aside_;
-  format::Conventions conventions_;
-  bool assumes_utc_ = false;
+  std::string advice_on_conflicts_;
   bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
   Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};

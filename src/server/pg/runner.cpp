@@ -99,15 +99,11 @@ Task<> Runner::receive_rows(Execution& copy) {
                        .values = format_options(),
                        .keep_invalid = session_.sets_invalid_aside()},
                       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });
-  bool assumes_utc = false;
   while (std::optional<format::Records> records = co_await stream.next()) {
-    assumes_utc |= records->assumes_utc;
     if (records->batch.rows > 0) co_await guarded(copy.write(std::move(records->batch)));
     if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
   }
   co_await guarded(copy.finish());
-  if (assumes_utc && copy.repeated_keys() > 0)
-    wire_.send_error(Error(query::code::kWarning, "{}", format::warn_of_repeated_hour({})), "WARNING");
 }
 
 Task<Bytes> Runner::gather_copy_data(size_t wanted_bytes, bool& done) {
