@@ -117,8 +117,9 @@ def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) 
 def test_a_top_keeps_its_order_and_cannot_be_replaced(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node, view=False)
-    create = (f"CREATE OR REPLACE MATERIALIZED VIEW top WITH (retention = '1 year') AS SELECT sum(kw) "
-              f"FROM TUMBLE({meters.table}, ts, '1 second') GROUP BY window_end, meter ORDER BY 1 DESC LIMIT ")
+    create = ("CREATE OR REPLACE MATERIALIZED VIEW top WITH (retention = '1 year') AS "
+              f"SELECT sum(kw) FROM TUMBLE({meters.table}, ts, '1 second') "
+              "GROUP BY window_end, meter ORDER BY 1 DESC LIMIT ")
     for _ in range(2):
         node.sql(create + "90000")
     with pytest.raises(psycopg.errors.InvalidTableDefinition, match="saved windows"):
