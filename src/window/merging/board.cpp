@@ -9,6 +9,7 @@ constexpr Duration kLease = 2 * kWaitMax + 2s;
 constexpr Duration kLinger = 10ms;
 constexpr Duration kFinalsKeptFor = 10s;
 constexpr Duration kFinalsKeptWhenShort = 2s;
+constexpr Duration kCrowdedFor = 20s;
 constexpr size_t kViewBytesMax = size_t{32} << 20;
 // An answer goes on adding finals, or revisions, until it is this large.
 constexpr size_t kFinalsBytes = size_t{16} << 20;
@@ -23,7 +24,7 @@ void trim(Bulletin& bulletin, const Context& context) {
 }
 
 bool Outlet::wants_revisions() const {
-  return std::ranges::any_of(std::views::values(audiences), &Audience::wants_revisions);
+  return !crowded_until && std::ranges::any_of(std::views::values(audiences), &Audience::wants_revisions);
 }
 
 int64_t Outlet::subscribers() const {
@@ -114,6 +115,10 @@ Task<> Board::tend() {
     for (const auto& [id, outlet] : outlets_) {
       lapsed += std::erase_if(outlet->audiences,
                               [&](const auto& audience) { return audience.second.until <= now; });
+      if (outlet->crowded_until && *outlet->crowded_until <= now) {
+        outlet->crowded_until.reset();
+        ++lapsed;
+      }
       if (!outlet->wants_revisions()) {
         outlet->bulletin.drop_provisional();
         outlet->revise_at = {};
@@ -122,9 +127,27 @@ Task<> Board::tend() {
       if (!outlet->audiences.empty()) bytes += outlet->bulletin.memory_bytes();
     }
     std::erase_if(outlets_, [](const auto& outlet) { return outlet.second->audiences.empty(); });
-    charge_.set(bytes);
-    if (lapsed > 0) on_demand_();
+    if (keep_in_bounds(bytes) || lapsed > 0) on_demand_();
   } while (!outlets_.empty());
+}
+
+// The largest views go without revisions. True if any does anew.
+bool Board::keep_in_bounds(size_t bytes) {
+  charge_.set(bytes);
+  if (!charge_.is_excessive()) return false;
+  std::multimap<size_t, Outlet*, std::greater<>> by_size;
+  for (const auto& [id, outlet] : outlets_) {
+    if (!outlet->bulletin.provisional().empty())
+      by_size.emplace(outlet->bulletin.memory_bytes(), outlet.get());
+  }
+  for (const auto& [size, outlet] : by_size) {
+    ++context_.runtime.metrics()["window_revisions_paused_total"];
+    outlet->crowded_until = context_.runtime.now() + kCrowdedFor;
+    outlet->bulletin.drop_provisional();
+    charge_.set(bytes -= size - outlet->bulletin.memory_bytes());
+    if (!charge_.is_excessive()) break;
+  }
+  return !by_size.empty();
 }
 
 }  // namespace millrace::window

@@ -21,7 +21,8 @@ struct Outlet {
   Signal changed;
   // By the node that asks. This node's own subscribers have the empty address.
   std::map<Address, Audience> audiences;
-  Instant revise_at;  // On a merger: when its next revisions are due.
+  Instant revise_at;                     // On a merger: when its next revisions are due.
+  std::optional<Instant> crowded_until;  // It does without revisions until then, for lack of memory.
 };
 
 using SharedOutlet = std::shared_ptr<Outlet>;
@@ -51,6 +52,7 @@ class Board {
  private:
   std::vector<News> news_for(std::span<const Seen> views) const;
   Task<> tend();
+  bool keep_in_bounds(size_t bytes);
 
   const Context& context_;
   std::function<void()> on_demand_;

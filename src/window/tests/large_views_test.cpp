@@ -70,6 +70,21 @@ TEST_F(LargeViews, AWindowThatTakesLongToSendDelaysNoOtherViewOfItsNode) {
   for (const TestView& view : views) expect_finals(view);
 }
 
+TEST_F(LargeViews, RevisionsThatTogetherOutgrowTheMemoryPauseAndFinalsGoOn) {
+  form(3, 1, {}, size_t{32} << 20);
+  const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
+  for (int n = 0; n < 60; ++n) create({.window = {10s, 10s}, .keys = {"meter"}, .skipped = 2 * (n % 2)});
+  write({}, kStart - 20s);
+  subscribe(0, all_views());
+  write_meters(4000, {kStart - 20s, kStart - 10s});
+  ASSERT_TRUE(world->run_until([&] { return metric("window_revisions_paused_total") > 0; }, 20s));
+  write(std::vector<Record>{{1, kStart - 11s, 77}}, {});
+  EXPECT_TRUE(world->run_until([&] { return told[small.def->id].open()[kStart - 10s].size() == 2; }, 15s));
+  write({}, kStart - 10s);
+  for (const TestView& view : views) expect_finals(view);
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+}
+
 TEST_F(LargeViews, ATableGainsShardsUntilItsMergersHoldAViewThatNoNodeCould) {
   form(8, 1, {}, size_t{32} << 20);
   const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
