@@ -61,6 +61,6 @@ Six nodes of 7 GiB and the load, all on six cores of a busy host, for 150 to 270
 | The same, with a merger killed | 0.7 to 1.9 s after | 1.6 s | 5.8 GB |
 | `--meter-view`: 30M rows a minute | 12 to 15 s from due, as JSON on one connection | 1.3 s | 5.5 GB |
 
-Reading one window of the alarm took 0.4 s, and the same question ad hoc 4.8 s, over four minutes of records. No run lasted the hour; a simulated one with 12,000 meters does.
+Reading one window of the alarm took 0.3 s, and the same question ad hoc 2.9 s, over four minutes of records. Both had the same 214,376 rows, by their count and the sum of their ids. No run lasted the hour; a simulated one with 12,000 meters does.
 
 A large set is filled by a scan of its own, so each record is read twice. When the table doubled its shards, acknowledgements once took 1.3 s.

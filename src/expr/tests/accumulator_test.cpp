@@ -139,6 +139,29 @@ class EveryState : public testing::Test {
   std::vector<State> states_;
 };
 
+TEST_F(EveryState, ThatPicksARowFlagsJustTheCellsThatAMergeNeeds) {
+  const Rows groups = all_rows(kGroups);
+  const Rows rows = all_rows(kRows);
+  for (const State& state : states_) {
+    if (!state.picks_a_row()) continue;
+    Accumulator of_all = over(state, {});
+    Accumulator of_flagged = of_all;
+    size_t flagged = 0;
+    for (size_t first = 0; first < kRows; first += 20) {
+      const Accumulator part = over(state, RowSpan(rows).subspan(first, 20));
+      std::vector<uint8_t> flags(kGroups);
+      of_flagged.flag_changes(part, groups, {}, flags);
+      Rows needed = groups;
+      std::erase_if(needed, [&](uint32_t group) { return flags[group] == 0; });
+      if (!needed.empty()) of_flagged.merge(part, needed, needed);
+      flagged += needed.size();
+      of_all.merge(part);
+      expect_same(of_flagged, of_all);
+    }
+    EXPECT_LT(flagged, 12 * kGroups) << to_sql(state);  // Of 300 random draws, about six beat all before.
+  }
+}
+
 TEST_F(EveryState, IsTheSameWhenGroupsComeInRuns) {
   Rows by_group = all_rows(kRows);
   std::ranges::sort(by_group, {}, [&](uint32_t row) { return groups_[row]; });

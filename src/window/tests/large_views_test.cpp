@@ -173,6 +173,21 @@ TEST_F(LargeViews, AnHourOfLatestReadingsTakesAFewCellsForEachMeterAndOutlivesIt
   // The thinned panes have forgotten what this needs.
   const Timestamp earlier = begin + 30min;
   EXPECT_EQ(lines_of(read(0, {.view = view, .ends = {earlier, earlier + 1us}}).at(0).rows), expected_by(30));
+
+  // A late reading among thinned panes shows that a silent meter was heard after all.
+  const Record late = record_of(1500, 68);
+  const Record other = record_of(1600, 20);
+  write(std::vector{late, other}, {});
+  world->run(partition::restate(*router, table->id, {begin, late.time + 1s}));
+  const Timestamp last = begin + (kMinutes + 1) * 1min;
+  write(std::vector{record_of(1, kMinutes)}, last);
+  ASSERT_TRUE(world->run_until([&] { return told[view->id].final_through >= last; }, 5min));
+  Lines changed = told[view->id].closed()[last];
+  std::erase_if(changed, [alarms = expected_by(kMinutes + 1)](const std::string& line) {
+    return std::ranges::binary_search(alarms, line);
+  });
+  EXPECT_EQ(changed, (Lines{"1500|2025-12-31 23:08:01.5+00|0|", "1600|2025-12-31 22:20:01.6+00|0|"}));
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
 }
 
 TEST_F(LargeViews, NewShardsInheritTheirPanes) {
