@@ -12,6 +12,8 @@ constexpr Duration kRetryDelay = 1s;
 // How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
 constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
+// And to go before the others when memory is short. Longer than a flush holds up writes.
+constexpr Duration kLeftAfter = 5s;
 // How long a follower that is asked to persist waits for its leader to do so.
 constexpr Duration kLeaderWaitMax = 2s;
 // A merged bucket cannot be read in part, so it waits until queries for the latest minute have passed it.
@@ -124,11 +126,16 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
   FlushPlan plan{contents_.applied(), memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max};
   plan.checkpoint = {.durable = plan.at, .through = plan.at.position, .types = plan.shape.types};
 
-  // The oldest slices are the least likely to get more rows.
+  // The oldest slices are the least likely to get more rows, unless a backlog is filling them. Then those go
+  // first that live feeds have left and it has yet to reach.
+  const auto is_left = [&](const auto& slice) {
+    return slice->committed() >= tuning_.slice_rows_min && runtime_.now() - slice->touched >= kLeftAfter;
+  };
+  const bool any_is_left = std::ranges::any_of(memory.slices(), is_left);
   const size_t bytes_wanted = to_free_memory ? memory.memory_bytes() / 8 + 1 : 0;
   size_t bytes_freed = plan.strays.size() > tuning_.carried_rows_max ? memory.strays().memory_bytes() / 2 : 0;
   for (const auto& slice : memory.slices()) {
-    const bool wanted = bytes_freed < bytes_wanted && slice->committed() > 0;
+    const bool wanted = bytes_freed < bytes_wanted && (any_is_left ? is_left(slice) : slice->committed() > 0);
     if ((wanted || is_due(*slice)) && plan.slices.size() < kFlushSlicesMax) {
       plan.slices.push_back(slice->view());
       bytes_freed += slice->memory_bytes();
@@ -139,7 +146,7 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
         plan.checkpoint.durable = slice->preceding();
     }
   }
-  if (bytes_freed < bytes_wanted) plan.carried_rows_max = 0;
+  if (bytes_freed < bytes_wanted && !any_is_left) plan.carried_rows_max = 0;
   return plan;
 }
 

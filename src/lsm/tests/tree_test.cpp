@@ -164,6 +164,20 @@ TEST_F(TreeTest, ABacklogOfNewRowsIsNotSearchedFor) {
   EXPECT_LT(std::ranges::count(verdicts, Verdict::kUnknown), 10);
 }
 
+TEST_F(TreeTest, ShortOfMemoryItKeepsTheSliceThatABacklogIsFilling) {
+  Replica replica(world, "c:1", {}, {.memory_bytes = 64 << 20});
+  for (int64_t second = 100; second < 140; second += 10) replica.write(readings(second, 20'000));
+  world.run_for(10s);
+  for (int64_t entry = 0; replica.metric("lsm_flushes_total") == 0; ++entry, world.run_for(100ms)) {
+    Records backlog = readings(0, 10'000);
+    for (Record& record : backlog) record.time += entry;
+    replica.write(backlog);
+  }
+  const Snapshot flushed = replica.tree->disk_snapshot();
+  EXPECT_TRUE(flushed.extent({.begin = timestamp(100 * kSecond)}));
+  EXPECT_FALSE(flushed.extent({.end = timestamp(100 * kSecond)}));
+}
+
 TEST_F(TreeTest, AResendInOrderOfTimeReadsAComponentFewTimes) {
   Replica replica(world, "c:1", {}, {.memory_bytes = 64 << 20});
   for (int64_t second = 0; second < 100; second += 10) replica.write(readings(second, 10'000));
