@@ -34,7 +34,9 @@ Task<Intake::Place> Intake::admit(Request request, std::function<void()> let_go)
   const uint64_t number = ++last_number_;
   Place place;
   const Future<> answered(runtime_);
-  precedence_.add(request.feed, {number, request.working_bytes, request.time, runtime_.now() - request.age});
+  // Its way here may have taken as long again.
+  precedence_.add(request.feed,
+                  {number, request.working_bytes, request.time, runtime_.now() - 2 * request.age});
   waiting_bytes_ += request.waiting_bytes;
   waiters_.emplace(number, Waiter{std::move(request), runtime_.now(), &place, answered});
   let_in();
@@ -140,6 +142,7 @@ void Intake::note_overdue_work(Instant now) {
 
 void Intake::watch() {
   const Instant now = runtime_.now();
+  limit_.note_turn(now - watched_at_);
   note_overdue_work(now);
   const Duration wait_max = shortage_() == Cause::kDiskSpace ? kDiskWaitMax : kWaitMax;
   while (!waiters_.empty() && now - waiters_.begin()->second.arrived_at >= wait_max)

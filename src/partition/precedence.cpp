@@ -73,10 +73,14 @@ Precedence::Line& Precedence::line_of(const FeedKey& feed) {
 
 void Precedence::add(const FeedKey& feed, Request request) {
   Line& line = line_of(feed);
+  // Ages leave out the time in a socket, so requests that are read together seem to have been sent in any
+  // order.
+  const auto stays_ahead = [&](const Request& other) {
+    return other.first_tried_at <= request.first_tried_at || (other.time && other.time < request.time);
+  };
   amend(line, [&] {
-    line.requests.insert(
-        std::ranges::upper_bound(line.requests, request.first_tried_at, {}, &Request::first_tried_at),
-        request);
+    line.requests.insert(std::find_if(line.requests.rbegin(), line.requests.rend(), stays_ahead).base(),
+                         request);
   });
 }
 

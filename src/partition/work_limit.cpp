@@ -36,4 +36,8 @@ void WorkLimit::note_finished(size_t bytes, size_t bytes_beside, Instant began, 
     idle_time_ = std::clamp(now - began, idle_time_ - step, idle_time_ + step);
 }
 
+void WorkLimit::note_turn(Duration time) {
+  if (time > kMomentMin) idle_time_ -= std::min(idle_time_, time / 4);
+}
+
 }  // namespace millrace::partition

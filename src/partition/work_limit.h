@@ -22,6 +22,9 @@ class WorkLimit {
 
   // `bytes_beside` were being worked on when it began or when it ended, whichever is more.
   void note_finished(size_t bytes, size_t bytes_beside, Instant began, Instant now);
+  // The loop took this long over one turn. If that is long, work is slow for want of a processor, and more of
+  // it would not help.
+  void note_turn(Duration time);
 
  private:
   Duration moment() const;

@@ -75,6 +75,15 @@ TEST_F(IntakeTest, AFloodKeepsANodeBusyAndWaitsOutsideIt) {
 
 TEST_F(IntakeTest, ASlowDiskIsKeptBusyToo) { EXPECT_GT(flood(500ms, 10e6).first, 0.99); }
 
+TEST(WorkLimitTest, ALimitThatGrewWhileTheNodeWasStarvedDoesNotKeepItsTurnsLong) {
+  WorkLimit limit;
+  Instant now;
+  for (; now < Instant(20s); now += 1s) limit.note_finished(WorkLimit::kBytesMin, 0, now - 1s, now);
+  EXPECT_GT(limit.overdue_after(), 5s);
+  for (int turn = 0; turn < 4; ++turn) limit.note_turn(1s);
+  EXPECT_LT(limit.overdue_after(), 1s);
+}
+
 TEST_F(IntakeTest, NothingIsTakenDuringAShortageAndThenTheOldestIs) {
   shortage = Cause::kDiskSpace;
   const Call& newer = send("north", 20);
@@ -165,6 +174,16 @@ TEST_F(IntakeTest, ARepeatedRequestGoesBeforeItsFeedsLaterOnes) {
   shortage.reset();
   world.run_for(50ms);
   EXPECT_TRUE(repeated.place && !later.answered);
+}
+
+TEST_F(IntakeTest, ALaterRequestThatTookLongerToPackKeepsItsPlace) {
+  shortage = Cause::kMemory;
+  const Call& first = send("north", 0);
+  age = 10ms;
+  const Call& later = send("north", 1);
+  shortage.reset();
+  world.run_for(50ms);
+  EXPECT_TRUE(first.place && !later.answered);
 }
 
 TEST_F(IntakeTest, ASenderThatLeavesCostsOthersNoTurn) {
