@@ -18,7 +18,7 @@ so much outlasted the second after which senders and peers give up, and from the
 |---|---|
 | A share of memory, as before | Says nothing of processors or disks. The queue forms inside the leaders, where nobody orders it |
 | The age of the oldest request | One stuck partition would close the node. Not built |
-| What was finished in the last quarter of a second | Chosen. It finds the pace whatever sets it, by Little's law |
+| What was finished in the last quarter of a second, and later an eighth | Chosen. It finds the pace whatever sets it, by Little's law |
 
 That alone took the same burst from nothing to 0.8M/s, and once to a new collapse. Three mistakes were in it.
 
@@ -73,35 +73,67 @@ no row was looked up on disk.
 The guess was that something large went uncharged. A heap profile showed 125 MB of slices, 72 of panes, 70 of all else and 55 of the allocator's slack: the
 shares simply add up to too much when the fixed costs are a third of the limit. A smaller share for small nodes would have cost them flushes at any load.
 
-## Where it stands
+## Finals that trailed by a minute
 
-| case | one core | three cores |
+With admission alone, a burst on one core left finals 19 to 67 s behind the watermark, a hold of 15 minutes 7.7 to 14 s, and an outage 9.6 to 15 s. The guess was
+that windows simply got too small a share of the core. Profiles showed that, and three other things.
+
+| seen | mend | by itself |
 |---|---|---|
-| Half of the feeds return with 15 minutes: first answer | 0.2 s | 0.4 s |
-| the drain | 20 s, at 2.0M/s | 5.7 s, at 4.8M/s |
-| live feeds' worst acknowledgement | 3.2 s | 0.97 s |
-| worst final, from the watermark | 9.6 s | 3.2 s |
-| A hold of 15 minutes: worst final | 7.7 s | |
-| A resend of 5M merged records beside 500k/s | 750k/s, and finals went on | |
-| Five to six times the peak | 1.4M to 1.5M/s, where a steady 1.5M/s got 1.2M/s through | |
-| A node dies in such a burst, and returns empty | Right. Next to nothing was acknowledged for 9 s; in a run without the return, no 5 s had under 0.8M/s | |
+| After a hold, over a fifth of the core went into comparing open windows: each letter between a joiner and a merger listed all 60 of each of 600 views | A bulletin numbers its provisional editions, and a letter names one number for each view | With the reins below, 14 s to 9 s; the comparing left the profile |
+| A final of a few rows took a job, a letter, a decoding, a rendering and a `sendmsg`, each after a turn of a busy loop | Up to 16 windows in a job, and a subscriber is woken for the last that is ready | Not measured alone. All together gave 2.8 s on an idle machine |
+| One stall of a second made all 400 subscribers resume. Each new channel began at the newest final, so they read the gap as history, at the lowest priority, and never caught up: 47 s | A channel begins at its first subscriber's cursor, if that is recent, and the mergers still have those finals | 1,100 reads of history became 11 to 83 |
+| Writes took whatever they could | Reins, below | 4 s, in a run where nobody resumed |
+| With writes reined in, finals still took 8.6 s: the flushes of all that the watermark had just passed had the core | Flushes run at the niceness of merges. When memory fills, writes stop and they have it all | Not measured alone |
 
-**Finals do not push back.** In bursts on one core they trailed the watermark by 19 to 67 s, as writes take what they can and windows get the rest. Slowing writes
-for them would also let one heavy view, or a merger without a leader, slow a table. It was not tried.
+**Reins.** Slowing writes for finals had been put off, because one heavy view could then slow a table. The ways weighed:
 
-Feeds stayed within 25 to 80 s of event time of each other in those bursts, and their shares were 0.44 to 0.54 in the longest and 0.05 to 0.22 in the shortest.
-One request of the smallest feed is 10 s there. Stalls of the host, after which senders retry, seem to make the rest, but that is a guess.
+| while finals are late | |
+|---|---|
+| Hold the watermark back | Finals from the watermark would look fine, and come no sooner |
+| Close the node, or close it for part of each second | Live feeds wait too, on an idle cluster with one slow view |
+| Hold the feeds that are near the watermark | Any feed that is a little ahead then has the whole node |
+| Limit each feed's pace in event time, never below twice the clock's | Chosen. Only a backlog can outrun the clock, and the share of each feed was known already |
 
-## The full fleet on two cores
+Only a merger's own node holds feeds back, which suffices because every request goes to every node. A merger without a leader holds nobody. The limit starts at a
+third of the oldest feed's pace and halves every 2 s. Late means 1.5 s, since 30M records a second on 80 machines had finals of up to 1.6 s and should hardly be touched.
 
-Six nodes on two cores of an otherwise idle 8-core machine, at 8aae501, with 600 views. Each burst was a minute of event time. One run each, and all were right.
-The steady peak was not searched for. At 1.5M/s on four cores of a like machine a record took 890 ns, which would be 2.3M/s on two.
+## Feeds that drifted apart
 
-| offered | through, until the backlog was gone | its worst second | feeds' shares | worst final, from the watermark |
-|---|--:|--:|--:|--:|
-| 4.5M/s | 2.8M/s | 1.1M | 0.52 to 0.75 | 5.3 s |
-| 9M/s | 3.5M/s | 1.5M | 0.36 to 0.43 | 3.4 s |
-| 22.5M/s | 3.3M/s | 2.0M | 0.11 to 0.20 | 1.7 s |
+With the full fleet the least share was 0.59 to 0.66 of the greatest. The old guess, stalls of the host, was wrong. Reading `millrace.feeds` each second showed that the
+laggards were the largest feeds, and fell further behind though they were the oldest. With 16 requests in flight they needed an answer in a third of the mean time. But whenever a beat
+ended, their next requests were still on their way, and the others' filled the node.
 
-So overload no longer lowers the rate. Shares are within a fifth of each other in only one of the three.
-With `--memory=1GiB` the utility's load ran right on six nodes, the largest taking 872 MB. `--hot-keys` gave 961k records per CPU-second, against 899k without.
+So a node that is contended now holds a feed that is ahead to the oldest's pace, even if that leaves it idle for a quarter of a second. On six nodes and three cores the shares went from 0.58 and 0.96
+to 0.85 and 0.97, and the rate from 6.0M/s to 6.7M/s. Without the rule its seeded test fails for 298 of 300 seeds. Two first forms throttled everybody, and that test found both: "ahead" has to mean further than the oldest
+goes in a second, and has to be judged by where a feed is, not by where its next request would take it.
+
+The same trace showed single feeds standing still for 6 to 20 s. A feed's progress waits for its first request, and a line was ordered by age. Requests that are read from a socket
+together differ in age only by how long each took to pack, so the first could be put last. Now none overtakes an older event time.
+
+## A backlog that outgrows memory
+
+The slices that live feeds fill during an outage wait for the backlog. When they fill memory, the oldest were flushed first, and once the backlog comes those are the ones that get all its rows.
+With 700 MiB, 2M meters and 8 minutes of outage, on one core:
+
+| | drain | live feeds' worst acknowledgement |
+|---|--:|--:|
+| Before | 1.8M/s | 3.9 s |
+| Slices that have had no row for 5 s go first | 2.0M/s | 3.2 s |
+| And lines keep their order | 2.2M and 2.5M/s | 0.9 and 1.4 s |
+
+With 600 views and 600 MiB it is worse. Seventy open windows of each view take so much that unflushed rows are left a tenth of the memory, and every one of them is revised as the backlog fills it.
+That drained at 0.5M/s, before the two mends, with right answers. Revising fewer windows during a drain was not tried.
+
+## The length of a turn
+
+A beat may take in all the work in hand, so the limit on that is also the length of the loop's turn, and every step of a final waits for one. It went from a quarter of a second to an eighth.
+
+Two clusters that shared one disk then fell together from 12M/s to 2M/s when their flushes began, which is what the least limit gives at 170 ms a sync. The moment had followed the
+quickest request, and now follows the typical one. Whether that or the disk itself set the rate is not known. It brought a fault of its own: a node that was starved for some seconds took
+that for a slow disk, and kept turns of a second. So a long turn now lowers it.
+
+## Was admission what slowed 80 machines?
+
+No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two commits that enclosed it. A node makes nobody wait below 2 MiB in hand, and each of 80 gets under 1 MB a second. With 80 nodes on one host at
+1.5M records a second, `intake_full_micros_total` never appeared. The cause was not found. A request there waits for the slowest of 80 nodes and of some 500 packets, and 200 ms is TCP's least timeout, so losses in the tunnel are a guess.
