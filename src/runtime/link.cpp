@@ -19,6 +19,7 @@ constexpr Duration kGreetingTimeout = 10s;
 constexpr Duration kRedialPause = 20ms;
 constexpr size_t kStrangerBytesMax = size_t{16} << 10;
 constexpr size_t kQueuedBytesMax = size_t{256} << 20;
+constexpr int kTcpRtoMinMicros = 45;  // TCP_RTO_MIN_US. Linux before 6.15 refuses it, and that is all.
 
 void tune(tcp::socket& socket) {
   const auto set = [&](int level, int name, int value) {
@@ -29,6 +30,8 @@ void tune(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, FrameHeader::kBytesMax);
   // Without this, TCP's backoff would keep a link silent long after a cut has healed.
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
+  // A lost packet would hold up its request for 200 ms. This just outlasts a delayed acknowledgement.
+  set(IPPROTO_TCP, kTcpRtoMinMicros, 50'000);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
