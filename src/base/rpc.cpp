@@ -58,7 +58,7 @@ constexpr size_t kMissedPeersWhenCutOff = 8;
 
 class Rpc::Impl : public std::enable_shared_from_this<Impl> {
  public:
-  using Server = std::function<Task<Buffer>(Address, Bytes)>;
+  using Server = std::function<Task<Encoded>(Address, Bytes)>;
   using Listener = std::function<void(const Address&, Bytes)>;
 
   // A random first number keeps a reply to an earlier run of this process from matching a new call.
@@ -325,13 +325,11 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     }
   }
 
-  Task<Buffer> forward(Address from, uint32_t method, Forwarding asked) {
+  Task<Encoded> forward(Address from, uint32_t method, Forwarding asked) {
     Frame frame{method, with_header_room(Forwarding{std::move(from), asked.timeout, asked.request})};
     const Bytes reply =
         or_throw(co_await call_directly(asked.peer, Kind::kForwarded, std::move(frame), asked.timeout));
-    Buffer bytes = with_header_room(std::monostate{});
-    bytes.append(reply.view());
-    co_return bytes;
+    co_return {with_header_room(std::monostate{}), reply};
   }
 
   void serve_request(const Address& from, Header header, const Address& caller, Bytes body) {
@@ -340,7 +338,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     start_answer(from, header, found->second->lane, found->second->server(caller, std::move(body)));
   }
 
-  void start_answer(const Address& from, Header header, Lane lane, Task<Buffer> handler) {
+  void start_answer(const Address& from, Header header, Lane lane, Task<Encoded> handler) {
     const auto [place, is_new] = answers_.try_emplace({from, header.call});
     if (!is_new) return;
     place->second = std::make_unique<Answer>(from, header.call, header.method, lane);
@@ -348,13 +346,14 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     answer.scope.spawn(run_answer(answer, std::move(handler)));
   }
 
-  Task<> run_answer(Answer& answer, Task<Buffer> handler) {
+  Task<> run_answer(Answer& answer, Task<Encoded> handler) {
     try {
-      Buffer reply = co_await handler;
-      if (reply.size() > Network::kMessageBytesMax) {
-        throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", reply.size());
+      Encoded reply = co_await handler;
+      if (const size_t size = reply.bytes.size() + reply.tail.size(); size > Network::kMessageBytesMax) {
+        throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", size);
       }
-      transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply}, std::move(reply));
+      transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply},
+               std::move(reply.bytes), Pieces(&reply.tail, reply.tail.empty() ? 0 : 1));
     } catch (const Error& error) {
       refuse(answer, error);
     } catch (const std::exception& error) {

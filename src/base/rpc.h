@@ -44,13 +44,13 @@ class Rpc {
   template <class Request, class Handler>
   [[nodiscard]] std::shared_ptr<void> serve(Handler handler) {
     return serve_encoded(method_id(Request::kName), lane_of<Request>(),
-                         [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Buffer> {
+                         [this, handler = std::move(handler)](Address from, Bytes body) -> Task<Encoded> {
                            auto [caller, request] = admit<Request>(std::move(from), std::move(body));
                            if (const auto permission = to_confirm(caller, request))
                              co_await confirm(caller.address, *permission);
                            const typename Request::Reply reply =
                                co_await handler(std::move(caller), std::move(request));
-                           co_return with_header_room(reply);
+                           co_return encoded(reply);
                          });
   }
 
@@ -108,6 +108,12 @@ class Rpc {
     Buffer bytes;
   };
 
+  // A reply. The link takes the tail from where it lies.
+  struct Encoded {
+    Buffer bytes;
+    Bytes tail;
+  };
+
   static constexpr uint32_t method_id(std::string_view name) {
     uint32_t hash = 2166136261U;  // FNV-1a
     for (const char c : name) hash = (hash ^ static_cast<uint8_t>(c)) * 16777619U;
@@ -126,6 +132,15 @@ class Rpc {
     bytes.extend(kHeaderBytes);
     encode(bytes, body);
     return bytes;
+  }
+
+  template <class Reply>
+  static Encoded encoded(const Reply& reply) {
+    return {with_header_room(reply)};
+  }
+
+  static Encoded encoded(const Bytes& reply) {
+    return {with_header_room(static_cast<uint32_t>(reply.size())), reply};
   }
 
   template <class Message>
@@ -165,7 +180,7 @@ class Rpc {
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
   void send_encoded(const Address& to, Frame frame, Pieces tail, Lane lane);
   std::shared_ptr<void> serve_encoded(uint32_t method, Lane lane,
-                                      std::function<Task<Buffer>(Address, Bytes)> handler);
+                                      std::function<Task<Encoded>(Address, Bytes)> handler);
   std::shared_ptr<void> listen_encoded(uint32_t method, std::function<void(const Address&, Bytes)> handler);
 
   class Impl;
