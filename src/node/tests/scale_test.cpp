@@ -108,6 +108,8 @@ class LoadedCluster : public SimulatedCluster {
     return take();
   }
 
+  Duration slowest_write() const { return std::ranges::max(feeds, {}, &Feed::slowest)->slowest; }
+
   // The furthest that the watermark of a running node is behind where the feeds would have it.
   Duration worst_lag() {
     Timestamp oldest = kEndOfTime;
@@ -160,6 +162,29 @@ TEST(ScaleTest, NoProcessSendsToEveryNodeOfALargeCluster) {
   EXPECT_LT(loaded[1].second.busiest, 2 * large);
 }
 
+TEST(ScaleTest, AmongDozensOfNodesFeedsShareOneMessageAndOneBeatOfEachLeader) {
+  LoadedCluster cluster(36);
+  cluster.rows = 200;
+  cluster.start_feeds(40);
+  for (Feed* feed : cluster.feeds) feed->slowest = {};
+  // It would answer 400 requests. A beat takes one answer, and two envelopes to each of two peers.
+  EXPECT_LT(cluster.measure(1s).first.median, 200);
+  EXPECT_LT(cluster.slowest_write(), 50ms);
+}
+
+// The senders must notice, and then its stand-in, for which it is a leader.
+TEST(ScaleTest, AmongDozensOfNodesTheLossOfARelayIsNoticedOnlyOnce) {
+  LoadedCluster cluster(36);
+  cluster.rows = 400;
+  cluster.start_feeds(4);
+  const partition::Branches branches(*cluster.table);
+  const partition::PartitionId relay = branches.agent(0, branches.relay_seed(0));
+  cluster.world.machine(cluster.table->partitions[relay].front()).lose_power();
+  cluster.world.run_for(3s);
+  cluster.stop_feeds();
+  EXPECT_LT(cluster.slowest_write(), 2s);
+}
+
 TEST(ScaleTest, AChangeToTheCatalogReachesAllThoughThoseThatPassItOnAreDown) {
   SimulatedCluster cluster(100);
   ASSERT_TRUE(cluster.found());
@@ -210,16 +235,14 @@ TEST(ScaleTest, WritesAndTheWatermarkOutliveRelaysAndHeads) {
   cluster.stop_feeds();
 
   size_t expected = 0;
-  Duration slowest{};
   for (const Feed* feed : cluster.feeds) {
     using enum partition::Outcome;
     EXPECT_EQ(feed->tally[kSaved] + feed->tally[kDuplicate], feed->requests * (cluster.rows - 1));
     EXPECT_EQ(feed->tally[kLate], feed->requests);
     expected += feed->requests * (cluster.rows - 1);
-    slowest = std::max(slowest, feed->slowest);
   }
-  fmt::print("The slowest write took {} ms, and the watermark lagged by {} ms\n", slowest / 1ms,
-             worst_lag / 1ms);
+  fmt::print("The slowest write took {} ms, and the watermark lagged by {} ms\n",
+             cluster.slowest_write() / 1ms, worst_lag / 1ms);
 
   size_t stored = 0;
   std::set<std::pair<int64_t, std::string>> set_aside;
