@@ -64,3 +64,7 @@ Six nodes of 7 GiB and the load, all on six cores of a busy host, for 150 to 270
 Reading one window of the alarm took 0.3 s, and the same question ad hoc 2.9 s, over four minutes of records. Both had the same 214,376 rows, by their count and the sum of their ids. No run lasted the hour; a simulated one with 12,000 meters does.
 
 A large set is filled by a scan of its own, so each record is read twice. When the table doubled its shards, acknowledgements once took 1.3 s.
+
+**Created late, the alarm did delay others.** With 140 s of records stored, its first final came after 39 s, and was right. Meanwhile the six cores were full, acknowledgements took up to 2.5 s, and one
+round of the grid's finals came 5.6 s after due. Those records were scanned about six times. The likely causes are the doubling in mid-course, and stretches that had grown over the empty part of the hour and were then too much,
+which each shard finds out for itself. Only the splitting of inherited panes was moved off the urgent workers afterwards, and that was not run again.

@@ -29,11 +29,12 @@ The zone is cut 300 ms before a window is due. Seconds, with finals from when th
 | nodes | a link opens in | slowest write | watermark | last final |
 |---|---|--:|--:|--:|
 | 81 | 50 ms, one at a time | 1.25, now 1.19 | 1.70, now 1.16 | 2.78, now 1.30 |
-| 321 | the same | 2.91, now 1.45 | 3.16, now 1.14 | 4.64, now 2.14 |
-| 81 | 300 ms, side by side | 1.2 to 1.3 | 1.2 | 1.5 to 1.6 |
+| 81 | 300 ms, one at a time | 1.22, now 1.27 | 1.62 | 4.04, now 3.32 |
+| 321 | 50 ms, one at a time | 2.91, now 1.45 | 3.16, now 1.14 | 4.64, now 2.14 |
+| 81 | 300 ms, side by side; only afterwards | 1.2 to 1.3 | 1.2 | 1.5 to 1.6 |
 | 150 | the same | 1.35 | 1.2 to 1.3 | 1.5 to 1.6 |
 
-The first two changes were measured only together, and with three relays a branch. At 300 ms and one link at a time, 321 nodes did not recover at all before: a link that waits behind four others
+The first two changes were measured only together, mostly with three relays a branch. The runs afterwards had 12 s to open their first links, not 30, except the second. That one gave 8.4 s when it had only 12. At 300 ms and one link at a time, 321 nodes did not recover at all before: a link that waits behind four others
 is taken for silent. That was not run again, since real links open side by side, and the simulation now has that cost too.
 
 **Not explained:** writes stopped for 3 s on 80 real machines, and for 1.2 s in the simulation even before these changes. A cut that reaches the machines at different moments would add its own length. So would a takeover
@@ -49,13 +50,14 @@ Not built:
 
 321 nodes, 40 feeds with a request every 100 ms, and a subscriber on every node. Messages sent a second:
 
-| | before | three relays, fewer reports |
-|---|--:|--:|
-| The table clock's leader | 1,003 | 709 |
-| The busiest relay | 793 | 547 |
-| The busiest merger | about 250 | |
-| The median node | 155 | 210 |
-| All | 65,000 | 87,000 |
+| | before | fewer reports, and three relays | and two, as built |
+|---|--:|--:|--:|
+| The table clock's leader | 1,003 | 709 | 668 |
+| The busiest relay | 793 | 547 | 542 |
+| The median node | 155 | 210 | 156 |
+| All | 65,000 | 87,000 | 69,000 |
+
+The last column also has relays that follow the leaders' beat. The simulation charges nothing for an idle node, so its ratio of CPU is higher than a real one's: 5.9 before, and 4.1 now.
 
 The real machines sent 850 and 140. Mergers were suspected, and are not it. **The clock and each relay answered every request of every feed,** however large the cluster.
 
@@ -64,5 +66,5 @@ The real machines sent 850 and 140. Mergers were suspected, and are not it. **Th
   keep its leaders from sharing a beat among them. So there are two from 129 nodes, and three from 512. More branches would not help, since each relay would still hear every feed.
 - Roles go to the nodes that have fewest, and branches are of one size. By hash alone, the largest branch had about twice the mean.
 
-The simulated clock also moves the watermark 2.5 times as often as a real one of that size, whose table has four times the partitions. Scaling the real machines' CPU by messages gives
-2.5 times the median on 320, and 2.6 on 959. That is calculated, and has not been measured.
+The simulated clock also moves the watermark 2.5 times as often as a real one of that size, whose table has four times the partitions. Scaling the CPU of 320 real machines by messages gives
+2.5 times the median for a relay, and at most 3.0 for the clock. That is calculated, and has not been measured.

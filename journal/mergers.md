@@ -61,7 +61,7 @@ one refreshes at once. The worst of four cuts on 45 simulated nodes, from when t
 | 300 ms | 9.6 s | 2.2 s |
 
 Those figures are with the RPC layer's own probes, which go on for 10 s: a merger that was itself cut off kept dialling, at 2.6 times its usual CPU. It now makes an empty call every 400 ms, and every 5 s while none is answered.
-The price is five small messages a second for each replica and branch. Asking a second gatherer after a short silence was not built: on a loaded node that is a timeout which adds work.
+The price is five small messages a second for each replica and branch. Asking a second gatherer after a short silence was not built: on a loaded node that is a timeout which adds work. [Witnesses](losing-a-zone.md) came later.
 
 ## History
 
@@ -101,7 +101,7 @@ of the first two, and would double when memory called for it.
 
 On six nodes of 6 GiB, an alarm on 6 million meters that went silent gave its finals 0.5 s after the seal, and a small view beside it within 0.4 s. With 1 GiB nodes the table
 went from two shards to four, the set was suspended all the same, and the small view stayed within 0.15 s. An hour of panes by meter is large however it is spread, and is held four times: once
-unpacked, and three times packed. Thirty million meters have not been run.
+unpacked, and three times packed. [Thirty million meters](large-views.md) needed more.
 
 With a million meters at ten times the clock's speed, a watermark held for 15 minutes gave all its 49,000 finals within 2.6 s, on three nodes. At that speed records are flushed between
 scans. Reading again as far as the next window edges made 2.8 scans a record, and took 3.9 s; as far as the next multiple of 10 s makes 1.6.

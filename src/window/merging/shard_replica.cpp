@@ -391,10 +391,11 @@ Task<> ShardReplica::inherit(std::vector<SharedSet> sets) {
       for (const SharedSet& set : sets) {
         const SharedPaneSet& def = set->archive.set();
         if (!reply.contains(def->id)) continue;
-        absorb(*set, co_await offload(context_.runtime, Priority::kPane,
-                                      [def, copy = reply[def->id], shard = shard_] {
-                                        return narrowed(def, copy, shard);
-                                      }));
+        const Priority priority = reply[def->id].bytes() > kCopyBytesMax ? Priority::kScan : Priority::kPane;
+        absorb(*set,
+               co_await offload(context_.runtime, priority, [def, copy = reply[def->id], shard = shard_] {
+                 return narrowed(def, copy, shard);
+               }));
       }
     }
   }
