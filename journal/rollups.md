@@ -43,13 +43,15 @@ newest that it deleted, and that may be inside a window. Such a window stays as 
 
 - After an accepted loss a saved window may have no records left, so no reader comes across it. Voiding it with an empty head of the loss's revision made the true
   result, when the window closed again, a `conflict`. Revisions are therefore odd for results and even for voids.
+- The clock's progress was taken on trust, but `recover --accept-loss` can take saved windows while their records survive: a test lost all 30. It now announces a loss of everything to the
+  records' table, and the new number outranks any head whose pages are gone.
 - Leaders call a record `expired` by the time alone. Taking that for "no need to save" would have lost windows under a leap of the clock, which only the table's clock doubts.
 - A window that fails for want of memory is not saved as `failed`: its records would go, and the failure would become permanent.
 - Restoring all saved windows would have let revision 7 of the old cluster outrank restatement 1 of the new. Only windows whose records are gone are restored.
 
 ## Cost
 
-A cluster without roll-ups has no table, task or timer for them, and four more bytes in each of the clock's messages.
+A cluster without roll-ups has one task a node, which sleeps until the catalog changes, and a few more bytes in each of the clock's messages.
 
 CPU-seconds of three nodes on a busy machine, one run each:
 

@@ -34,7 +34,7 @@ RARE_PATHS = """
     window_panes_pulled_again_total window_recomputations_total windows_incomplete windows_restated
     writes_torn_on_all_nodes drains drains_undone moves_back_to_former_nodes newcomers_outlived nodes_added
     nodes_removed returns_to_an_old_machine writes_by_an_old_catalog
-    deposed_leaders_with_a_forgetful_follower saved_by_a_longer_retention
+    deposed_leaders_with_a_forgetful_follower window_saved_reads_total saved_by_a_longer_retention
 """.split()
 
 

@@ -81,10 +81,48 @@ def test_windows_outlive_records_nodes_disks_and_the_cluster(
         assert next_with(messages, type="window")["window_end"] == at(30)
 
 
+@pytest.mark.parametrize("partition, stop, go_on", [(0, Node.kill, Node.start), (1, Node.pause, Node.resume)])
+def test_saved_windows_follow_an_accepted_loss(make_cluster: Callable[..., Cluster], partition: int,
+                                               stop: Callable[..., None], go_on: Callable[..., None]) -> None:
+    """The saved windows are lost with partition 1, whose survivor knows that it has the first records."""
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    cluster.await_health()
+    held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE partition_id = {partition}")
+    behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
+    meters.node = next(node for node in cluster.nodes if (node.address,) not in held)
+
+    def close_windows(numbers: range) -> None:
+        """Each has one record, so a loss leaves some with none."""
+        records = [reading(number, 10 * number) for number in numbers]
+        eventually(lambda: meters.send(*records, feed="north", progress=at(10 * numbers.stop)).status == 200)
+
+    close_windows(range(10))
+    eventually(lambda: len(meters.finals()) == 10)
+    cluster.await_health()
+    stop(behind)
+    close_windows(range(10, 30))
+    meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = '1 year')")
+    eventually(lambda: meters.node.sql(f"SELECT 1 FROM millrace.views WHERE saved_through = '{at(300)}'"))
+    for node in wiped:
+        node.wipe()
+    go_on(behind)
+    cluster.run("recover", "--accept-loss")
+
+    kept = meters.node.sql(f"{meters.select(TUMBLE)} ORDER BY 2")
+    assert kept and (len(kept) < 30 or stop is Node.pause)
+    expire_records(meters)
+    eventually(lambda: meters.count() == 0, 120)
+    assert [row[:-1] for row in rows(meters.node, meters.view)] == kept
+
+
 def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node)
     meters.create_view("other", TUMBLE)
+    node.sql("CREATE MATERIALIZED VIEW failing WITH (retention = '1 day') AS SELECT 1 / (count(*) - 1) "
+             f"FROM {TUMBLE.format(table=meters.table)} GROUP BY window_end")
     meters.send(reading(1, 1), reading(1, 11))
     for view in meters.view, "other":
         node.sql(f"ALTER MATERIALIZED VIEW {view} SET (retention = '1 day')")
@@ -92,10 +130,12 @@ def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) 
     expected = rows(node, "other")
     eventually(lambda: meters.count() == 0, 120)
     assert rows(node, meters.view) == expected and len(expected) == 2
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        node.sql("SELECT * FROM failing")
+    node.sql("DROP MATERIALIZED VIEW failing")
 
     def saved() -> list[tuple[Any, ...]]:
-        return node.sql("SELECT table_name, retention FROM millrace.tables "
-                        f"WHERE table_name <> '{meters.table}' ORDER BY 1")
+        return node.sql("SELECT table_name, retention FROM millrace.tables WHERE saved_windows_of <> ''")
 
     node.sql(f"ALTER VIEW {meters.view} RENAME TO kept; ALTER VIEW kept SET (retention = 'forever')")
     assert saved() == [("kept (saved windows)", None), ("other (saved windows)", timedelta(days=1))]

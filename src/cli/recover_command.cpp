@@ -111,6 +111,13 @@ bool must_be_announced(const Stuck& stuck, const catalog::State& state) {
          (stuck.group.index == partition::kClock && !stuck.diverged.empty());
 }
 
+// Whether it holds windows that a view of `table` has saved.
+bool has_windows_of(GroupId group, const partition::TableDef& table, const catalog::State& state) {
+  const auto rollup =
+      is_partition(group, state) ? catalog::find(state.tables, group.table)->rollup : std::nullopt;
+  return rollup && catalog::find(state.views, rollup->view)->table == table.id;
+}
+
 // Tells each table's clock, so that no view keeps what the table loses. False if one could not be told.
 Task<bool> announce_losses(Client& client, const catalog::State& state, std::span<const Stuck> stuck) {
   partition::Router router(client.rpc,
@@ -124,12 +131,19 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
       if (is_partition(group.group, state)) survivors[group.group.index] = group.survivors;
       is_needed |= must_be_announced(group, state);
     }
+    // Nobody knows which windows those were, so all that still have their records are saved again.
+    if (std::ranges::any_of(stuck,
+                            [&](const Stuck& group) { return has_windows_of(group.group, *table, state); })) {
+      survivors[0] = {};
+      is_needed = true;
+    }
     if (!is_needed) continue;
     try {
       co_await partition::announce_loss(router, table->id, std::move(survivors));
     } catch (const Error& error) {
-      fmt::print("The views of {} may keep lost records, so drop and create them again: {}.\n", name,
-                 error.message());
+      fmt::print(
+          "The views of {} may keep lost records, so drop and create again all but its roll-ups: {}.\n", name,
+          error.message());
       all_told = false;
     }
   }

@@ -161,6 +161,7 @@ Task<Table> tables(Engine& engine, std::string user) {
   std::vector<partition::ClockReading> last_heard(all.size());
   for (size_t i = 0; i < all.size(); ++i) last_heard[i] = engine.partitions.clock(all[i]->id)->reading();
   const auto readings = co_await ask_clocks(engine, all, partition::read_clock);
+  const std::shared_ptr<const catalog::State> state = engine.catalog.state();
   Table rows;
   rows.reserve(all.size());
   for (size_t i = 0; i < all.size(); ++i) {
@@ -173,7 +174,8 @@ Task<Table> tables(Engine& engine, std::string user) {
          expr::text(table->schema[table->event_time].name), interval(table->options.lateness),
          interval(table->options.retention),
          time(clock.marks.cutoff == kBeginningOfTime ? std::nullopt : std::optional(clock.marks.cutoff)),
-         text_or_null(clock.retention_held_by)});
+         text_or_null(clock.retention_held_by),
+         text_or_null(table->rollup ? state->name_of(table->rollup->view).value_or("") : "")});
   }
   co_return rows;
 }
@@ -279,7 +281,8 @@ void add_system_views(Engine& engine) {
        {"lateness", kInterval},
        {"retention", kInterval},
        {"retained_from", kTimestamp},
-       {"retention_held_by", kText}});
+       {"retention_held_by", kText},
+       {"saved_windows_of", kText}});
   add(engine, "feeds", feeds,
       {{"table_name", kText},
        {"feed", kText},

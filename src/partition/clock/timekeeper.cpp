@@ -246,7 +246,7 @@ void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& momen
                    .number = std::max<uint32_t>(marks.restatements_issued() + 1, since_epoch / 1s),
                    .cause = Restatement::Cause::kLoss};
   // Only a restatement adds records before a partition's seal.
-  if (seal < kEndOfTime) loss.changed.push_back({.begin = seal});
+  if (seal < kEndOfTime) loss.changed.push_back({.begin = std::max(seal, marks.cutoff)});
   for (const Restatement& earlier : marks.recent_restatements) {
     if (earlier.number > restated) fold_into(loss, earlier);
   }

@@ -50,7 +50,7 @@ const noteIn = (selector, stale) => (error) => {
 };
 
 async function refreshTables() {
-  tables = await select('SELECT now(), * FROM millrace.tables ORDER BY table_name');
+  tables = await select('SELECT now(), * FROM millrace.tables WHERE saved_windows_of IS NULL ORDER BY table_name');
   setChoices($('#table'), tables.map(({table_name: name}) => name));
   showChoice();
   if (chosenTable()) showFigures(chosenTable());

@@ -154,10 +154,12 @@ Task<WindowResult> read_saved_page(const Context& context, SharedView view, Shar
   const Timestamp end = edition->result.window.end;
   ReadSaved::Answer answer = co_await ask(
       context, {edition->saved.table, static_cast<int32_t>(page), edition->saved.revision, {end, end + 1us}});
-  if (answer.records.empty()) {
+  const std::string& name = view->def->name;
+  if (answer.cutoff > end)
     throw Error(sqlstate::kUnavailable, "a window of view \"{}\" passed its retention while it was read",
-                view->def->name);
-  }
+                name);
+  if (answer.records.empty())
+    throw Error(sqlstate::kDamaged, "an accepted loss took part of a saved window of view \"{}\"", name);
   co_return co_await offload(context.runtime, Priority::kScan,
                              [view, edition, record = std::move(answer.records.front())] {
                                return from_page(*view, edition->result, record);
