@@ -64,6 +64,25 @@ CREATE MATERIALIZED VIEW by_site AS
   FROM TUMBLE(readings, ts, INTERVAL '1 minute') WHERE flag GROUP BY window_start, window_end, site;
 """
 
+# Since 0.3.0. The first day's window is too large for one saved record.
+METERS_BY_DAY = [70_000, 3]
+ENERGY_SEAL = START + timedelta(days=60)
+LATER_SCHEMA = """
+CREATE TABLE energy (meter int, ts timestamptz, wh bigint, PRIMARY KEY (meter, ts))
+  WITH (event_time = 'ts', partitions = 1, lateness = '100 days');
+CREATE MATERIALIZED VIEW daily WITH (retention = 'forever') AS
+  SELECT window_start, meter, sum(wh) AS wh FROM TUMBLE(energy, ts, '1 day') GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW monthly_top WITH (retention = '200 years') AS
+  SELECT window_start, meter, sum(wh) AS wh
+  FROM TUMBLE(energy, ts, '1 month', zone => 'Europe/Berlin', "offset" => '6 hours')
+  GROUP BY 1, 2 ORDER BY wh DESC LIMIT 2;
+CREATE MATERIALIZED VIEW counts AS
+  SELECT window_end, count(note) AS n FROM TUMBLE(readings, ts, '10 minutes') GROUP BY 1;
+CREATE OR REPLACE MATERIALIZED VIEW counts AS
+  SELECT window_end, count(*) AS n FROM TUMBLE(readings, ts, '10 minutes') GROUP BY 1;
+CREATE VIEW named_sites AS SELECT name FROM sites WHERE name IS NOT NULL;
+"""
+
 
 def cluster_in(directory: Path, ports: list[int] = NODE_PORTS) -> Cluster:
     def claim() -> list[Port]:
@@ -91,6 +110,18 @@ def send_and_flush(cluster: Cluster, rows: list[Row], seal: datetime) -> None:
     eventually(lambda: all(now - then for now, then in zip(components(), before)))
 
 
+def roll_up(node: Node) -> None:
+    """Leaves windows whose records are gone."""
+    for statement in LATER_SCHEMA.split(";")[:-1]:
+        node.sql(statement)
+    for day, meters in enumerate(METERS_BY_DAY):
+        noon = START + timedelta(days=day, hours=12)
+        node.sql(f"INSERT INTO energy SELECT g, '{noon}', g FROM generate_series(1, {meters}) g")
+    node.sql(f"CALL seal('energy', '{ENERGY_SEAL}')")
+    node.sql("ALTER TABLE energy SET (retention = '1 day')")
+    eventually(lambda: node.sql("SELECT count(*) FROM energy") == [(0,)])
+
+
 def fill(cluster: Cluster) -> None:
     node = cluster[0]
     for statement in SCHEMA.split(";")[:-1]:
@@ -106,6 +137,7 @@ def fill(cluster: Cluster) -> None:
         send(node, [LATE])
     node.http("/v1/tables/readings/records?on_error=aside", f"id,ts,site\n0,{START},2\nnonsense,,\n",
               {"Content-Type": "text/csv"})
+    roll_up(node)
     node.sql("CREATE USER root PASSWORD 'his'")
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON by_site TO ann", **ADMIN)
     send(node, ONLY_LOGGED, **ADMIN)

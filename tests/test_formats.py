@@ -20,9 +20,14 @@ NEWER = 1000
 
 
 @pytest.fixture(params=sorted(stored.ARCHIVES.glob("*.tar.xz")), ids=lambda archive: archive.name)
-def unpacked(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path)
+def archive(request: pytest.FixtureRequest) -> Path:
+    return Path(request.param)
+
+
+@pytest.fixture
+def unpacked(archive: Path, tmp_path: Path) -> Iterator[Cluster]:
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path)
     cluster = stored.cluster_in(tmp_path)
     yield cluster
     cluster.close()
@@ -41,7 +46,19 @@ def expected_windows() -> list[Row]:
             for key, rows in sorted(groups.items())]
 
 
-def test_a_stored_cluster_opens_whole(unpacked: Cluster) -> None:
+def check_views_since_0_3(ask: Callable[[str], list[Row]]) -> None:
+    assert ask("SELECT count(*) FROM energy") == [(0,)]
+    assert ask("SELECT window_start, meter, wh FROM daily ORDER BY 1, 2") == [
+        (stored.START + timedelta(days=day), meter, meter)
+        for day, meters in enumerate(stored.METERS_BY_DAY) for meter in range(1, meters + 1)]
+    month, last = stored.START + timedelta(hours=5), stored.METERS_BY_DAY[0]
+    assert ask("SELECT * FROM monthly_top ORDER BY wh") == [
+        (month, meter, meter, "final") for meter in (last - 1, last)]
+    assert ask("SELECT n FROM counts WHERE window_status = 'final'") == [(sum(map(len, stored.MERGED)),)]
+    assert ask("SELECT * FROM named_sites ORDER BY 1") == [("north",), ("south",)]
+
+
+def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
     for node in unpacked.nodes:
         node.start()
     password = unpacked.directory / "password"
@@ -59,13 +76,16 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster) -> None:
         ("conflict", 0, None), ("invalid", None, "nonsense,,"), ("late", 0, None)]
 
     # A view that is older than shards is given some, and their mergers catch up.
-    eventually(lambda: ask("SELECT 1 FROM millrace.views WHERE merger <> '' AND final_through IS NOT NULL"))
+    eventually(lambda: not ask("SELECT 1 FROM millrace.views "
+                               "WHERE (merger <> '' AND final_through IS NOT NULL) IS NOT TRUE"))
     finals = f"SELECT * FROM by_site WHERE window_end <= '{stored.SEAL}' ORDER BY window_end, site"
     assert node.sql(finals, **READER) == expected_windows()
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         node.sql("SELECT * FROM readings", **READER)
     with pytest.raises(psycopg.OperationalError):
         node.sql("SELECT 1", user="ann", password="not hers")
+    if not archive.name.startswith(("0.1.", "0.2.")):
+        check_views_since_0_3(ask)
 
     # Keys still hash to the partitions that hold them, so what is sent again is not stored again.
     stored.send(node, stored.RECORDS[::50], **ADMIN)
