@@ -104,6 +104,19 @@ So did these, on a host at a load of 40 to 90. The last three had `--enforce-del
 | 352d666 | The oldest event time first | 5 | 4 | 5.7 | 505,571 | 2.4 s |
 | 89ac94e | | 6 | 5 | 5.2 | 468,403 | 0.5 s |
 
+## Transactions, and a cut that leaked
+
+The run had no client that needed the catalog's answer at once. One that enters a number in two reference tables by one transaction, and
+reads them on any node, failed its first run: a node that could hear nothing answered six reads, and rightly. Nodes had been given their
+peers' own ports for `--join`, not the proxies', and a node that gets no answer asks those too. So in every earlier run a node that was cut
+off could still reach the catalog.
+
+With that mended, no answer was wrong in eleven runs of 3 to 6 minutes, the later five with a top N. One of two with `--enforce-delay` had an HTTP write refused
+after 6 s: 2 s for the catalog, and then 4 for the partition. The first wait now counts toward the second.
+
+Rights are not in the run, since the first user would make every client log in. `tests/test_rights.py` and `test_stale_catalog.py` hold them, with
+paused nodes.
+
 ## Separate machines
 
 Six virtual machines of four cores, with TLS, at 60a0f5d. Their power loss drops unsynced writes and closes no connection.

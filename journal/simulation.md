@@ -74,6 +74,7 @@ The clauses of the rule that names voters by lineage came later. Each was given 
 | Count answers of any age | `Expiry` in the replication tests |
 | Call an unrecognised replica healthy | `health_test.cpp` |
 | Write by an old catalog | Seed 0 |
+| Lengthen a retention without the clock | Seed 82 |
 
 Seeds reach a clause whose story is a few faults long. The others need up to a dozen, in windows of milliseconds, so the model shows that each is needed, and a
 scripted replica that the code has it. Two of them first seemed caught, by a seed that failed without them too: a catch means little until the same seeds pass unpatched.
