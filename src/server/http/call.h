@@ -12,6 +12,7 @@ struct Call {
   Connection& connection;
   const Request& request;
   catalog::Login login;
+  Instant arrived_at = services.runtime.now();
 
   // Throws unless the user has the right now.
   void require(Right right, uint32_t relation, std::string_view name) const;

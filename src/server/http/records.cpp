@@ -157,16 +157,18 @@ class RecordsCall {
 
  private:
   Task<> load() {
-    while (true) {
+    // The first rows have already waited for as long as the catalog took.
+    for (Duration waited = std::min(call_.services.runtime.now() - call_.arrived_at, kPatience - kMoment);;
+         waited = 0s) {
       std::optional<format::Records> records = co_await stream_.next();
       if (!records) co_return co_await upload_.drain();
-      reply_due_ = call_.services.runtime.now() + kReplyTime;
+      reply_due_ = call_.services.runtime.now() + kReplyTime - waited;
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
       }
       // After one wait in vain the rest is only counted, so that the reply is not long in coming.
       const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
-      co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience);
+      co_await upload_.add(std::move(*records), gave_up ? 0s : kPatience - waited);
     }
   }
 
@@ -233,7 +235,7 @@ class RecordsCall {
   bool expects_aside_;
   std::string advice_on_conflicts_;
   bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
-  Instant reply_due_ = call_.services.runtime.now() + kReplyTime;
+  Instant reply_due_ = call_.arrived_at + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
   partition::TablePtr table_;
