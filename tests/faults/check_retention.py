@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .history import RECENT_VIEW_SIZE_MS, RETENTION_MS, RecentFinal, RecentRead, RecentWrite
+from .history import RECENT_VIEW_SIZE_MS, RETENTION_MS, RecentFinal, RecentRead, RecentWrite, RollupRead
 from .ledger import Ledger, Rise
 from .verdict import Verdict
 
@@ -27,6 +27,8 @@ def check_retention(ledger: Ledger, verdict: Verdict) -> None:
     acknowledged = Rise((write.end, write.until) for write in writes if write.settled)
     for read in reads:
         check_read(read, first, acknowledged, spoiled, verdict)
+    for rollup in ledger.history.all(RollupRead):
+        check_rollup(rollup, first, acknowledged, spoiled, verdict)
     for final in ledger.history.all(RecentFinal):
         check_final(final, first, spoiled, verdict)
     verdict.expect("1: retention removes what is old", any(read.lacks(first) for read in reads), reads[-1:])
@@ -45,6 +47,17 @@ def check_read(read: RecentRead, first: int, acknowledged: Rise, spoiled: set[in
             verdict.expect("1: retention keeps what is recent", count == sent, where)
         elif read.by_view and spoiled.isdisjoint(range(end, end - read.size, -1000)):
             verdict.expect("3: a view shows no window that retention cut", count in (0, sent), where)
+
+
+def check_rollup(read: RollupRead, first: int, acknowledged: Rise, spoiled: set[int],
+                 verdict: Verdict) -> None:
+    counts = dict(read.counts)
+    ends = range(first // 1000 * 1000 + 1000, int(read.start * 1000), 1000)
+    wrong = [(end, counts.get(end)) for end in ends
+             if acknowledged.reached(end) < read.start and end not in spoiled
+             and counts.get(end) != min(1000, end - first)]
+    verdict.expect("3: a roll-up outlives its records", not wrong and len(counts) == len(read.counts),
+                   f"node {read.node} at {read.start}:", wrong)
 
 
 def check_final(final: RecentFinal, first: int, spoiled: set[int], verdict: Verdict) -> None:

@@ -208,6 +208,14 @@ class RecentRead:
 
 
 @dataclass
+class RollupRead:
+    """The count of each second of that table, from a view whose own retention outlasts the run."""
+    start: float
+    node: int
+    counts: list[tuple[int, int]]   # By the second's end.
+
+
+@dataclass
 class RecentFinal:
     """What a subscriber of that view got after the window that ends at `after`: an end and a count."""
     at: float
@@ -282,8 +290,9 @@ class Breakdown:
 
 
 KINDS = {kind.__name__: kind for kind in (View, Write, Call, TableRead, Count, ViewRead, Subscription, Window,
-                                          Progress, Refusal, Stored, RecentWrite, RecentRead, RecentFinal,
-                                          NamedWrite, Transfer, Audit, Fault, Outage, Isolation, Breakdown)}
+                                          Progress, Refusal, Stored, RecentWrite, RecentRead, RollupRead,
+                                          RecentFinal, NamedWrite, Transfer, Audit, Fault, Outage, Isolation,
+                                          Breakdown)}
 E = TypeVar("E")
 
 

@@ -8,7 +8,8 @@ from contextlib import suppress
 from .actor import Actor, now_ms
 from .client import Failed, time_of, time_text
 from .feeds import BATCH_MS_MOST, as_csv, outcomes_of
-from .history import LATENESS_MS, RECENT_VIEW_SIZE_MS, RETENTION_MS, RecentFinal, RecentRead, RecentWrite
+from .history import (LATENESS_MS, RECENT_VIEW_SIZE_MS, RETENTION_MS, RecentFinal, RecentRead, RecentWrite,
+                      RollupRead)
 
 CREATE_RECENT = [
     f"""CREATE TABLE IF NOT EXISTS recent (meter int, ts timestamptz, second_end bigint,
@@ -17,7 +18,9 @@ CREATE_RECENT = [
               retention = '{RETENTION_MS} milliseconds')""",
     f"""CREATE MATERIALIZED VIEW IF NOT EXISTS recent_counts AS SELECT window_start, window_end, count(*) AS n
         FROM HOP(recent, ts, INTERVAL '1 second', INTERVAL '{RECENT_VIEW_SIZE_MS} milliseconds')
-        GROUP BY window_start, window_end"""]
+        GROUP BY window_start, window_end""",
+    """CREATE MATERIALIZED VIEW IF NOT EXISTS recent_rollup WITH (retention = '1 year') AS
+       SELECT window_end, count(*) AS n FROM TUMBLE(recent, ts, INTERVAL '1 second') GROUP BY window_end"""]
 
 
 class RecentFeed(Actor):
@@ -53,6 +56,17 @@ class RecentReader(Actor):
             if read := self.read(self.any_node(), by_view=self.random.random() < 0.5):
                 self.run.recorder.add(read)
                 seen_gone |= read.lacks(self.run.began)
+            if self.random.random() < 0.2:
+                self.read_rollup(self.any_node())
+        while not self.read_rollup(self.any_node()) and not self.run.given_up.wait(0.5):
+            pass
+
+    def read_rollup(self, node: int) -> bool:
+        start = time.time()
+        rows = self.attempt(node, "SELECT window_end, n FROM recent_rollup", self.random.choice([1, 1, 15]))
+        if rows is not None:
+            self.run.recorder.add(RollupRead(start, node, [(time_of(end), count) for end, count in rows]))
+        return rows is not None
 
     def read(self, node: int, by_view: bool) -> RecentRead | None:
         statement = ("SELECT window_end, n FROM recent_counts" if by_view

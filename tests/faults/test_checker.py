@@ -8,8 +8,8 @@ import pytest
 from .check import check
 from .check_faults import assured_progress
 from .history import (LATENESS_MS, Audit, Breakdown, Call, Count, Fault, History, Isolation, NamedWrite,
-                      Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, Stored,
-                      Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
+                      Outage, Progress, RecentFinal, RecentRead, RecentWrite, Record, Refusal, RollupRead,
+                      Stored, Subscription, TableRead, Transfer, View, ViewRead, Window, Write)
 from .schema import aggregate
 
 A, B, C = Record(1, 100_100, 0, 7), Record(2, 100_900, 0, 14), Record(1, 101_000, 0, 21)
@@ -48,6 +48,7 @@ class Story:
                                        [(101_000, 400), (102_000, 1000), (103_000, 1000)])
         self.recent_view = RecentRead(130.5, 130.6, 0, 2000, True, [(103_000, 2000)])
         self.recent_later = RecentRead(132.5, 132.6, 0, 1000, False, [(103_000, 500)])
+        self.rollup = RollupRead(132.5, 0, [(101_000, 1000), (102_000, 1000), (103_000, 1000)])
         self.recent_final = RecentFinal(103.5, 101_000, (102_000, 2000))
         self.outrun = RecentFinal(133.0, 102_000, None)
         self.named = NamedWrite(103.0, 0, "widening_0", 7, 200, "", stored=7)
@@ -96,6 +97,8 @@ def test_an_honest_history_passes() -> None:
     ("1: retention removes what is old", drop("recent_later")),
     ("2: a recent record counts once", change("recent_table", counts=[(101_000, 1001)])),
     ("3: a view shows no window that retention cut", change("recent_view", counts=[(102_000, 1400)])),
+    ("3: a roll-up outlives its records", change("rollup", counts=[(102_000, 1000), (103_000, 1000)])),
+    ("3: a roll-up outlives", change("rollup", counts=[(101_000, 400), (102_000, 1000), (103_000, 1000)])),
     ("3: retention cuts no final", change("recent_final", window=(102_000, 1400))),
     ("3: retention makes no subscriber skip", change("recent_final", window=(103_000, 3000))),
     ("3: only retention ends a subscription", change("outrun", at=110)),
