@@ -111,7 +111,7 @@ reads them on any node, failed its first run: a node that could hear nothing ans
 peers' own ports for `--join`, not the proxies', and a node that gets no answer asks those too. So in every earlier run a node that was cut
 off could still reach the catalog.
 
-With that mended, no answer was wrong in eleven runs of 3 to 6 minutes, the later five with a top N. One of two with `--enforce-delay` had an HTTP write refused
+With that mended, no answer was wrong in 17 runs of 3 to 6 minutes, the last eleven with a top N and the last five with a roll-up. One with `--enforce-delay` had an HTTP write refused
 after 6 s: 2 s for the catalog, and then 4 for the partition. The first wait now counts toward the second.
 
 Rights are not in the run, since the first user would make every client log in. `tests/test_rights.py` and `test_stale_catalog.py` hold them, with
