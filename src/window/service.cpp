@@ -90,7 +90,10 @@ class Service::Impl {
         rpc.serve<Follow>(handler), rpc.serve<ReadWindows>(handler),
         rpc.serve<ReadSaved>(
             [this](const Caller&, ReadSaved request) { return answer_saved(context, request); }),
-        rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); })};
+        rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); }),
+        partitions.yield_to_finals([this](partition::TableId table) {
+          return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
+        })};
   }
 
   // These three are for a merger, or for this node as the joiner of a branch.

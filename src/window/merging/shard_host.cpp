@@ -20,8 +20,7 @@ ShardHost::ShardHost(const Context& context) : context_(context) {
                context.rpc.serve<GetLayout>(
                    [this](const Caller&, GetLayout request) { return answer_layout(request); }),
                context.rpc.serve<CopyPanes>(
-                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); }),
-               context.partitions.yield_to_finals(std::bind_front(&ShardHost::finals_are_late, this))};
+                   [this](const Caller&, CopyPanes request) { return answer_copy(std::move(request)); })};
   tasks_.spawn(run());
   tasks_.spawn(clear_shelves());
   tasks_.spawn(keep_gauge());

@@ -22,6 +22,8 @@ class ShardHost {
   }
 
   void nudge(const Address& node, const Role& role) const;
+  // Of any shard that this node merges.
+  bool finals_are_late(partition::TableId table) const;
 
  private:
   std::shared_ptr<Tenure> find_tenure(const Role& role) const;
@@ -29,7 +31,6 @@ class ShardHost {
   void follow_catalog();
   Task<> clear_shelves();
   Task<> keep_gauge();
-  bool finals_are_late(partition::TableId table) const;
   std::shared_ptr<ShardReplica> find(partition::TableId table, uint32_t index) const;
   Address leader_of(partition::TableId table, uint32_t index) const;
   Task<GetLayout::Reply> answer_layout(GetLayout request) const;

@@ -1,5 +1,6 @@
 #include "window/panes/cache.h"
 
+#include "base/handle.h"
 #include "window/panes/pull.h"
 
 namespace millrace::window {
@@ -21,6 +22,8 @@ constexpr Duration kUniteAfter = 1min;
 constexpr size_t kLongScansMax = 2;
 constexpr size_t kLongScansWaitingMax = 256;
 constexpr int kReadsMax = 3;
+// A final may wait for the seal before its own as well, and then for the merger.
+constexpr Duration kSealSlowAfter = 750ms;
 
 std::vector<PartitionId> partitions_of(std::span<const partition::View> views) {
   std::vector<PartitionId> partitions;
@@ -57,6 +60,11 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     PullPanes::Reply reply;
     const Reading reading = co_await read(request, reply);
     if (reading.views.empty() || !reply.is_consistent) co_return reply;
+    std::shared_ptr<void> sealing;
+    if (request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane) {
+      const auto since = sealing_since_.emplace(request.terms.table, context_.runtime.now());
+      sealing = on_release([this, since] { sealing_since_.erase(since); });
+    }
     if (request.terms.purpose == Purpose::kOnce) {
       co_await answer_once(request, sets, reading, reply);
     } else if (auto found = co_await answer_from(request, sets, reading)) {
@@ -68,6 +76,12 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     co_return reply;
   }
   throw Error(sqlstate::kBusy, "the panes keep changing");
+}
+
+bool PaneCache::holds_up_finals(partition::TableId table) const {
+  const auto oldest = sealing_since_.lower_bound({table, Instant::min()});
+  return oldest != sealing_since_.end() && oldest->first == table &&
+         context_.runtime.now() - oldest->second >= kSealSlowAfter;
 }
 
 void PaneCache::rest_unwanted(const PullTerms& terms) {

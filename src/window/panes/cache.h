@@ -21,6 +21,8 @@ class PaneCache {
 
   // `sets` are the request's.
   Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
+  // Whether finals have long waited for this node's panes.
+  bool holds_up_finals(partition::TableId table) const;
 
  private:
   // What panes must agree on to stand in for each other.
@@ -99,6 +101,7 @@ class PaneCache {
 
   const Context& context_;
   std::map<Key, std::vector<SharedEntry>> entries_;
+  std::multiset<std::pair<partition::TableId, Instant>> sealing_since_;
   Turns long_scans_;
   Signal updated_;
   TaskScope tasks_;

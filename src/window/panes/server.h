@@ -9,6 +9,8 @@ class PaneServer {
  public:
   explicit PaneServer(const Context& context);
 
+  bool holds_up_finals(partition::TableId table) const { return cache_.holds_up_finals(table); }
+
  private:
   struct Remembered {
     PaneCache::Known known;
