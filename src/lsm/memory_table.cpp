@@ -86,9 +86,10 @@ void MemoryTable::count_strays(std::span<const int64_t> times, RowSpan rows,
   // keeps wrong clocks from opening slices.
   const size_t next_rows_min = tuning_.slice_rows_min / 512 + 1;
   const size_t later_rows_min = 8 * next_rows_min;
-  const auto is_busy = [&](const Slice* slice) {
-    return slice != nullptr && slice->size() >= tuning_.slice_rows_min;
-  };
+  // It takes less to stay busy than to become so, or an outage of some feeds would turn the others' rows into
+  // strays, to be flushed in one with the backlog's, and the windows of all the time between read again.
+  const size_t busy_rows_min = std::max(tuning_.slice_rows_min / 8, later_rows_min);
+  const auto is_busy = [&](const Slice* slice) { return slice != nullptr && slice->size() >= busy_rows_min; };
   const auto follows_busy = [&](Timestamp period) {
     return std::ranges::any_of(slices_, [&](const auto& slice) {
       return is_busy(slice.get()) && begin_of(slice) < period && period - begin_of(slice) <= kLeadMax;

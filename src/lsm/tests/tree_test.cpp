@@ -164,6 +164,14 @@ TEST_F(TreeTest, ABacklogOfNewRowsIsNotSearchedFor) {
   EXPECT_LT(std::ranges::count(verdicts, Verdict::kUnknown), 10);
 }
 
+TEST_F(TreeTest, AStreamThatLosesMostOfItsFeedsKeepsItsSlices) {
+  Replica replica(world, "c:1", {});
+  replica.write(readings(0, 10'000));
+  for (int64_t second = 10; second < 1500; second += 10) replica.write(readings(second, 2000));
+  world.run_for(5s);
+  EXPECT_EQ(replica.component_files(), 0);
+}
+
 TEST_F(TreeTest, ShortOfMemoryItKeepsTheSliceThatABacklogIsFilling) {
   Replica replica(world, "c:1", {}, {.memory_bytes = 64 << 20});
   for (int64_t second = 100; second < 140; second += 10) replica.write(readings(second, 20'000));
