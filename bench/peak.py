@@ -41,7 +41,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=3, help="of bisection")
     options, others = parser.parse_known_args()
 
-    guess, _ = trial(options, others, options.too_much)
+    guess, kept_up = trial(options, others, options.too_much)
+    if kept_up:
+        parser.error("the cluster kept up with --too-much, so raise it")
     low, high = guess * (1 - FIRST_GUESS_ERROR), guess * (1 + FIRST_GUESS_ERROR)
     for _ in range(options.steps):
         middle = (low + high) / 2

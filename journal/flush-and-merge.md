@@ -73,6 +73,51 @@ Those were runs of 80 s, in which few strays have gathered. In the second, flush
 A manifest still takes three syncs, about a millisecond. Two slots that are overwritten in turn would take two, but a damaged newer slot could not be told from a torn one, and the log
 behind it is gone. That was not built.
 
+## A second look
+
+**The figures misled.** A 60 s run seemed to spend 75 to 100 ns a record on its analyst, 120 to 215 on merges, and more in its first half than in its second. A profile by thread and by second said otherwise.
+Merges that are behind take turns with scans and are counted with them, so the analyst was 21 and the closing merges 49. What was counted as merges was the first touch of memory.
+And the first half is the cheaper one: the whole run is dearer than its second half because two thirds of its flushes, and all its merges, come after the load.
+
+Memory is not touched twice. Page faults stop within 15 s of the first flushes, and in a run of 11 minutes the nodes grew only from 7.0 to 8.2 GB after the second minute. The first touch is about 3 ns a byte where the
+hypervisor has to supply the page, so 200 ns a record in a 60 s run, and 15 or less on a machine whose memory has been used.
+
+| ns a record, from profiles on a loaded host | now | floor or budget | what is between them |
+|---|--:|--:|---|
+| Flush of one slice | 38 to 55 | 25 | Gathers 12 to 16, encoding 9, sorting 8, unpacking and narrowing 9, copies 5 |
+| Merge of 2 to 60 inputs | 47 to 55 | 29 | Unpacking and narrowing 11, encoding 10, reading and checking 9, gathers 6, sorting 6 |
+| Copies, 39 bytes a record once merged | 55 | 14 | The loops pay 1.1 ns a byte, where a bare socket costs 0.35: `sendmsg` 0.44, receiving 0.2, two checksums and a copy 0.25 |
+| Manifests and making files | 25 | 7 | Three syncs for each manifest on each replica. 7 is ext4 without a journal, passing over inodes that were lately freed |
+| One analyst | 21 | 15 | About half is unpacking and reading, and half aggregating |
+
+In the run of 11 minutes on an idle machine, merges and deleting their inputs came to about 90, by subtracting the analyst. Why that is so much more than the profile's 47 is not known.
+
+**Slices that are due together become one component.** When a stream stops or a backlog is released, several settled slices of a bucket are flushed at once. Each made a file, which was copied
+twice, merged, and copied twice again. In a 60 s run of the full fleet:
+
+| | before | after |
+|---|--:|--:|
+| Bytes merged, a record | 15 | 5 |
+| Bytes copied to followers | 60 | 40 |
+| Merging, ns a record | 49 | 17 |
+| Sorting, gathering and encoding in flushes | 50 | 80 |
+| Flushes, copies, merges and scans off the loop, on an idle machine (different sittings) | 214 to 228 | 186 |
+
+A sort of four slices leaves the cache, so the flush gave back what the merge had cost, and the gain is in copies and files. **A steady stream gains nothing,** since its slices fall due one at a time. With it, short ties in a sort have their next key
+loaded in one pass; that was not measured alone.
+
+**What gave nothing,** each beside a control in the harness or in a cluster:
+
+| tried | outcome |
+|---|---|
+| Sorting each chunk first, so that the gather reads every chunk in order | One slice went from 38 ns to 62, and four stayed at 64. The sort took the chunks for a merge's runs and dealt them, and the gather got slower, probably because chunks of equal length share cache sets |
+| Merge steps of 2, 4 or 16 blocks in place of 8; three times the read-ahead | All within the noise, so the cost is for each value, and not for each piece |
+| Never copying a block's remainder out | 3 to 5 ns, for 30 MB more in each merge. Copying only shorter ones gave nothing |
+| Reusing the joined key column in place of reading it again | Nothing measurable |
+| One arena, and a fifth of the large slots in each thread's cache, which held 100 MB a node | 3% less memory at 50 s |
+
+Of a node's 745 MB of live memory at 55 s, the heir's entries are 240, slices 220, identity sets 80 and fresh components 55. [What followers keep](what-followers-keep.md) weighs the first.
+
 ## Pace
 
 A bucket closes in every partition at once, and its merges ran at full speed on half of the workers: for the full fleet, 13 GB read and 12 GB written in one burst, on the disks that the log
