@@ -51,6 +51,11 @@ with a leader's epoch holds the last cutoff of every older retention, and the le
 `expired`, as they were before the `ALTER`, which returns once every partition has logged this. A shorter retention is logged at once.
 The simulation has a table whose retention goes back and forth.
 
+Its first check took any saved record over 2.5 s old as proof of the longer retention, and failed 48 of 80,000 seeds. In the 14 that were traced, messages were
+delayed, so the leader's time was behind, and it had saved the record under the 2 s before `ALTER` returned. The check now goes by the slowest time that a replica had
+during the write. The planted bug fails the same 5 of 900 seeds under both. A first version passed those 48 for the wrong reason: asking a node for
+the time made it follow the clock, which changed the run.
+
 ## An accepted loss
 
 Nothing told mergers, so panes kept what the table had lost. A loss is now a restatement that moves no records.

@@ -12,6 +12,7 @@ constexpr Duration kClockError = 500ms;
 }  // namespace
 
 void RetentionChanger::tick() {
+  note_slowest_clock();
   if (stage_.healed) return;
   take_step();
   const std::optional<size_t> at = stage_.draw_node();
@@ -20,6 +21,22 @@ void RetentionChanger::tick() {
   // Few, so that there are gaps between the last cutoff and the next.
   if (phase_ == Phase::kShort && !stage_.random.chance(0.1)) return;
   stage_.nodes.spawn(*at, [this, at, time = stage_.world.wall_time() - age] { return write(*at, time); });
+}
+
+// A node has the time from the table's clock, and is behind by as long as that word took.
+void RetentionChanger::note_slowest_clock() {
+  for (size_t at = 0; at < stage_.nodes.size(); ++at) {
+    node::Node* node = stage_.nodes.node(at);
+    const partition::TablePtr table =
+        node ? catalog::find(node->catalog.state()->tables, "expiring") : nullptr;
+    const auto holds = [&](partition::PartitionId id) {
+      return node->groups.find({table->id, id}) != nullptr;
+    };
+    // Any other node judges no record, and asking would make it follow the clock.
+    if (!table || std::ranges::none_of(table->partition_ids(), holds)) continue;
+    const Timestamp now = node->partitions.clock(table->id)->now();
+    for (auto& [id, slowest] : slowest_clock_during_) slowest = std::min(slowest, now);
+  }
 }
 
 void RetentionChanger::take_step() {
@@ -60,17 +77,21 @@ void RetentionChanger::enter(Phase phase) {
 Task<> RetentionChanger::write(size_t at, Timestamp time) {
   node::Node& node = *stage_.nodes.node(at);
   const partition::TablePtr table = catalog::find(node.catalog.state()->tables, "expiring");
-  if (!table) co_return;
+  if (!table || phase_ == Phase::kShortening) co_return;  // A pause can put the write off to the next round.
   const int32_t id = next_id_++;
   BatchBuilder record(types_of(table->schema));
   record[0].add(id);
   record[1].add(micros(time));
   const uint64_t round = round_;
-  const bool needs_the_longer =
-      phase_ == Phase::kLong || time < stage_.world.wall_time() - kShortRetention - kClockError;
+  const bool is_long = phase_ == Phase::kLong;
+  slowest_clock_during_[id] = stage_.world.wall_time();
+  note_slowest_clock();
   try {
     feed::Request request = node.feeds.begin(table, "");
     const partition::Outcome outcome = (co_await request.write(record.view(), 4s)).front();
+    note_slowest_clock();
+    const Timestamp judged_at = slowest_clock_during_.extract(id).mapped();
+    const bool needs_the_longer = is_long || time < judged_at - kShortRetention - kClockError;
     if (outcome != partition::Outcome::kSaved || !needs_the_longer || round != round_) co_return;
     must_stay_.insert(id);
     ++stage_.counters["saved_by_a_longer_retention"];

@@ -19,6 +19,7 @@ class RetentionChanger {
  private:
   enum class Phase : uint8_t { kShortening, kShort, kLengthening, kLong, kChecking };
 
+  void note_slowest_clock();
   void take_step();
   Task<> run_step(size_t at);
   Task<bool> read_back(size_t at);
@@ -32,6 +33,7 @@ class RetentionChanger {
   // The node, and its run, on which a statement is under way. One that overtook it could undo its effect.
   std::optional<std::pair<size_t, uint64_t>> busy_;
   int32_t next_id_ = 0;
+  std::map<int32_t, Timestamp> slowest_clock_during_;  // By the id of a record that is being written.
   std::set<int32_t> must_stay_;
 };
 
