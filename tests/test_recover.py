@@ -1,11 +1,26 @@
 """`millrace recover`, on real processes."""
 
+from collections.abc import Callable
+
 from cluster import Cluster
 
 
 def test_a_healthy_cluster_is_left_alone(cluster: Cluster) -> None:
     cluster[0].kill()
     assert "No group is waiting" in cluster.run("recover", "--accept-loss").stdout
+
+
+def test_a_group_with_no_survivor_is_named(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster[0].sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 2)")
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    for node in cluster.nodes:
+        if (node.address,) in held:
+            node.kill()
+    asked = cluster.run("recover", check=False)
+    assert asked.returncode == 1 and "No replica of partition 1 of t answers" in asked.stdout
 
 
 def test_a_rebooted_node_waits_for_a_missing_one_until_the_loss_is_accepted(cluster: Cluster) -> None:

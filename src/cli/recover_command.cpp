@@ -63,16 +63,24 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
   return stuck.survivors.empty() && stuck.diverged.empty() ? std::nullopt : std::optional(stuck);
 }
 
-// The groups that are still stuck after `patience`.
-Task<std::vector<Stuck>> find_stuck(Client& client, Duration patience) {
+struct Findings {
+  std::vector<Stuck> stuck;
+  std::vector<std::string> unreachable;  // The groups of which no replica answers.
+};
+
+// What is still so after `patience`. A survivor that is slow to answer one survey is found by a later one.
+Task<Findings> investigate(Client& client, Duration patience) {
   const Instant deadline = client.runtime.now() + patience;
   for (;; co_await sleep(client.runtime, kPollInterval)) {
     const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
-    std::vector<Stuck> stuck;
+    Findings found;
     for (const node::GroupHealth& group : survey.groups) {
-      if (auto diagnosis = diagnose(group, survey)) stuck.push_back(std::move(*diagnosis));
+      if (auto diagnosis = diagnose(group, survey)) found.stuck.push_back(std::move(*diagnosis));
+      const auto answers = [&](const Address& node) { return survey.status_on(node, group.id) != nullptr; };
+      if (std::ranges::none_of(group.holders, answers)) found.unreachable.push_back(group.name);
     }
-    if (stuck.empty() || client.runtime.now() >= deadline) co_return stuck;
+    if ((found.stuck.empty() && found.unreachable.empty()) || client.runtime.now() >= deadline)
+      co_return found;
   }
 }
 
@@ -151,8 +159,11 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
 }
 
 Task<int> recover(Client& client, bool accept_loss) {
-  const std::vector<Stuck> stuck = co_await find_stuck(client, kElectionWait);
+  const auto [stuck, unreachable] = co_await investigate(client, kElectionWait);
+  for (const std::string& group : unreachable)
+    fmt::print("No replica of {} answers, so it cannot carry on.\n", group);
   if (stuck.empty()) {
+    if (!unreachable.empty()) co_return 1;
     fmt::print("No group is waiting for a replica that is gone.\n");
     co_return 0;
   }
@@ -174,7 +185,7 @@ Task<int> recover(Client& client, bool accept_loss) {
   for (const Stuck& group : stuck) {
     if (must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
-  const std::vector<Stuck> left = co_await find_stuck(client, kResumeWait);
+  const std::vector<Stuck> left = (co_await investigate(client, kResumeWait)).stuck;
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
   if (left.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
   co_return left.empty() && all_told ? 0 : 1;
