@@ -134,10 +134,13 @@ void Precedence::fade(Instant now) {
   std::vector<double> densities;
   std::map<TableId, std::optional<Timestamp>> newest;
   std::map<TableId, const Line*> oldest;
+  std::set<TableId> hurried;  // Those with a feed that could be reined in.
   for (auto& [feed, line] : lines_) {
     Usage& usage = line.usage = {line.usage.bytes * kept, line.usage.event_micros * kept};
     if (usage.event_micros >= 1) densities.push_back(usage.bytes / usage.event_micros);
     newest[line.table] = std::max(newest[line.table], line.reached);
+    const bool is_hurried = line.reached ? usage.event_micros > kLiveUsage.count() : usage.bytes > 0;
+    if (is_hurried || (reins_.contains(line.table) && !line.requests.empty())) hurried.insert(line.table);
     const Line*& hindmost = oldest.try_emplace(line.table, &line).first->second;
     if (line.reached.value_or(kEndOfTime) < hindmost->reached.value_or(kEndOfTime)) hindmost = &line;
   }
@@ -146,8 +149,9 @@ void Precedence::fade(Instant now) {
     std::ranges::nth_element(densities, median);
     bytes_per_event_micro_ = *median;
   }
-  std::erase_if(reins_, [&](const auto& rein) { return !oldest.contains(rein.first); });
-  for (const auto& [table, line] : oldest) adjust_reins(table, *line, kept, now);
+  // Asking after finals takes a look at every view, which a table of live feeds is spared.
+  std::erase_if(reins_, [&](const auto& rein) { return !hurried.contains(rein.first); });
+  for (const TableId table : hurried) adjust_reins(table, *oldest.at(table), kept, now);
   std::erase_if(lines_, [](const auto& entry) {
     const Line& line = entry.second;
     return line.requests.empty() && line.suspensions == 0 && line.usage.bytes < 1;

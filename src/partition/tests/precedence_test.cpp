@@ -73,6 +73,7 @@ class PrecedenceTest : public testing::TestWithParam<int> {
           precedence_.take(Instant(Duration(static_cast<int64_t>(now_ * 1e6))));
       if (number || sent_.empty() || !late_.empty()) busy_at_ = now_;
       ASSERT_LT(now_ - busy_at_, 0.4) << "it is idle while requests wait";
+      if (!number && !sent_.empty()) withheld_seconds_ += 0.01;
       now_ += number ? sent_.at(*number).bytes / kNodeBytesPerSecond : 0.01;
       if (!number) continue;
       const auto [feed, due_at, through_seconds, bytes] = sent_.extract(*number).mapped();
@@ -97,12 +98,17 @@ class PrecedenceTest : public testing::TestWithParam<int> {
 
   std::mt19937 random_{static_cast<uint32_t>(GetParam())};
   std::set<TableId> late_;  // Tables whose finals are.
-  Precedence precedence_{[this](TableId table) { return late_.contains(table); }};
+  int questions_ = 0;       // About that.
+  Precedence precedence_{[this](TableId table) {
+    ++questions_;
+    return late_.contains(table);
+  }};
   std::vector<Feed> feeds_;
   std::map<uint64_t, Sent> sent_;
   uint64_t last_number_ = 0;
   double now_ = 0;
   double busy_at_ = 0;
+  double withheld_seconds_ = 0;  // In which the node was idle while requests waited.
 };
 
 TEST_P(PrecedenceTest, FeedsOfAllSizesStayTogetherPastThePeak) {
@@ -110,6 +116,15 @@ TEST_P(PrecedenceTest, FeedsOfAllSizesStayTogetherPastThePeak) {
   for (Feed& feed : add_feeds(10 + random_() % 30, 0.5)) feed.speed = speed;
   run_for(30);
   EXPECT_LT(spread_of(feeds_), 3);
+  EXPECT_EQ(withheld_seconds_, 0);
+}
+
+TEST_P(PrecedenceTest, LiveFeedsAloneAreNeverHeldAndCostNoQuestion) {
+  add_feeds(20, 0.5);
+  late_ = {1};
+  run_for(10);
+  EXPECT_EQ(withheld_seconds_, 0);
+  EXPECT_EQ(questions_, 0);
 }
 
 TEST_P(PrecedenceTest, OthersDoNotRunAwayFromAFeedThatWaitsLongForItsAnswers) {
@@ -119,6 +134,7 @@ TEST_P(PrecedenceTest, OthersDoNotRunAwayFromAFeedThatWaitsLongForItsAnswers) {
   slow.answer_seconds = slow.in_flight_max * 50e3 / slow.bytes_per_second / 8;
   run_for(60);
   EXPECT_LT(spread_of(feeds_), 0.1 * slow.taken_seconds);
+  EXPECT_LT(withheld_seconds_, 0.4 * now_);
 }
 
 TEST_P(PrecedenceTest, TheOldestCatchUpWithThoseThatAreLessBehind) {
@@ -128,6 +144,7 @@ TEST_P(PrecedenceTest, TheOldestCatchUpWithThoseThatAreLessBehind) {
   }
   run_for(60);
   EXPECT_LT(spread_of(feeds_), 10);
+  EXPECT_LT(withheld_seconds_, 0.01 * now_);
 }
 
 TEST_P(PrecedenceTest, LiveFeedsStayLiveUntilABacklogIsGone) {
@@ -137,6 +154,7 @@ TEST_P(PrecedenceTest, LiveFeedsStayLiveUntilABacklogIsGone) {
   run_for(30);
   EXPECT_LT(longest_wait_of(live), 1);
   EXPECT_LT(spread_of(feeds_), 1);
+  EXPECT_EQ(withheld_seconds_, 0);
 }
 
 TEST_P(PrecedenceTest, FeedsWhoseTimeStandsStillOrLeapsCannotBlockLiveOnes) {
@@ -149,6 +167,8 @@ TEST_P(PrecedenceTest, FeedsWhoseTimeStandsStillOrLeapsCannotBlockLiveOnes) {
   run_for(20);
   EXPECT_LT(longest_wait_of(live), 1);
   for (const Feed& feed : stalled) EXPECT_GT(feed.taken_seconds, 1);
+  // Those that leap may hold each other back.
+  EXPECT_LT(withheld_seconds_, 0.15 * now_);
 }
 
 TEST_P(PrecedenceTest, OneTablesHistoryDoesNotGoBeforeAnothers) {
@@ -158,6 +178,7 @@ TEST_P(PrecedenceTest, OneTablesHistoryDoesNotGoBeforeAnothers) {
   for (Feed& feed : newer) feed.backlog_seconds = 1e3;
   run_for(20);
   EXPECT_NEAR(newer[0].taken_seconds / older[0].taken_seconds, 1, 0.2);
+  EXPECT_EQ(withheld_seconds_, 0);
 }
 
 TEST_P(PrecedenceTest, LateFinalsSlowTheirTablesBacklogAndNothingElse) {
