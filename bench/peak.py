@@ -16,16 +16,20 @@ FIRST_GUESS_ERROR = 0.2
 
 def trial(options: argparse.Namespace, others: list[str], offered: float) -> tuple[float, bool]:
     """The rate at which records were saved, and whether the load ended on time."""
-    output = subprocess.check_output(
+    run = subprocess.run(
         [options.millrace, "bench", "grid", "--json", "--meters", str(meters_for(offered, options.speed)),
          "--speed", str(options.speed), "--seconds", str(options.seconds), *others],
-        text=True, stderr=subprocess.DEVNULL)
-    figures = json.loads(output.splitlines()[-1])
+        text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    lines = run.stdout.splitlines()
+    figures = json.loads(lines[-1]) if lines[-1].startswith("{") else None
+    # Past the peak an analyst's query may time out, which fails the run but is no wrong answer.
+    if figures is None or any(figures[f"{kind}_wrong"] for kind in ("windows", "outcomes", "answers")):
+        raise SystemExit("\n".join([f"the run at {offered:,.0f}/s failed:", *lines[-10:]]))
     saved = figures["records_per_second"]
     lag = figures["records_saved"] / saved - options.seconds
     print(f"offered {offered:,.0f}/s, saved {saved:,.0f}/s, ended {lag:.1f} s late, "
           f"worst second {figures['worst_second_share']}", flush=True)
-    return saved, lag <= LAG_SECONDS_MAX
+    return saved, lag <= LAG_SECONDS_MAX and run.returncode == 0
 
 
 def meters_for(rate: float, speed: float) -> int:
