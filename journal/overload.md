@@ -95,7 +95,8 @@ that windows simply got too small a share of the core. Profiles showed that, and
 | Hold the feeds that are near the watermark | Any feed that is a little ahead then has the whole node |
 | Limit each feed's pace in event time, never below twice the clock's | Chosen. Only a backlog can outrun the clock, and the share of each feed was known already |
 
-Only a merger's own node holds feeds back, which suffices because every request goes to every node. A merger without a leader holds nobody. The limit starts at a
+At first only the merger's own node held feeds back, on the reasoning that every request goes to every node. But a slower node then went on with the 13M rows in flight, for 6 s, and
+the merger waited for its panes. So a leader also holds feeds once it has worked on a seal for 750 ms. Side by side on a busy host that took finals from 11.2 s to 6.6. A merger without a leader holds nobody. The limit starts at a
 third of the oldest feed's pace and halves every 2 s. Late means 1.5 s, since 30M records a second on 80 machines had finals of up to 1.6 s and should hardly be touched.
 
 ## Feeds that drifted apart
@@ -125,6 +126,20 @@ With 700 MiB, 2M meters and 8 minutes of outage, on one core:
 With 600 views and 600 MiB it is worse. Seventy open windows of each view take so much that unflushed rows are left a tenth of the memory, and every one of them is revised as the backlog fills it.
 That drained at 0.5M/s, before the two mends, with right answers. Revising fewer windows during a drain was not tried.
 
+### On six machines
+
+There a drain ran at 1M/s, where bursts ran at 3M, live feeds waited 26 s, and each record was scanned 14 times. Half of the feeds brought a partition 7,900 rows for each slice, just too few to count as busy. After a minute the log
+had the last busy slices flushed, and from then on all rows were strays. Each flush then wrote some of the backlog's and some of the live feeds' into one component, and the panes of all 15 minutes between were read again.
+
+A slice now stays busy down to 1,024 rows. A first try on one host showed little, as it was over within that minute. With an outage of 115 s, side by side:
+
+| | drain | scans a record | worst final |
+|---|--:|--:|--:|
+| Before | 0.9M/s | 3.1 | 11.6 s |
+| After | 2.4M/s | 1.1 | 4.0 s |
+
+A table that never has 8,192 rows a slice still meets this, with fewer rows to read again. Cutting strays at gaps in time, and reading again only the stretches, would mend it.
+
 ## The length of a turn
 
 A beat may take in all the work in hand, so the limit on that is also the length of the loop's turn, and every step of a final waits for one. It went from a quarter of a second to an eighth.
@@ -137,3 +152,16 @@ that for a slow disk, and kept turns of a second. So a long turn now lowers it.
 
 No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two commits that enclosed it. A node makes nobody wait below 2 MiB in hand, and each of 80 gets under 1 MB a second. With 80 nodes on one host at
 1.5M records a second, `intake_full_micros_total` never appeared. The cause was not found. A request there waits for the slowest of 80 nodes and of some 500 packets, and 200 ms is TCP's least timeout, so losses in the tunnel are a guess.
+
+## What is still missed
+
+[The manual](../docs/benchmark.md#overload) has the figures.
+
+| miss | roofline | what is in the way |
+|---|---|---|
+| Finals of 5.5 s in the steepest burst and in the outage, on one core | Reins begin at 1.5 s, and the 90 windows of each view in a whole hold take 2.8 to 3.7 s, so a drain's should clear in under 3 s | The watermark goes on for a second or two on rows already saved, and each step of a seal waits for a turn of three loops on one core. Starting at 1 s was not tried |
+| Live feeds' worst acknowledgement of 1.03 s | Two turns of an eighth of a second | The same turns, which last longer when nine threads share the core |
+| With 300 MiB the rate of single seconds moves between 0.1M and 1.6M | 1.2M, level | Writes stop at the limit until a flush ends. Nothing slows them before it |
+| On hosts that stall or are slow to give out memory, turns of over a second, and then elections without a fault: 19 to 124 in three of some twenty runs there, and none on the idle machine | None | Heartbeats come from the loop. In two of the three the load generator stood still as well |
+
+Never run: an outage, hold or resend with the full fleet, whose 15 minutes need about 85 GB of disk; a resend of hours; and 15M records a second on 12 cores.
