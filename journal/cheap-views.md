@@ -69,6 +69,32 @@ what rendering saved has probably gone into sharding. Its profile is flat. Of it
 scan: adding blocks is a sixth of that, finding groups a quarter, choosing records a sixth and decoding a tenth. Assembling is 7 to 13%,
 rendering 5 to 9% and merging 5%. Waking workers and allocating for the many small jobs is about 7%.
 
+## Against 0.2.0, and against the roofline
+
+Three pairs of 60 s, each pair side by side on the same six cores of a busy host, with one seed. Nanoseconds a record in panes and windows:
+
+| | meters, nodes | 0.2.0 | now | ratio in each pair | aim |
+|---|---|---|---|---|--:|
+| `grid` | 30M, 6 | 146, 103, 113 | 126, 102, 105 | 0.86, 1.00, 0.93 | 0.5 |
+| `hard` | 10M, 3 | 1,399, 1,516, 1,318 | 727, 774, 694 | 0.52, 0.51, 0.53 | 0.33 |
+| `mixed` | 6M, 3 | 7,148, 6,534, 11,377 | 1,425, 1,450, 1,836 | 0.20, 0.22, 0.16 | 0.33 |
+
+Two aims are missed. Shares of a profile, scaled to those medians:
+
+| | `grid` | its roofline | `hard` | its roofline |
+|---|--:|--:|--:|--:|
+| Decoding, and pooling | 15 | 8 | 60 | 10 |
+| Choosing records, and their classes | 7 | 1 | 200 | 15 |
+| Finding groups | 24 | 4 | 150 | 45 |
+| Adding to states | 16 | 4 | 175 | 45 |
+| Packing and merging panes | 12 | | 70 | |
+| Assembling, joining and rendering | 31 | | 70 | |
+| **All** | **105** | **17, and results** | **725** | **115, and results** |
+
+The roofline has every table in a core's cache. In a node they are not: a set is visited every 2 s, and the loop, flushes and merges run in between. The grid's results alone, 80 rows for each 1,000 records,
+take over half of its aim. No function has more than a tenth of `grid`, or a sixth of `hard`, so nothing local was changed. A twentieth of the grid's time seemed to be the building of group tables, and is
+the kernel zeroing fresh pages in the first minute. Reaching the aims needs fewer passes over a record: for the grid, rolling substations, tariffs and alarms up from the feeders' panes, and even that saves at most 17% of its scan.
+
 ## What gave nothing
 
 - **Sharing alone** was expected to give three times, and gave 7%. The saved tests came back as misses of the cache, for each term's
