@@ -6,7 +6,6 @@
 #include "column/builder.h"
 #include "column/frame_writer.h"
 #include "feed/relay.h"
-#include "partition/pacer.h"
 
 namespace millrace::feed {
 namespace {
@@ -111,12 +110,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   const auto timeout = [&] { return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s); };
   const auto send = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
     Rows rows;
-    WriteRows request = request_for(partitions, rows);
-    if (route == Route::kCheapest && router.pacer != nullptr && node != router.rpc().self()) {
-      request.timing = router.pacer->timing_for(write.rows.rows);
-      co_await router.pacer->await_departure(request.timing);
-    }
-    auto call = router.rpc().call(std::move(node), std::exchange(request, {}), timeout());
+    auto call = router.rpc().call(std::move(node), request_for(partitions, rows), timeout());
     Result<WriteRows::Reply> reply = co_await call;
     if (!reply) co_return std::unexpected(reply.error());
     if (reply->outcomes.size() != rows.size())

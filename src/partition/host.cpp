@@ -26,7 +26,6 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       pacer_(router.runtime()),
       totals_(router.runtime().metrics()),
       sweeper_(groups) {
-  router.pacer = &pacer_;
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
   handlers_.push_back(
@@ -50,7 +49,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
   serve_clock<ClockCommand>();
 }
 
-Host::~Host() { router_.pacer = nullptr; }
+Host::~Host() = default;
 
 template <class Request>
 void Host::serve_clock() {

@@ -174,7 +174,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
     co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
   }
 
-  const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows, request.timing);
+  const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows);
   const Future<Outcomes> answer(context_.runtime);
   std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
   auto write = std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer);

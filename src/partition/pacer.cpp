@@ -12,48 +12,14 @@ constexpr Duration kDelayMax = 3ms;  // Of a beat, by delay_beat().
 constexpr size_t kQuietRowsMax = 4096;
 // A client that has stopped writing may have queries, which should not wait for beats.
 constexpr Duration kQuietIdleMax = 2s;
-// By this much a request that was held leaves before the beat.
-constexpr Duration kLead = 3ms;
 
 }  // namespace
 
-std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows, Timing timing) {
-  tempo_.note_request(batch_rows, timing);
+std::shared_ptr<void> Pacer::admit(size_t rows, size_t batch_rows) {
+  tempo_.note_request(batch_rows);
   rows_since_beat_ += rows;
   if (rows_since_beat_ >= kRowsPerBeat) beat_now();
-  // It does not wait twice if it has come late, or by another clock.
-  if (timing == Timing::kHeldForBeat) beat_within(kLead);
   return requests_.add();
-}
-
-Timing Pacer::timing_for(size_t batch_rows) const {
-  return own_period() >= kFloodPeriod && batch_rows < kRowsPerBeat ? Timing::kHeldForBeat : Timing::kOwn;
-}
-
-Task<> Pacer::await_departure(Timing timing) {
-  const Duration delay = timing == Timing::kHeldForBeat ? time_to_beat(own_period()) - kLead : 0ms;
-  if (delay <= 0ms && held_ == 0) co_return;
-  if (delay <= 0ms || !departure_) {
-    departure_ = runtime_.after(std::max<Duration>(delay, 0ms), [this] {
-      departure_.reset();
-      departing_.notify();
-    });
-  }
-  ++held_;
-  const std::shared_ptr<void> holding = on_release([this] { --held_; });
-  co_await departing_.wait();
-}
-
-Duration Pacer::time_to_beat(Duration period) const {
-  const Timestamp wall_time = runtime_.wall_time();
-  return period > 0ms ? floor_to(wall_time, period) + period - wall_time : 0ms;
-}
-
-void Pacer::beat_within(Duration delay) {
-  await_beat();
-  if (phase_ != Phase::kWaiting || due_ <= runtime_.now() + delay) return;
-  due_ = runtime_.now() + delay;
-  timer_ = runtime_.after(delay, [this] { collect(); });
 }
 
 void Pacer::follow_relay(Duration period) {
@@ -96,12 +62,14 @@ void Pacer::await_beat() {
   if (phase_ != Phase::kResting) return;
   phase_ = Phase::kWaiting;
   const Duration period = this->period();
-  // A relay may have nothing for this node, so it is not awaited for ever.
-  const Duration delay = time_to_beat(period) + (relay_period() > 0ms ? period / 4 : 0ms);
-  due_ = runtime_.now() + delay;
-  if (period > 0ms && relay_period() == 0ms && tempo_.is_watching()) {
+  const Timestamp wall_time = runtime_.wall_time();
+  Duration delay = period > 0ms ? floor_to(wall_time, period) + period - wall_time : 0ms;
+  if (relay_period() > 0ms) {
+    delay += period / 4;  // In case the relay has nothing for this node.
+  } else if (period > 0ms && tempo_.is_watching()) {
     if (delay > period / 2) {
-      timer_ = runtime_.after(delay - period / 2, [this, period] { look_halfway(period); });
+      timer_ = runtime_.after(delay - period / 2,
+                              [this, due = runtime_.now() + delay, period] { look_halfway(due, period); });
       return;
     }
     tempo_.note_empty_half();
@@ -109,10 +77,10 @@ void Pacer::await_beat() {
   timer_ = runtime_.after(delay, [this] { collect(); });
 }
 
-void Pacer::look_halfway(Duration period) {
+void Pacer::look_halfway(Instant due, Duration period) {
   runtime_.network().collect();
   if (phase_ != Phase::kWaiting) return;
-  const Duration delay = due_ - runtime_.now();
+  const Duration delay = due - runtime_.now();
   if (delay > period / 4) tempo_.note_halfway();  // Or the loop is late, and has seen more than a half.
   timer_ = runtime_.after(delay, [this] { collect(); });
 }

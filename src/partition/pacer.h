@@ -15,15 +15,14 @@ namespace millrace::partition {
 // trickle of rows, does not wait.
 //
 // Waking up costs as much again, since the processor's caches are cold by then. So under a flood, small
-// requests are left in their sockets until the beat, and are read, checked and logged in one go. A link
-// between nodes cannot be left unread, so there it is the sender that holds its requests back.
+// requests are left in their sockets until the beat, and are read, checked and logged in one go.
 class Pacer {
  public:
-  explicit Pacer(Runtime& runtime) : runtime_(runtime), requests_(runtime), departing_(runtime) {}
+  explicit Pacer(Runtime& runtime) : runtime_(runtime), requests_(runtime) {}
 
   // Counts a request that is being taken in, until the result is destroyed. Its `rows` are this node's share
   // of a sender's `batch_rows`.
-  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows, Timing timing = Timing::kOwn);
+  [[nodiscard]] std::shared_ptr<void> admit(size_t rows, size_t batch_rows);
   // Notes where a request came from.
   void hear(const Address& sender, size_t rows);
   // Notes a request that a relay has gathered for `period` already. The beat then comes at once, and the next
@@ -31,11 +30,6 @@ class Pacer {
   void follow_relay(Duration period);
 
   Duration period() const { return std::max(own_period(), relay_period()); }
-
-  // These two are for a request that this node is about to send to another. One that is held leaves just
-  // before the beat. They keep their order, so one that is not held takes the earlier ones with it.
-  Timing timing_for(size_t batch_rows) const;
-  Task<> await_departure(Timing timing);
 
   // Has the next beat wait a moment, if need be, until the result is destroyed: more rows are about to join
   // it.
@@ -47,8 +41,6 @@ class Pacer {
   Task<> next_beat();
 
  private:
-  static constexpr Duration kFloodPeriod = Tempo::kPeriodMax / 2;
-
   enum class Phase : uint8_t {
     kResting,
     kWaiting,
@@ -60,12 +52,10 @@ class Pacer {
   Duration relay_period() const {
     return runtime_.now() - relayed_at_ <= Tempo::kMemory ? relay_period_ : 0ms;
   }
-  bool is_flooded() const { return period() >= kFloodPeriod; }
+  bool is_flooded() const { return period() >= Tempo::kPeriodMax / 2; }
   void await_beat();
-  Duration time_to_beat(Duration period) const;
   void beat_now();
-  void beat_within(Duration delay);
-  void look_halfway(Duration period);
+  void look_halfway(Instant due, Duration period);
   void collect();
   void beat();
   void release_idle_senders();
@@ -77,10 +67,6 @@ class Pacer {
   Instant relayed_at_;
   Phase phase_ = Phase::kResting;
   Timer timer_;
-  Instant due_;  // While it is waiting.
-  Signal departing_;
-  Timer departure_;
-  size_t held_ = 0;  // Calls of await_departure() that wait.
   std::vector<std::weak_ptr<Callback>> waiting_;
   size_t delays_ = 0;  // Results of delay_beat() that live.
   size_t rows_since_beat_ = 0;

@@ -3,7 +3,6 @@
 
 #include "partition/feed_names.h"
 #include "partition/router.h"
-#include "partition/tempo.h"
 #include "partition/view.h"
 
 namespace millrace::partition {
@@ -28,10 +27,9 @@ struct WriteRows {
   Bytes frames;
   std::vector<PartitionId> partitions;
   std::optional<Outcome> aside_as;  // If given, the rows are not judged, but set aside for this reason.
-  // These three only guide pacing.
-  uint32_t batch_rows = 0;  // Of the batch that these rows are one node's share of.
-  Duration gathered_for{};  // By a relay, whose beat it is.
-  Timing timing = Timing::kOwn;
+  // The size of the batch that these rows are one node's share of. It only guides pacing.
+  uint32_t batch_rows = 0;
+  Duration gathered_for{};  // By a relay, whose beat it is. Likewise.
   // Under which the rows were matched to columns by name, or a node let their sender write. None if neither.
   std::optional<Epoch> epoch;
   // These two only order the requests that wait, so they are taken on trust.

@@ -16,8 +16,6 @@ struct Whereabouts {
   Replicas holders;
 };
 
-class Pacer;
-
 // A node's answer for a partition that it cannot serve now.
 struct Redirect {
   PartitionId partition;
@@ -41,9 +39,6 @@ class Router {
 
   Rpc& rpc() const { return rpc_; }
   Runtime& runtime() const { return rpc_.runtime(); }
-
-  // That of the node's leaders, for as long as there are any. Null in a client.
-  Pacer* pacer = nullptr;
 
   // Throws if the table has been dropped.
   TablePtr table(TableId id) const;

@@ -18,8 +18,8 @@ bool came_early(size_t early, size_t late) { return 8 * late < early + late; }
 
 }  // namespace
 
-void Tempo::note_request(size_t batch_rows, Timing timing) {
-  if (timing == Timing::kOwn) ++requests_;
+void Tempo::note_request(size_t batch_rows) {
+  ++requests_;
   rows_ += batch_rows;
 }
 

@@ -7,9 +7,6 @@
 
 namespace millrace::partition {
 
-// What decided when a request was sent.
-enum class Timing : uint8_t { kOwn, kHeldForBeat };
-
 // The more rows come, the longer it pays to gather them. But senders that wait for each answer come back just
 // after a beat, and the rest of it only holds them up. So now and then a beat is watched, to see whether its
 // second half brings anything.
@@ -27,7 +24,7 @@ class Tempo {
 
   // By its sender's whole batch, since in a large cluster a flood brings each node few rows but many
   // requests.
-  void note_request(size_t batch_rows, Timing timing);
+  void note_request(size_t batch_rows);
   void note_halfway() { requests_by_halfway_ = requests_; }
   void note_empty_half() { requests_by_halfway_ = 0; }
   void note_beat(Instant now);

@@ -79,37 +79,6 @@ TEST_F(PacerTest, OtherEntriesWaitForTheRelayButNotForEver) {
   EXPECT_LT(request(1), 1ms);
 }
 
-TEST_F(PacerTest, UnderAFloodSmallRequestsLeaveJustBeforeTheBeatAndInOrder) {
-  std::vector<size_t> left;
-  const auto send = [&](size_t rows) -> Task<> {
-    co_await pacer.await_departure(pacer.timing_for(rows));
-    left.push_back(rows);
-  };
-  TaskScope tasks;
-  tasks.spawn(send(1));
-  EXPECT_EQ(std::exchange(left, {}), std::vector<size_t>{1});
-
-  flood();
-  tasks.spawn(send(2));
-  world.run_for(10ms);
-  tasks.spawn(send(3));
-  world.run_for(18ms);
-  EXPECT_TRUE(left.empty());
-  world.run_for(2ms);
-  EXPECT_EQ(std::exchange(left, {}), (std::vector<size_t>{2, 3}));
-
-  world.run_for(5ms);
-  tasks.spawn(send(4));
-  tasks.spawn(send(100'000));
-  world.run_for(1ms);
-  EXPECT_EQ(left, (std::vector<size_t>{4, 100'000}));
-}
-
-TEST_F(PacerTest, ARequestThatWasHeldByAnotherClockDoesNotWaitForAWholeBeatAgain) {
-  flood();
-  EXPECT_LT(request(4000, [&] { std::ignore = pacer.admit(600, 600, Timing::kHeldForBeat); }), 4ms);
-}
-
 TEST_F(PacerTest, ABeatWaitsBrieflyForRowsThatAreOnTheirWay) {
   flood();
   std::shared_ptr<void> delay = pacer.delay_beat();
