@@ -71,4 +71,4 @@ machine. A node still sleeps six times in a beat: for the beat, two envelopes, i
 **At 80 machines** 3 cores allow each node 37 ms a second. Its 400 requests at about 25 µs of kernel each, 1,100 TLS records, and 31 beats with a sync,
 four envelopes and five wake-ups each, come to about 40 before any row is touched. Twenty-four nodes with TLS and that load on each took 66 ms a second in loop
 and log, with 600 views: 26 in the kernel, 10 in OpenSSL and 9 in consensus, RPC, links and the allocator. Reaching 3 cores needs fewer requests, which means fewer leaders while
-the load is light, or relays from far fewer nodes than 128.
+the load is light, or relays from far fewer nodes than 128. [Both were tried later.](relays-and-leaders.md)
