@@ -106,7 +106,7 @@ laggards were the largest feeds, and fell further behind though they were the ol
 ended, their next requests were still on their way, and the others' filled the node.
 
 So a node that is contended now holds a feed that is ahead to the oldest's pace, even if that leaves it idle for a quarter of a second. On six nodes and three cores the shares went from 0.58 and 0.96
-to 0.85 and 0.97, and the rate from 6.0M/s to 6.7M/s. Without the rule its seeded test fails for 298 of 300 seeds. Two first forms throttled everybody, and that test found both: "ahead" has to mean further than the oldest
+to 0.85 and 0.97, and the rate from 6.0M/s to 6.7M/s. Without the rule its seeded test fails for 298 of 300 seeds. Two first forms throttled everybody, and the seeded tests found both: "ahead" has to mean further than the oldest
 goes in a second, and has to be judged by where a feed is, not by where its next request would take it.
 
 The same trace showed single feeds standing still for 6 to 20 s. A feed's progress waits for its first request, and a line was ordered by age. Requests that are read from a socket
@@ -162,6 +162,6 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 | Finals of 5.5 s in the steepest burst and in the outage, on one core | Reins begin at 1.5 s, and the 90 windows of each view in a whole hold take 2.8 to 3.7 s, so a drain's should clear in under 3 s | The watermark goes on for a second or two on rows already saved, and each step of a seal waits for a turn of three loops on one core. Starting at 1 s was not tried |
 | Live feeds' worst acknowledgement of 1.03 s | Two turns of an eighth of a second | The same turns, which last longer when nine threads share the core |
 | With 300 MiB the rate of single seconds moves between 0.1M and 1.6M | 1.2M, level | Writes stop at the limit until a flush ends. Nothing slows them before it |
-| On hosts that stall or are slow to give out memory, turns of over a second, and then elections without a fault: 19 to 124 in three of some twenty runs there, and none on the idle machine | None | Heartbeats come from the loop. In two of the three the load generator stood still as well |
+| On hosts that stall or are slow to give out memory, turns of over a second, and then elections without a fault: 19 to 311 in five of some thirty runs there, and none on the idle machine | None | Heartbeats come from the loop. In two of the five the load generator stood still as well |
 
 Never run: an outage, hold or resend with the full fleet, whose 15 minutes need about 85 GB of disk; a resend of hours; and 15M records a second on 12 cores.
