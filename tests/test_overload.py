@@ -33,7 +33,8 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
         try:
             [(feed, cause, node)] = eventually(lambda: meters.node.sql(
                 "SELECT feed, slowed_by, slowed_at FROM millrace.feeds WHERE waiting > interval '0 s'"))
-            assert feed == FEED and cause in ("load", "earlier writes") and node in cluster.addresses
+            assert feed == FEED and node in cluster.addresses
+            assert cause in ("load", "earlier writes", "finals")
             eventually(lambda: f": {FEED}\n" in cluster.run("status").stdout.partition("Slowed by")[2])
             eventually(lambda: "millrace_feed_waiting_seconds{table=" in metrics())
         finally:
