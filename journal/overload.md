@@ -164,4 +164,8 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 | With 300 MiB the rate of single seconds moves between 0.1M and 1.6M | 1.2M, level | Writes stop at the limit until a flush ends. Nothing slows them before it |
 | On hosts that stall or are slow to give out memory, turns of over a second, and then elections without a fault: 19 to 311 in five of some thirty runs there, and none on the idle machine | None | Heartbeats come from the loop. In two of the five the load generator stood still as well |
 
+**Twenty minutes at 90% of the peak are not shown, and probably fail.** For six nodes on one core of a busy host, `peak.py` found 1.6M/s. A run at 1.0M/s then kept the core 95 to 99% busy. Every 5 s saved at least
+0.8M/s, but merges fell behind: 3,400 components and 29 GB after nine minutes, when it was stopped for want of disk, unchecked. A peak found in 40 s has paid for few flushes and no merge,
+and nothing slows writes for merges. A record's whole cost, about a microsecond there, is the roofline, so the steady peak was about what was offered.
+
 Never run: an outage, hold or resend with the full fleet, whose 15 minutes need about 85 GB of disk; a resend of hours; and 15M records a second on 12 cores.
