@@ -138,7 +138,7 @@ A slice now stays busy down to 1,024 rows. A first try on one host showed little
 | Before | 0.9M/s | 3.1 | 11.6 s |
 | After | 2.4M/s | 1.1 | 4.0 s |
 
-A table that never has 8,192 rows a slice still meets this, with fewer rows to read again. Cutting strays at gaps in time, and reading again only the stretches, would mend it.
+On the machines the drain went to 2.0M/s. A table that never has 8,192 rows a slice still meets this, with fewer rows to read again. Cutting strays at gaps in time, and reading again only the stretches, would mend it.
 
 ## The length of a turn
 
@@ -160,6 +160,7 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 | miss | roofline | what is in the way |
 |---|---|---|
 | Finals of 5.5 s in the steepest burst and in the outage, on one core | Reins begin at 1.5 s, and the 90 windows of each view in a whole hold take 2.8 to 3.7 s, so a drain's should clear in under 3 s | The watermark goes on for a second or two on rows already saved, and each step of a seal waits for a turn of three loops on one core. Starting at 1 s was not tried |
+| On six machines of one core, finals of 12.7 s in a burst, and in an outage 6.7 s, a drain at two thirds of the peak, and live feeds waiting 3.9 s | As above | Not found. In an earlier run there, writes went on at nearly full rate while finals were 9 to 12 s late, so the reins hardly held. They see mergers and leaders, and not a subscriber's node, which is the first place to look |
 | Live feeds' worst acknowledgement of 1.03 s | Two turns of an eighth of a second | The same turns, which last longer when nine threads share the core |
 | With 300 MiB the rate of single seconds moves between 0.1M and 1.6M | 1.2M, level | Writes stop at the limit until a flush ends. Nothing slows them before it |
 | On hosts that stall or are slow to give out memory, turns of over a second, and then elections without a fault: 19 to 311 in five of some thirty runs there, and none on the idle machine | None | Heartbeats come from the loop. In two of the five the load generator stood still as well |
