@@ -288,4 +288,6 @@ class Cluster:
             for node in self.nodes:
                 node.wipe()
                 node.forget_witness()
+            # Only now, or a node that still runs would enrol another test's empty node at a peer's address.
+            for node in self.nodes:
                 node.release_ports()
