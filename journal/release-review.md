@@ -106,3 +106,12 @@ first and last was that settings belonged to `BEGIN`, while drafts belonged to e
 | librdkafka commits an offset's metadata, gives it back, and frees it with its list | Held for a commit with an explicit list, which ours is (<https://github.com/confluentinc/librdkafka/pull/2393>, <https://github.com/confluentinc/librdkafka/issues/4570>) |
 
 A frame's structure is checked, but not its values: a native client that may write could store text that is no UTF-8. The library never does.
+
+### Intermittent failures
+
+Repeated runs of the cluster tests, on a busy machine, failed twice by chance. Each cause was then reproduced by hand.
+
+| failure | cause | mend |
+|---|---|---|
+| A partition had no majority after `recover --accept-loss` | The command did nothing: one survey that missed the only survivor ended its search | It looks on while no replica of a group answers, and then names the group |
+| `init` found that a new node "holds data" | A closing test cluster freed one node's port while the others ran, and they gave their catalog to the next empty node there | Ports are freed when all the nodes are dead |
