@@ -101,7 +101,7 @@ twice, merged, and copied twice again. In a 60 s run of the full fleet:
 | Bytes copied to followers | 60 | 40 |
 | Merging, ns a record | 49 | 17 |
 | Sorting, gathering and encoding in flushes | 50 | 80 |
-| Flushes, copies, merges and scans off the loop, on an idle machine (different sittings) | 214 to 228 | 186 |
+| Flushes, copies, merges and scans off the loop, on an idle machine (different sittings) | 214 to 228 | 161 to 186 |
 
 A sort of four slices leaves the cache, so the flush gave back what the merge had cost, and the gain is in copies and files. **A steady stream gains nothing,** since its slices fall due one at a time. With it, short ties in a sort have their next key
 loaded in one pass; that was not measured alone.
