@@ -1,1 +1,2 @@
-millrace_layer(window USES millrace_catalog millrace_expr millrace_feed millrace_partition TEST_USES millrace_sim)
+millrace_layer(window USES millrace_catalog millrace_expr millrace_feed millrace_partition TEST_USES millrace_sim
+               TEST_PROCESSES 8)

@@ -18,7 +18,7 @@ class IntakeTest : public testing::Test {
     TaskScope task;
   };
 
-  Intake::Request request(std::string feed, int second, size_t bytes) const {
+  Intake::Request request(std::string feed, int64_t second, size_t bytes) const {
     return {{1, std::move(feed)}, timestamp(second * 1'000'000), bytes, bytes, age};
   }
 

@@ -145,6 +145,7 @@ TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
   keep(view);
   const Timestamp start = floor_to(world->wall_time(), 10s);
   std::vector<Record> many;
+  many.reserve(kMeters);
   for (int64_t meter = 0; meter < kMeters; ++meter) many.push_back({meter, start + 1s, 1, "day", meter});
   write(many, {});
   world->run_for(11s);
@@ -154,7 +155,7 @@ TEST_F(Rollups, LargeWindowsAreSavedAndReadInPages) {
   const int64_t before = metric(R"(records_total{outcome="saved"})");
   ASSERT_TRUE(world->run_until([&] { return metric(R"(records_total{outcome="saved"})") > before; }, 20s));
   ASSERT_EQ(metric("window_finals_saved_total"), 0);
-  for (size_t node = 0; node < nodes.size(); ++node) nodes[node].machine->kill();
+  for (const auto& node : nodes) node.machine->kill();
   for (size_t node = 0; node < nodes.size(); ++node) this->start(node);
 
   outlive_records();
