@@ -194,6 +194,14 @@ Of 100,000 from 90,000,000, with those mended, two failed:
 | 90007804 | A write took 2.2 s. A node that had gone deaf answered a call which the sender had given up, and that passed for a fresh answer | Such an answer counts as old |
 | 90070036 | A restatement spun without end: its leader lacked the newest catalog and refused the rows, and it offered them again at once | It pauses. On a real node it would have taken a core until the catalog came |
 
+Of 80,000 from 91,000,000, 48 failed [a check that was wrong](retention-and-loss.md#a-longer-retention). Of 100,000 from 92,000,000, on 4e7c3df, five failed:
+
+| seed | cause | fix |
+|---|---|---|
+| 92013596 and two more | A disk failed to read a roll-up's saved window, and the subscriber got that error | It is asked again, as for panes. Only the simulation tests it |
+| 92044971 | A partition never worked again. Both followers awaited a snapshot. The leader had restarted with a checkpoint ahead of its commit index, so it could not flush until it committed, nor commit until they had the snapshot | A leader commits what its machine has once seen. No follower may: its log can hold other entries there. Only this seed tests it, and a group that has ever accepted a loss can still stall so |
+| 92037558 | An old disk came back with a log that was over the limit, as it had rightly been when it was copied | The check starts from that size, if the node has had a log as large |
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was

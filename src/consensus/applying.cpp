@@ -150,6 +150,19 @@ Task<> Replica::restore_machine() {
   wake();
 }
 
+// A machine that has restarted persists nothing until it is back where it was, and a leader whose followers
+// all await its snapshot can commit nothing. But what the machine once saw was committed, and so is in the
+// log of every later leader, unless a loss was accepted.
+void Replica::commit_what_machine_has_seen() {
+  const Leadership* leadership = raft_.leadership();
+  if (leadership == nullptr || raft_.members().last_loss != 0) return;
+  const LogIndex seen = std::min(machine_.awaited_index(), leadership->first_index() - 1);
+  if (seen <= log_.commit()) return;
+  count("raft_commits_recalled_total");
+  log_.commit_through(seen);
+  wake();
+}
+
 std::optional<Snapshots::Taken> Replica::take_snapshot(const Snapshots::Need& need) {
   const Base& base = need.base;
   if (restoring_ || needs_snapshot() || diverged())
@@ -160,6 +173,7 @@ std::optional<Snapshots::Taken> Replica::take_snapshot(const Snapshots::Need& ne
     log_.commit_through(base.last.index);
     wake();
   }
+  commit_what_machine_has_seen();
   const LogIndex at_least = base.last_command;
   if (machine_.durable_index() >= at_least) return Snapshots::Taken{machine_.snapshot(), origin_};
   if (applied_ >= at_least) machine_.persist_through(at_least);

@@ -132,6 +132,7 @@ class Replica final : public Group, private Surroundings {
   void apply(LogIndex index, const Entry& entry);
   Task<> load_and_apply();
   Task<> restore_machine();
+  void commit_what_machine_has_seen();
   Address snapshot_source(size_t failures) const;
 
   const Services& services_;

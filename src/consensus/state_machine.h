@@ -51,6 +51,7 @@ class StateMachine {
   virtual void persist_through(LogIndex index) = 0;
 
   // It cannot persist until it has applied this, so the log takes commands up to here even when it is full.
+  // It must have been committed.
   virtual LogIndex awaited_index() const { return 0; }
 
   // While true, it is asked to persist, and is given no more commands than it has stored.

@@ -150,17 +150,22 @@ void Deployment::check_log_sizes() {
     const uint64_t table_bytes = metrics["log_written_for_tables_bytes_total"];
     const uint64_t table_bytes_before = std::exchange(nodes_[index].table_bytes_seen, table_bytes);
     if (bytes > 0 && bytes <= full_bytes) overflows_.erase(index);
+    const uint64_t largest =
+        std::exchange(nodes_[index].largest_log, std::max(nodes_[index].largest_log, bytes));
+    const bool is_new_run = bytes > 0 && std::exchange(nodes_[index].run_measured, run(index)) != run(index);
     if (bytes <= full_bytes) continue;
     const uint64_t count = count_essential_changes();
-    Overflow& overflow = overflows_.try_emplace(index, count).first->second;
+    // An old disk brings back a log of a size that has passed this check already.
+    const uint64_t start_bytes = is_new_run ? std::max(full_bytes, std::min(bytes, largest)) : full_bytes;
+    Overflow& overflow = overflows_.try_emplace(index, count, start_bytes).first->second;
     overflow.table_bytes += table_bytes - table_bytes_before;
-    if (bytes <= full_bytes + kSlackBytes) continue;
+    if (bytes <= overflow.start_bytes + kSlackBytes) continue;
     // Beyond the slack, each further essential change may take a page, and records nothing.
     const uint64_t changes = std::max(count - overflow.changes_before, kChangesInSlack) - kChangesInSlack;
-    require(
-        bytes <= full_bytes + kSlackBytes + changes * kDirectAlignment && overflow.table_bytes <= kSlackBytes,
-        "n{}'s log has grown to {} KiB, with {} for tables since it was full, and its limit is {}", index,
-        bytes >> 10, overflow.table_bytes >> 10, scenario_.log_bytes_max >> 10);
+    require(bytes <= overflow.start_bytes + kSlackBytes + changes * kDirectAlignment &&
+                overflow.table_bytes <= kSlackBytes,
+            "n{}'s log has grown to {} KiB, with {} for tables since it was full, and its limit is {}", index,
+            bytes >> 10, overflow.table_bytes >> 10, scenario_.log_bytes_max >> 10);
   }
 }
 

@@ -59,10 +59,13 @@ class Deployment {
     bool paused = false;
     std::optional<Duration> down_since;
     uint64_t table_bytes_seen = 0;  // What this process had logged for tables at the last check.
+    uint64_t largest_log = 0;
+    uint64_t run_measured = 0;  // The last whose log has been checked.
   };
   // Since a log was found full.
   struct Overflow {
     uint64_t changes_before = 0;
+    uint64_t start_bytes = 0;
     uint64_t table_bytes = 0;
   };
 

@@ -27,6 +27,12 @@ struct Ledger {
   std::multiset<size_t> charges;
 };
 
+// A damaged replica steps aside to be repaired, and another leader will answer.
+inline Error for_caller(const Error& error) {
+  const bool is_storage = error.is(sqlstate::kDamaged) || error.is(sqlstate::kIo);
+  return is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+}
+
 struct Context {
   using ClockReads = SharedCalls<partition::TableId, partition::ClockReading>;
 

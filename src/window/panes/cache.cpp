@@ -31,12 +31,6 @@ std::vector<PartitionId> partitions_of(std::span<const partition::View> views) {
   return partitions;
 }
 
-// A damaged replica steps aside to be repaired, and another leader will answer.
-Error for_caller(const Error& error) {
-  const bool is_storage = error.is(sqlstate::kDamaged) || error.is(sqlstate::kIo);
-  return is_storage ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
-}
-
 }  // namespace
 
 PaneCache::Entry::Entry(const Context& context, LocalPanes panes)

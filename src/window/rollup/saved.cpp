@@ -120,9 +120,13 @@ Task<ReadSaved::Reply> answer_saved(const Context& context, ReadSaved request) {
   partition::Views views =
       co_await context.partitions.read(table->id, {partition_of(*table, request)}, {.confirmed = true});
   if (views.served.empty()) co_return {.ask_instead = views.redirected.front().leader};
-  co_return {
-      co_await offload(context.runtime, Priority::kScan,
-                       [view = std::move(views.served.front()), request] { return select(view, request); })};
+  try {
+    co_return {co_await offload(
+        context.runtime, Priority::kScan,
+        [view = std::move(views.served.front()), request] { return select(view, request); })};
+  } catch (const Error& error) {
+    throw for_caller(error);
+  }
 }
 
 SavedReader::SavedReader(const Context& context, SharedView view, bool descending)
