@@ -182,6 +182,11 @@ A cut still costs scans, but they do not grow with the table: at 150,000 records
 38 million, and finals came 0.2 s after each. At 300,000 the old code too kept within 5 s of a cut's end, so the comparison shows a
 gain, and does not show that the promise holds at 1.5 million.
 
+## Separate machines, on the new write path
+
+Five machines of two cores ran 4e7c3df with TLS for ten minutes, through 21 faults: eight losses of power, three of them on all machines, two empty disks, a pause, and ten partitions of six kinds.
+All 948,124 acknowledged records were stored once, no final was wrong, repeated or missing, and the latest came 0.4 s after it was due.
+
 ## Wrong guesses
 
 - The checker first required every sliding window that holds an acknowledged record to show in a view. A window is

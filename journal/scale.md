@@ -187,3 +187,18 @@ equals the number acknowledged; the rest were only compared between the two runs
 - **60M records/s.** One load machine's share started at 4M to 5M a second and sank to 2M, with the nodes on 30 to 60 of their 160 cores and their memory rising to 3 GB each.
   Whether the senders' 32 cores, the disks or the nodes set that limit is not known. The run was ended before its answers were checked.
 - **Growth** cost the slowest acknowledgement 3.1 s, against 0.4 s before, though the newcomers had one core and not two. Finals improved from 6.1 to 3.3 s.
+
+## With relays from 33 nodes, and a control
+
+0.2.0 and then 9581836 ran on the same 80 machines, minutes apart. Cores in each 5 s of the first 40:
+
+| | | | | | | | | | mean |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.2.0 | 10.5 | 11.8 | 10.4 | 22.2 | 13.7 | 10.4 | 11.6 | 10.8 | 12.7 |
+| 9581836 | 8.8 | 7.0 | 7.9 | 13.2 | 8.3 | 6.7 | 8.1 | 6.9 | 8.4 |
+
+So the loss that was feared is gone or never was: on these hosts 0.2.0 itself took 12.7 cores, and not the 9.0 of its own day. The guess had been 5 to 7.
+The p99 of 210 to 270 ms did not come back, and its cause is still not shown. The load's machines resent about 1 packet in 16,000 in the run without faults.
+
+A zone cut stopped all acknowledgements for 2.0 s, and the slowest took 3.1 s, against 3.2 before. The simulation had promised 1.45. The cut came too early in a window to try the finals.
+There was no budget left for 320 or 959 machines, or for the peak.
