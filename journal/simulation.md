@@ -202,6 +202,8 @@ Of 80,000 from 91,000,000, 48 failed [a check that was wrong](retention-and-loss
 | 92044971 | A partition never worked again. Both followers awaited a snapshot. The leader had restarted with a checkpoint ahead of its commit index, so it could not flush until it committed, nor commit until they had the snapshot | A leader commits what its machine has once seen. No follower may: its log can hold other entries there. Only this seed tests it, and a group that has ever accepted a loss can still stall so |
 | 92037558 | An old disk came back with a log that was over the limit, as it had rightly been when it was copied | The check starts from that size, if the node has had a log as large |
 
+Of 100,000 from 93,000,000, on a92912d, one failed: 93045562, like 92037558. The metric of the log's size was first set 100 ms after a start, so the check missed that the log had come with the disk. It is now set at once.
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was
