@@ -202,7 +202,8 @@ Of 80,000 from 91,000,000, 48 failed [a check that was wrong](retention-and-loss
 | 92044971 | A partition never worked again. Both followers awaited a snapshot. The leader had restarted with a checkpoint ahead of its commit index, so it could not flush until it committed, nor commit until they had the snapshot | A leader commits what its machine has once seen. No follower may: its log can hold other entries there. Only this seed tests it, and a group that has ever accepted a loss can still stall so |
 | 92037558 | An old disk came back with a log that was over the limit, as it had rightly been when it was copied | The check starts from that size, if the node has had a log as large |
 
-Of 100,000 from 93,000,000, on a92912d, one failed: 93045562, like 92037558. The metric of the log's size was first set 100 ms after a start, so the check missed that the log had come with the disk. It is now set at once.
+Of 100,000 from 93,000,000, on a92912d, one failed: 93045562, like 92037558. The check forgot the largest size at each start, so the change above had done nothing: 92037558 had passed only because the other fixes changed its run.
+Both now pass on their own commits with nothing changed but the check. A first guess, that the size was reported too late, was wrong.
 
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must

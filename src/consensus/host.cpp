@@ -38,7 +38,6 @@ class Host::Impl {
         log_bytes_(runtime.metrics()["log_bytes"]),
         log_full_(runtime.metrics()["log_full"]),
         serving_losses_(rpc.serve<AcceptLoss>(std::bind_front(&Impl::accept_loss, this))) {
-    log_bytes_ = static_cast<int64_t>(log.bytes());
     note_whether_full(free_disk_bytes());
     tasks_.spawn(keep_ticking());
   }

@@ -150,9 +150,8 @@ void Deployment::check_log_sizes() {
     const uint64_t table_bytes = metrics["log_written_for_tables_bytes_total"];
     const uint64_t table_bytes_before = std::exchange(nodes_[index].table_bytes_seen, table_bytes);
     if (bytes > 0 && bytes <= full_bytes) overflows_.erase(index);
-    const uint64_t largest =
-        std::exchange(nodes_[index].largest_log, std::max(nodes_[index].largest_log, bytes));
-    const bool is_new_run = bytes > 0 && std::exchange(nodes_[index].run_measured, run(index)) != run(index);
+    const uint64_t largest = std::exchange(largest_logs_[index], std::max(largest_logs_[index], bytes));
+    const bool is_new_run = bytes > 0 && !std::exchange(nodes_[index].log_was_measured, true);
     if (bytes <= full_bytes) continue;
     const uint64_t count = count_essential_changes();
     // An old disk brings back a log of a size that has passed this check already.

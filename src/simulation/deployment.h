@@ -59,8 +59,7 @@ class Deployment {
     bool paused = false;
     std::optional<Duration> down_since;
     uint64_t table_bytes_seen = 0;  // What this process had logged for tables at the last check.
-    uint64_t largest_log = 0;
-    uint64_t run_measured = 0;  // The last whose log has been checked.
+    bool log_was_measured = false;
   };
   // Since a log was found full.
   struct Overflow {
@@ -77,7 +76,8 @@ class Deployment {
   std::vector<Address> addresses_;
   std::vector<Slot> nodes_;
   std::vector<Metrics*> metrics_;
-  std::map<size_t, Overflow> overflows_;  // By node.
+  std::map<size_t, Overflow> overflows_;     // By node.
+  std::map<size_t, uint64_t> largest_logs_;  // Likewise, over all its runs.
   std::shared_ptr<const catalog::State> newest_catalog_ = std::make_shared<catalog::State>();
 };
 
