@@ -15,6 +15,10 @@ class RetentionChanger {
   explicit RetentionChanger(Stage& stage) : stage_(stage) {}
 
   void tick();
+  // After every event, since a clock can step back and forth within a tick.
+  void watch() {
+    if (phase_ == Phase::kLengthening) note_slowest_clock();
+  }
 
  private:
   enum class Phase : uint8_t { kShortening, kShort, kLengthening, kLong, kChecking };

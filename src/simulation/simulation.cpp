@@ -135,7 +135,12 @@ class Run {
       column_adder_.tick();
       if (stage_.scenario.retention) retention_changer_.tick();
       for (Subscriber& subscriber : subscribers_) subscriber.tick();
-      stage_.world.run_until([&] { return (faults_ ? faults_->watch() : void()), false; }, kTick);
+      const auto watch = [&] {
+        if (faults_) faults_->watch();
+        retention_changer_.watch();
+        return false;
+      };
+      stage_.world.run_until(watch, kTick);
       stage_.nodes.check_log_sizes();
       stage_.nodes.check_agreement();
       stage_.nodes.check_voters();
