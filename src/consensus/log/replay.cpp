@@ -122,12 +122,12 @@ class Replay {
 
 // After a crash of the process alone, the last frame may be readable and yet not durable. If it was its sync
 // that failed, Linux may have marked its pages clean, so only writing it again makes another sync mean
-// anything.
+// anything. No witness is no proof of a reboot: a new container has none either.
 void settle_last_frame(Disk& disk, const LogContents& contents) {
   const Segment& last = contents.segments.back();
   const std::optional<Witness> witness = Witness::read(disk);
   const auto file = disk.open(last.name.path(), OpenMode::kWrite);
-  if (witness && witness->sequence + 1 == contents.last_sequence) {
+  if (!witness || witness->sequence != contents.last_sequence) {
     const uint64_t offset = contents.last_frame_offset;
     file->write(offset, file->read(offset, last.bytes - offset).view());
   }

@@ -94,11 +94,17 @@ TEST_F(SharedLogTest, ATornWriteIsNotDamage) {
   }
 }
 
-TEST_F(SharedLogTest, AFrameWhoseSyncFailedIsDurableOnceARestartHasTakenIt) {
+// Whether the witness is still there after it. A new container has none, but the same page cache.
+class FailedSyncTest : public SharedLogTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(KeepsWitness, FailedSyncTest, testing::Bool());
+
+TEST_P(FailedSyncTest, ItsFrameIsDurableOnceARestartHasTakenIt) {
   const Bytes witness = *machine.runtime().disk().read_witness();
   append(kFirst, "cached");
   sync();
   machine.runtime().disk().write_witness(witness.view());
+  if (!GetParam()) machine.witness().reset();
   sim::Inode& segment = *machine.volume().files().rbegin()->second;
   const uint64_t offset = segment.bytes().size() - kDirectAlignment;
   const std::string frame = segment.bytes().substr(offset);
