@@ -50,7 +50,7 @@ Checked against fsync(2), open(2), and accounts of how the kernel handles failed
 |---|---|---|
 | `fdatasync` covers a file's size, and not its name | Holds | |
 | `O_DIRECT` alone makes nothing durable | Holds; each write is synced | |
-| A sync at the next start settles a frame whose sync failed | **No.** The error is reported once, and the pages may be clean without having been written. This matters where the file system has no `O_DIRECT` | A frame beyond the witness is written again |
+| A sync at the next start settles a frame whose sync failed | **No.** The error is reported once, and the pages may be clean without having been written. This matters where the file system has no `O_DIRECT` | The last frame is written again unless the witness names it |
 | A manifest that can be read is durable | **No.** The last process may have ended between the rename and the directory's sync, and the next deleted components and log on its word | The directory is synced at the start |
 | Cached reads see direct writes | Not promised; open(2) advises against mixing them. A stale page would have passed for damage | An entry that fails its checksum is read again directly |
 
