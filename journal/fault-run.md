@@ -187,6 +187,9 @@ gain, and does not show that the promise holds at 1.5 million.
 Five machines of two cores ran 4e7c3df with TLS for ten minutes, through 21 faults: eight losses of power, three of them on all machines, two empty disks, a pause, and ten partitions of six kinds.
 All 948,124 acknowledged records were stored once, no final was wrong, repeated or missing, and the latest came 0.4 s after it was due.
 
+The same commit passed an hour on five nodes with moves (seed 11): 373 faults, 5.05 million acknowledged records and 16,680 timed finals, of which the slowest took 1.9 s.
+Two fixes to replication came after both runs: see [the simulation](simulation.md).
+
 ## Wrong guesses
 
 - The checker first required every sliding window that holds an acknowledged record to show in a view. A window is

@@ -212,6 +212,8 @@ Of 100,000 from 95,000,000, on 5fd5bf5, two failed with the same words, "saved u
 | 95039488 | A false alarm. A leader's time stepped back and forth between two looks at it | The check looks after every event |
 | 95023114 | **An acknowledged record was lost,** and retention had no part in it. A node's sync failed, and it restarted without a witness, as in a new container. That was taken for a reboot, so the frame that lay only in the page cache was not written again. A loss of power made it a hole, just when the leader's disk was an old one | The last frame is written again unless the witness names it |
 
+Then 100,000 from 96,000,000 passed, on c182b02. Every earlier run of that size on this release had found something, so the next may well find another.
+
 **A check that was replaced.** A full log was allowed 256 KiB more, which is 64 writes, for the catalog, votes and writes under way. Tracing each write
 of those 16 showed entries of the catalog, memberships, votes and restarts of a log at its leader's base, for 5 to 32 s of jammed tables. A full log must
 take the first three, and drains and added columns had made them common. So beyond 32 such changes it is now allowed a page for each. That alone was
