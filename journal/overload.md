@@ -170,3 +170,12 @@ No. Their acknowledgements' p99 had gone from 65 ms to over 200 between two comm
 and nothing slows writes for merges. A record's whole cost, about a microsecond there, is the roofline, so the steady peak was about what was offered.
 
 Never run: 15 minutes of an outage or hold with the full fleet, which need about 85 GB of disk, and a resend of hours. [The manual](../docs/benchmark.md#overload) has runs of 3 minutes. Their misses were not profiled.
+
+## A hold and a resend on one disk
+
+One run each of a92912d, with 30M meters and six nodes on four cores. They ran at the same time, so the disk's part in their misses is not known.
+
+| case | result | worst final |
+|---|---|--:|
+| A feed holds the watermark for 3 minutes | Acknowledgements take up to 14 s | **18 s** |
+| The first 100 s are resent, after 3 minutes | 750 ns each, where a new one takes 1,160. Live feeds wait up to 12 s | **19 s** |

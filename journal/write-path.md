@@ -148,3 +148,5 @@ six rows, and a node's profile is flat: of 8,300 ns a record, 2,500 were system 
 The medians give **1.14 times 0.2.0, against a target of 2.5.** ([The manual](../docs/benchmark.md#results) has the release's 1.25, whose further gain is in the last merges of a short run.) Of the 117 ns saved, 88 are the loop's, which is still 55% of the whole. Panes and
 revisions traded places, and their sum hardly moved. Acknowledgements got slower, by 7 ms at p99; these runs do not say why.
 In both releases 20 to 22 CPU-seconds came after the load ended, of 71 to 74 in all now and 83 to 85 before. ClickHouse was not run.
+
+The control for the manual's single runs of 992422b, with no options, gave 1.31M records a CPU-second, 45 ms for acknowledgements and 103 ms for finals, both at p99.
