@@ -54,6 +54,11 @@ constexpr Duration kInterest = 10s;
 // until it hears from one or has forgotten those.
 constexpr size_t kMissedPeersWhenCutOff = 8;
 
+Result<> check_size(std::string_view what, size_t bytes) {
+  if (bytes <= Network::kMessageBytesMax) return {};
+  return fail(sqlstate::kLimitExceeded, "a {} of {} bytes is too large to send", what, bytes);
+}
+
 }  // namespace
 
 class Rpc::Impl : public std::enable_shared_from_this<Impl> {
@@ -97,6 +102,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   Task<Result<Bytes>> call_directly(Address to, Kind kind, Frame frame, Duration timeout) {
+    if (const Result<> fits = check_size("request", frame.bytes.size()); !fits)
+      co_return std::unexpected(fits.error());
     const uint64_t id = next_call_++;
     const Future<Result<Bytes>> outcome(runtime_);
     watch(to).calls.emplace(id, Call{outcome, ticks_});
@@ -117,6 +124,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     pieces.push_back(bytes.share());
     pieces.insert(pieces.end(), tail.begin(), tail.end());
     const Pieces message(pieces.data(), pieces.size());
+    if (const Result<> fits = check_size("message", size_of(message)); !fits)
+      return spdlog::warn("sending nothing to {}: {}", to, fits.error().message());
     if (to != network_.self()) return network_.send(to, message, lane);
     later([whole = joined(message)](Impl& self) { self.receive(self.network_.self(), whole); });
   }
@@ -349,9 +358,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Task<> run_answer(Answer& answer, Task<Encoded> handler) {
     try {
       Encoded reply = co_await handler;
-      if (const size_t size = reply.bytes.size() + reply.tail.size(); size > Network::kMessageBytesMax) {
-        throw Error(sqlstate::kLimitExceeded, "a reply of {} bytes is too large to send", size);
-      }
+      or_throw(check_size("reply", reply.bytes.size() + reply.tail.size()));
       transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kReply},
                std::move(reply.bytes), Pieces(&reply.tail, reply.tail.empty() ? 0 : 1));
     } catch (const Error& error) {
@@ -387,8 +394,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void refuse(const Answer& answer, const Error& error) {
-    transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kFailure},
-             with_header_room(error));
+    Buffer bytes = with_header_room(error);
+    if (const Result<> fits = check_size("reply", bytes.size()); !fits)
+      bytes = with_header_room(fits.error());
+    transmit(answer.caller, answer.lane, {.call = answer.call, .kind = Kind::kFailure}, std::move(bytes));
   }
 
   Error not_ready() const { return {sqlstate::kUnavailable, "node {} is not ready", network_.self()}; }

@@ -1,5 +1,6 @@
 // Whenever its groups take too much memory, an aggregate empties its table: a partial one into its output,
 // and any other to disk, to be merged at the end.
+#include "base/network.h"
 #include "query/exec/overflow.h"
 
 namespace millrace::query {
@@ -9,6 +10,8 @@ using Phase = Aggregate::Phase;
 
 // Many partial aggregates run side by side for one query.
 constexpr size_t kPartialShare = 10;
+// All of one's groups may go in one message.
+constexpr size_t kPartialBytesMax = Network::kMessageBytesMax / 2;
 
 class AggregateStage : public Stage {
  public:
@@ -50,7 +53,8 @@ class AggregateStage : public Stage {
   bool is_full() const {
     const size_t bytes = groups_.memory_bytes();
     if (!is_partial()) return groups_.size() > 1 && Overflow::is_due(room_, bytes);
-    return bytes > room_.memory->work_bytes() / kPartialShare || room_.memory->is_crowded_by(bytes);
+    return bytes > std::min(room_.memory->work_bytes() / kPartialShare, kPartialBytesMax) ||
+           room_.memory->is_crowded_by(bytes);
   }
 
   void add(Chunk input) {

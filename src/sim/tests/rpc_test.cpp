@@ -58,6 +58,17 @@ TEST_F(RpcTest, ReturnsTheReplyOrTheError) {
   EXPECT_TRUE(world.run(client.call("b:1", WhoAmI{}, 1s)).error().is(sqlstate::kUnavailable));
 }
 
+TEST_F(RpcTest, WhatIsTooLargeToSendFailsAlone) {
+  const Echo huge{std::string(Network::kMessageBytesMax, 'x')};
+  EXPECT_TRUE(world.run(client.call("b:1", huge, 1s)).error().is(sqlstate::kLimitExceeded));
+  client.send("b:1", huge);
+  const auto failing = server.serve<WhoAmI>([&](Caller, WhoAmI) -> Task<std::string> {
+    co_return or_throw(Result<std::string>(fail(sqlstate::kInvalidParameter, "{}", huge.text)));
+  });
+  EXPECT_TRUE(world.run(client.call("b:1", WhoAmI{}, 1s)).error().is(sqlstate::kLimitExceeded));
+  EXPECT_EQ(echo({"hello"}).value(), "hello");
+}
+
 TEST_F(RpcTest, ASlowHandlerIsNotSilence) { EXPECT_EQ(echo({"slow", 10s}).value(), "slow"); }
 
 TEST_F(RpcTest, ATimeoutCancelsTheHandler) {

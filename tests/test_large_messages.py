@@ -1,0 +1,31 @@
+"""Nothing that a client brings makes a message that is too large for the network end a node."""
+
+from collections.abc import Callable
+
+from cluster import Cluster
+
+TABLE = "CREATE TABLE t (ts timestamptz PRIMARY KEY, {}) WITH (event_time = 'ts', partitions = 1)"
+
+
+def test_a_record_that_grows_past_a_message_is_refused(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "4GiB"])
+    cluster.form()
+    cluster[0].sql(TABLE.format(", ".join(f"{name} jsonb" for name in "abcde")))
+    numbers = ", ".join(["1e131071"] * 480)  # Each is written out in full.
+    record = '{"ts": "2026-01-01T00:00:00Z", ' + ", ".join(f'"{name}": [{numbers}]' for name in "abcde") + "}"
+    for node in cluster.nodes[:2]:  # One of them is not the leader.
+        reply = node.http("/v1/tables/t/records", record, {"Content-Type": "application/x-ndjson"})
+        assert b"54000" in reply.body
+    assert cluster[2].sql("SELECT count(*) FROM t") == [(0,)]
+
+
+def test_a_partial_aggregate_never_outgrows_a_message(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256GiB"])  # Only a limit.
+    cluster.form()
+    cluster[0].sql(TABLE.format("kw float8"))
+    cluster[0].sql("INSERT INTO t SELECT to_timestamp(g), g FROM generate_series(1, 41) g")
+    # About 300 MB of values, in one group.
+    median = """SELECT round(percentile_cont(0.5) WITHIN GROUP (ORDER BY kw + sin(g) / 4))
+                FROM t, generate_series(1, 1000000) g"""
+    for node in cluster.nodes[:2]:
+        assert node.sql(median) == [(21,)]
