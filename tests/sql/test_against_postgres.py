@@ -190,3 +190,26 @@ def test_every_way_to_write_follows_the_date_style(shared_cluster: Cluster, post
             compare.both("INSERT INTO dated VALUES " + ", ".join([str(row)] * count))
         assert len(compare.check("dates", "TABLE dated", "TABLE dated").rows) == 103
         assert not compare.differences
+
+
+def test_queries_that_fail_part_of_the_way_agree(shared_cluster: Cluster, postgres: Connection) -> None:
+    """Each reads all of a WITH query, in which one row of many may fail."""
+    sources = ["generate_series(1, 20000) g", "long_table", "(SELECT DISTINCT g FROM long_table) s"]
+    reads = ["SELECT count(*) FROM c WHERE v >= (SELECT min(v) FROM c)",
+             "SELECT count(*) FROM generate_series(-5, 5) n WHERE n NOT IN (SELECT v FROM c)",
+             "SELECT count(*) FROM generate_series(500, 505) n WHERE NOT EXISTS (SELECT FROM c WHERE v = n)",
+             "SELECT (SELECT sum(v) FROM c WHERE g % 7 = n) FROM generate_series(0, 6) n",
+             "SELECT count(v) FROM c UNION ALL SELECT (SELECT max(v) FROM c)"]
+    rng = Random(0)
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        compare.both("CREATE TABLE long_table (g int, ts timestamptz, PRIMARY KEY (g, ts))",
+                     "WITH (event_time = 'ts')")
+        compare.both("INSERT INTO long_table SELECT g, '2026-01-01Z' FROM generate_series(1, 20000) g")
+        for _ in range(60):
+            millrace.execute(f"SET work_mem = {rng.choice([0, 64])}".encode())
+            statement = (f"WITH c AS MATERIALIZED (SELECT g, 100 / (g - {rng.randrange(1, 30000)}) AS v "
+                         f"FROM {rng.choice(sources)}) {rng.choice(reads)}")
+            compare.check("ad hoc", statement, statement)
+    assert compare.differences == []
+    assert compare.tally["ad hoc, same error"] > 20 and compare.tally["ad hoc, same rows"] > 5

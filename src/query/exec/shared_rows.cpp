@@ -7,8 +7,9 @@ namespace millrace::query {
 
 // A statement pulls from one stream at a time, so its readers never overlap.
 struct SharedRows {
-  std::unique_ptr<Stream> unread;  // Null once it has ended.
+  std::unique_ptr<Stream> unread;  // Null once it has ended or failed.
   Pages pages;
+  std::exception_ptr failure;  // What follows the pages, for every reader that comes so far.
 };
 
 namespace {
@@ -20,15 +21,21 @@ class SharedReader : public Stream {
   Task<std::optional<Batch>> next() override {
     Runtime& runtime = run_.engine.runtime();
     if (position_ < rows_->pages.size()) co_return co_await read(runtime, rows_->pages[position_++]);
+    if (rows_->failure) std::rethrow_exception(rows_->failure);
     if (!rows_->unread) co_return std::nullopt;
-    std::optional<Batch> batch = co_await rows_->unread->next();
-    if (batch) {
-      rows_->pages.push_back(co_await keep(runtime, run_.memory, *batch));
-      ++position_;
-    } else {
-      rows_->unread.reset();
+    std::unique_ptr<Stream> unread = std::move(rows_->unread);
+    try {
+      std::optional<Batch> batch = co_await unread->next();
+      if (batch) {
+        rows_->pages.push_back(co_await keep(runtime, run_.memory, *batch));
+        ++position_;
+        rows_->unread = std::move(unread);
+      }
+      co_return batch;
+    } catch (...) {
+      rows_->failure = std::current_exception();
+      throw;
     }
-    co_return batch;
   }
 
  private:
