@@ -44,6 +44,7 @@ inline constexpr std::string_view kInvalidTableDefinition = "42P16";
 inline constexpr std::string_view kWindowing = "42P20";
 inline constexpr std::string_view kDiskFull = "53100";
 inline constexpr std::string_view kTooComplex = "54001";
+inline constexpr std::string_view kWrongState = "55000";
 inline constexpr std::string_view kFixedSetting = "55P02";
 }  // namespace code
 

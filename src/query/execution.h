@@ -47,6 +47,8 @@ class Execution {
   // The next rows, never an empty batch; nothing at the end. Over subscribe() there is no end, so send each
   // batch as it comes.
   virtual Task<std::optional<Batch>> next();
+  // The client asks for more rows after a pause of its own, so statement_timeout counts from here.
+  virtual void resume() {}
 
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);

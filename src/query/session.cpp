@@ -224,6 +224,7 @@ Session::~Session() { state_->engine.sessions.erase(pid()); }
 int32_t Session::pid() const { return state_->activity.pid; }
 
 void Session::note_idle() {
+  for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
   if (std::exchange(state_->activity.active, false))
     state_->activity.changed_at = state_->engine.runtime().wall_time();
 }

@@ -112,6 +112,10 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
   Project known{rows.columns()};
   known.values.resize(view.columns.size());
   rows.add(std::move(known));
+  const std::shared_ptr<const catalog::State> whole = binder.environment.whole_catalog();
+  const auto may_read = [&](uint32_t id) { return whole->allows(binder.environment.user, Right::kRead, id); };
+  if (!std::ranges::all_of(whole->relations_under(view.id), may_read))
+    rows.add(Filter{expr::boolean(true), true});
   return rows;
 }
 

@@ -59,30 +59,37 @@ Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits tr
 class FetchExecution : public Execution {
  public:
   FetchExecution(SessionState& session, std::shared_ptr<Cursor> cursor, uint64_t wanted)
-      : runtime_(session.engine.runtime()),
-        deadline_(session.deadline()),
-        cursor_(std::move(cursor)),
-        wanted_(wanted) {}
+      : session_(session), deadline_(session.deadline()), cursor_(std::move(cursor)), wanted_(wanted) {}
 
   Kind kind() const override { return Kind::kRows; }
   const Schema& columns() const override { return cursor_->columns; }
   std::string tag() const override { return fmt::format("FETCH {}", count_); }
   uint64_t count() const { return count_; }
 
+  void resume() override { deadline_ = session_.deadline(); }
+
   Task<std::optional<Batch>> next() override {
+    cursor_->is_fetching = true;
+    std::optional<Batch> rows = co_await take_rows();
+    cursor_->is_fetching = rows.has_value();
+    co_return rows;
+  }
+
+ private:
+  Task<std::optional<Batch>> take_rows() {
     Batch& unread = cursor_->unread;
     // A subscription's next rows may be long in coming, so it gives those that it has.
     if (count_ == wanted_ || (count_ > 0 && cursor_->rows.endless())) co_return std::nullopt;
     if (unread.rows == 0)
-      unread = (co_await within(runtime_, deadline_, cursor_->rows.next())).value_or(Batch());
+      unread =
+          (co_await within(session_.engine.runtime(), deadline_, cursor_->rows.next())).value_or(Batch());
     const size_t count = std::min<uint64_t>(unread.rows, wanted_ - count_);
     if (count == 0) co_return std::nullopt;
     count_ += count;
     co_return std::exchange(unread, unread.slice(count, unread.rows)).slice(0, count);
   }
 
- private:
-  Runtime& runtime_;
+  SessionState& session_;
   std::optional<Instant> deadline_;
   std::shared_ptr<Cursor> cursor_;
   uint64_t wanted_;
@@ -92,6 +99,9 @@ class FetchExecution : public Execution {
 Task<ExecutionPtr> fetch_rows(SessionState& session, const PgQuery__FetchStmt& fetch) {
   const auto cursor = session.cursors.find(fetch.portalname);
   if (cursor == session.cursors.end()) throw undefined_cursor(fetch.portalname);
+  if (cursor->second->has_failed)
+    throw Error(code::kWrongState, "portal \"{}\" cannot be run, since a FETCH from it has failed",
+                cursor->first);
   auto rows = std::make_unique<FetchExecution>(session, cursor->second, fetch.how_many);
   if (!fetch.ismove) co_return rows;
   while (co_await rows->next()) {

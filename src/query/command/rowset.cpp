@@ -23,7 +23,7 @@ class QueryExecution : public Execution {
  public:
   QueryExecution(SessionState& session, Query query, PlanTraits traits, std::string tag,
                  std::optional<CopyOptions> copy)
-      : runtime_(session.engine.runtime()),
+      : session_(session),
         deadline_(session.deadline()),
         columns_(query.columns()),
         tag_(std::move(tag)),
@@ -35,17 +35,19 @@ class QueryExecution : public Execution {
   const CopyOptions& copy_options() const override { return *copy_; }
 
   Task<std::optional<Batch>> next() override {
-    std::optional<Batch> batch = co_await within(runtime_, deadline_, rows_.next());
+    std::optional<Batch> batch = co_await within(session_.engine.runtime(), deadline_, rows_.next());
     if (batch) count_ += batch->rows;
     co_return batch;
   }
+
+  void resume() override { deadline_ = session_.deadline(); }
 
   std::string tag() const override {
     return tag_ == "SHOW" || tag_ == "EXPLAIN" ? tag_ : fmt::format("{} {}", tag_, count_);
   }
 
  private:
-  Runtime& runtime_;
+  SessionState& session_;
   std::optional<Instant> deadline_;
   Schema columns_;
   std::string tag_;
@@ -126,6 +128,12 @@ Task<std::optional<Batch>> Rowset::next() {
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
   co_return batch;
+}
+
+void Rowset::abandon() {
+  interrupted_ = true;
+  rows_.reset();
+  run_.shared.clear();
 }
 
 Task<Batch> Rowset::all() {

@@ -30,6 +30,8 @@ class Rowset {
   // Never an empty batch. Throws if an earlier call threw or was cancelled.
   Task<std::optional<Batch>> next();
   Task<Batch> all();
+  // Stops the query, as if a call had failed.
+  void abandon();
 
  private:
   Run run_;
@@ -49,6 +51,9 @@ struct Cursor {
   Rowset rows;
   Batch unread;
   bool outlasts_block;
+  // A FETCH is under way. If it fails, its client drops the rows that it has given.
+  bool is_fetching = false;
+  bool has_failed = false;
 };
 
 // Gives a query's rows. The tag gets their count, unless it is SHOW's or EXPLAIN's.

@@ -174,6 +174,10 @@ Task<> Session::commit_group() {
 }
 
 void Session::note_failure() {
+  for (const auto& [name, cursor] : state_->cursors) {
+    cursor->has_failed |= cursor->is_fetching;
+    if (cursor->has_failed) cursor->rows.abandon();
+  }
   state_->grouping = false;
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;

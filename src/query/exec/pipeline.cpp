@@ -33,8 +33,9 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
       [&](const Distinct& distinct) { return make_stage(distinct, input, room); },
       [&](const Sort& sort) { return make_stage(sort, input, room); },
       [&](const Join& join) {
-        return join.right_pages.pages.empty() ? make_stage(join, input)
-                                              : make_spilling_stage(join, input, room);
+        return with_cursors_last(
+            join.right_pages.pages.empty() ? make_stage(join, input) : make_spilling_stage(join, input, room),
+            join.cursors);
       },
       [&](const Window& window) {
         if (const Sort sort = sort_for(window); !sort.keys.empty())

@@ -1,5 +1,6 @@
 #include "query/exec/reference_rows.h"
 
+#include "expr/rewrite.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/sources.h"
@@ -132,6 +133,31 @@ void forget_unmatched_right(Op& op) {
     join->kind = join->kind == Join::Kind::kFull ? Join::Kind::kLeft : Join::Kind::kInner;
 }
 
+// Tells each join of a subscription where its cursor is.
+void trace_cursor(Plan& plan) {
+  std::vector<Expr> cursors{expr::column(plan.source_columns.size() - 1, expr::kText)};
+  bool is_hidden = false;  // Within another value.
+  for (Op& op : plan.ops) {
+    if (auto* join = std::get_if<Join>(&op); join && !join->adds_mark()) {
+      refuse_if(is_hidden, "computing with the cursor of subscribe() before a join");
+      join->cursors = cursors;
+    } else if (const auto* project = std::get_if<Project>(&op)) {
+      const std::vector<Expr> given = std::exchange(cursors, {});
+      for (uint32_t i = 0; i < project->values.size(); ++i) {
+        const Expr& value = project->values[i];
+        bool has_cursor = false;
+        expr::for_each_node(value,
+                            [&](const Expr& node) { has_cursor |= std::ranges::count(given, node) > 0; });
+        if (has_cursor && value.is_column()) cursors.push_back(expr::column(i, value.type));
+        is_hidden |= has_cursor && !value.is_column();
+      }
+    } else if (std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
+               std::holds_alternative<Window>(op)) {
+      return;  // These come after a LIMIT, and their rows are no longer by window.
+    }
+  }
+}
+
 }  // namespace
 
 Opaque reference_rows(std::shared_ptr<const catalog::ReferenceTable> table, size_t width) {
@@ -145,6 +171,7 @@ void follow_reference_tables(Plan& plan) {
   if (!source || !source->endless) return;
   const auto joins = [](const Op& op) { return std::holds_alternative<Join>(op); };
   if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table)) return;
+  trace_cursor(plan);
   Plan done(plan.source, plan.source_columns);
   std::span<Op> rest = plan.ops;
   // What follows a LIMIT ends, and is a query like any other.

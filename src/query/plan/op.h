@@ -40,6 +40,9 @@ class Subplan {
 
 struct Filter {
   Expr condition;
+  // An error may quote a row. So this condition and all later ones must not meet the rows that earlier
+  // operators drop, except in a form that cannot fail.
+  bool is_barrier = false;
 };
 
 struct Project {
@@ -181,6 +184,9 @@ struct Join {
   Timing timing = Timing::kFirst;
   // True for the input rows whose CASE, COALESCE, AND or OR reaches the subquery. Others may get any answer.
   Expr guard = expr::boolean(true);
+  // The input columns that hold a subscription's cursor. What comes of the row that has one goes last, and
+  // only the very last row keeps it.
+  std::vector<Expr> cursors;
 
   // Just before it runs, one of these takes the place of `right`.
   Batch right_rows;  // If they are few.

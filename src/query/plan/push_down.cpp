@@ -7,7 +7,24 @@
 namespace millrace::query {
 namespace {
 
-using Terms = std::vector<Expr>;
+struct Term {
+  Expr value;
+  bool is_past_barrier = false;
+
+  bool may_move_as(const Expr& form) const { return !is_past_barrier || !expr::can_fail(form); }
+};
+
+using Terms = std::vector<Term>;
+
+void append(Terms& to, const Expr& condition, bool is_past_barrier) {
+  for (Expr& term : expr::conjuncts(condition)) to.push_back({std::move(term), is_past_barrier});
+}
+
+Filter filter_of(const Terms& terms) {
+  std::vector<Expr> values;
+  for (const Term& term : terms) values.push_back(term.value);
+  return {expr::conjunction(std::move(values)), std::ranges::any_of(terms, &Term::is_past_barrier)};
+}
 
 // Inlining a projection into a condition can double it at every level of subquery.
 constexpr size_t kInlinedNodesMax = 200;
@@ -62,7 +79,7 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   const auto compare = [&](std::string_view name, const Expr& edge, int64_t margin) {
     return expr::call(name, {hop.time, expr::constant(expr::kTimestamp, edge.as<int64_t>() + margin)});
   };
-  Terms implied;
+  std::vector<Expr> implied;
   if (bound->relation != Relation::kLess && bound->relation != Relation::kLessOrEqual) {
     implied.push_back(compare(">=", low, on_end ? -longest : 0));
   }
@@ -84,46 +101,62 @@ bool take_as_key(Join& join, uint32_t width, const Expr& term) {
   return false;
 }
 
-// Spreads a join's condition over its two sides and its keys. Returns the terms for its left side.
-Terms spread_condition(Join& join, uint32_t width) {
+void move_right(Join& join, uint32_t width, const Term& term) {
+  join.right->add(Filter{shift_columns(term.value, -int64_t{width}), term.is_past_barrier});
+}
+
+// Spreads a join's condition, and then `more`, over its two sides and its keys. Returns the terms for its
+// left side.
+Terms spread_condition(Join& join, uint32_t width, Terms more) {
   if (join.kind == Join::Kind::kAny) return {};  // It must tell false from NULL.
+  Terms terms;
+  append(terms, join.condition, false);
+  std::ranges::move(more, std::back_inserter(terms));
   Terms left;
   Terms kept;
-  for (Expr& term : expr::conjuncts(join.condition)) {
-    if (!join.keeps_unmatched_right() && uses_only(term, width, UINT32_MAX)) {
-      join.right->add(Filter{shift_columns(term, -int64_t{width})});
-    } else if (!join.keeps_unmatched_left() && uses_only(term, 0, width)) {
+  for (Term& term : terms) {
+    const bool may_move = term.may_move_as(term.value);
+    if (may_move && !join.keeps_unmatched_right() && uses_only(term.value, width, UINT32_MAX)) {
+      move_right(join, width, term);
+    } else if (may_move && !join.keeps_unmatched_left() && uses_only(term.value, 0, width)) {
       left.push_back(std::move(term));
-    } else if (!take_as_key(join, width, term)) {
+    } else if (!may_move || !take_as_key(join, width, term.value)) {
       kept.push_back(std::move(term));
     }
   }
-  join.condition = expr::conjunction(std::move(kept));
+  join.condition = filter_of(kept).condition;
   return left;
 }
 
-void append(Terms& to, Terms more) { std::ranges::move(more, std::back_inserter(to)); }
+bool reads_cursor(const Join& join, const Expr& term) {
+  const auto used = expr::columns_used(term);
+  return std::ranges::any_of(join.cursors,
+                             [&](const Expr& cursor) { return std::ranges::count(used, cursor.index) > 0; });
+}
 
 // Moves what it can of `terms` from after `op` to before it. Returns those that must stay.
 Terms pass(Op& op, uint32_t width, Terms& terms) {
   auto* join = std::get_if<Join>(&op);
-  if (join && join->kind == Join::Kind::kInner) {
-    terms.insert(terms.begin(), join->condition);
-    join->condition = expr::conjunction(std::exchange(terms, {}));
-  }
-  Terms moved = join ? spread_condition(*join, width) : Terms();
+  const auto follows_join = [&](const Term& term) { return join && reads_cursor(*join, term.value); };
+  const bool joins_in = join && join->kind == Join::Kind::kInner && std::ranges::none_of(terms, follows_join);
+  Terms moved =
+      join ? spread_condition(*join, width, joins_in ? std::exchange(terms, {}) : Terms()) : Terms();
   Terms staying;
-  for (Expr& term : terms) {
-    std::optional<Expr> earlier = before(op, width, term);
-    if (!earlier) {
-      if (const auto* hop = std::get_if<Hop>(&op)) earlier = implied_by_window_bound(*hop, width, term);
-      if (join && join->kind == Join::Kind::kRight && uses_only(term, width, UINT32_MAX)) {
-        join->right->add(Filter{shift_columns(term, -int64_t{width})});
-      } else {
-        staying.push_back(std::move(term));
-      }
+  for (Term& term : terms) {
+    std::optional<Expr> earlier = follows_join(term) ? std::nullopt : before(op, width, term.value);
+    if (earlier && !term.may_move_as(*earlier)) earlier.reset();
+    if (earlier) {
+      append(moved, *earlier, term.is_past_barrier);
+    } else if (join && join->kind == Join::Kind::kRight && term.may_move_as(term.value) &&
+               uses_only(term.value, width, UINT32_MAX)) {
+      move_right(*join, width, term);
+    } else {
+      const auto* hop = std::get_if<Hop>(&op);
+      const std::optional<Expr> implied =
+          hop ? implied_by_window_bound(*hop, width, term.value) : std::nullopt;
+      if (implied && term.may_move_as(*implied)) append(moved, *implied, term.is_past_barrier);
+      staying.push_back(std::move(term));
     }
-    if (earlier) append(moved, expr::conjuncts(*earlier));
   }
   terms = std::move(moved);
   return staying;
@@ -140,24 +173,26 @@ void push_down_filters(Plan& plan) {
   }
 
   std::vector<Op> reversed;
-  const auto place = [&](Terms terms) {
-    if (!terms.empty()) reversed.emplace_back(Filter{expr::conjunction(std::move(terms))});
+  const auto place = [&](const Terms& terms) {
+    if (!terms.empty()) reversed.emplace_back(filter_of(terms));
   };
   Terms terms;
   for (size_t i = plan.ops.size(); i-- > 0;) {
     if (const auto* filter = std::get_if<Filter>(&plan.ops[i])) {
       // Earlier terms come first, since they may guard later ones against errors.
-      Terms later = std::exchange(terms, expr::conjuncts(filter->condition));
-      append(terms, std::move(later));
+      const Terms later = std::exchange(terms, {});
+      append(terms, filter->condition, filter->is_barrier);
+      for (const Term& term : later)
+        terms.push_back({term.value, term.is_past_barrier || filter->is_barrier});
       continue;
     }
     place(pass(plan.ops[i], widths[i], terms));
     reversed.push_back(std::move(plan.ops[i]));
   }
   if (const auto* inputs = std::get_if<Append>(&plan.source); inputs && !terms.empty()) {
-    for (const Subplan& input : inputs->inputs) input->add(Filter{expr::conjunction(terms)});
+    for (const Subplan& input : inputs->inputs) input->add(filter_of(terms));
   } else {
-    place(std::move(terms));
+    place(terms);
   }
   plan.ops.assign(std::make_move_iterator(reversed.rbegin()), std::make_move_iterator(reversed.rend()));
 }

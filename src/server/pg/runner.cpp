@@ -39,6 +39,7 @@ format::Options Runner::format_options() {
 Task<> Runner::run(Portal& portal, size_t rows_max) {
   Execution& execution = *portal.execution;
   const uint64_t sent_before = portal.rows_sent;
+  if (sent_before > 0) execution.resume();
   if (!portal.ended && execution.kind() != Execution::Kind::kCommand) {
     if (execution.kind() == Execution::Kind::kCopyIn) {
       co_await receive_rows(execution);

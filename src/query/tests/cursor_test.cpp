@@ -1,0 +1,104 @@
+// Neither a cursor of SQL's nor that of a subscription lets its client go on behind rows that it has not had.
+#include <gmock/gmock.h>
+
+#include "query/tests/sql_cluster.h"
+
+namespace millrace::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::StartsWith;
+
+class CursorTest : public testing::Test {
+ protected:
+  std::unique_ptr<Execution> start(std::string_view sql) {
+    return cluster.world.run(session.execute(parse_one(sql)));
+  }
+  std::optional<Batch> next(Execution& execution) { return cluster.world.run(execution.next()); }
+
+  // Meters 1 to 4 have one final window. Meter 1 has a tariff, and meter 4 has two.
+  Lines subscribed(std::string_view from, size_t rows) {
+    for (const char* sql : {"CREATE TABLE t (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) WITH "
+                            "(event_time = ts, partitions = 1)",
+                            "CREATE MATERIALIZED VIEW v AS SELECT window_end, meter FROM TUMBLE(t, ts, '1 "
+                            "minute') GROUP BY 1, 2",
+                            "INSERT INTO t SELECT g, '2025-12-31 20:00Z' FROM generate_series(1, 4) g",
+                            "CALL seal('t', '2025-12-31 20:01Z')", "CREATE TABLE tariffs (id int, rate int)",
+                            "INSERT INTO tariffs VALUES (1, 10), (4, 40), (4, 41)"})
+      cluster.sql(sql);
+    return cluster.sql(
+        fmt::format("WITH s AS (SELECT * FROM subscribe('v', emit => 'final', since => '2025-12-31Z')) "
+                    "SELECT meter, rate, cursor IS NOT NULL FROM {} LIMIT {}",
+                    from, rows));
+  }
+
+  SqlCluster cluster;
+  Session& session = cluster[0].session;
+};
+
+TEST_F(CursorTest, ACursorDoesNotGoOnAfterAFetchHasTimedOutBetweenBatches) {
+  cluster.sql("DECLARE k CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 100000)");
+  session.set("statement_timeout", "1s");
+  const auto fetch = start("FETCH 50000 FROM k");
+  ASSERT_LT(next(*fetch)->rows, 50000);
+  cluster.world.run_for(2s);
+  EXPECT_THROW(while (next(*fetch)){}, Error);
+  session.note_failure();
+  EXPECT_THAT(cluster.sql("FETCH 1 FROM k"), ElementsAre(StartsWith("ERROR 55000")));
+}
+
+TEST_F(CursorTest, NorAfterOneWasCancelledWhileItsRowsWereSent) {
+  cluster.sql("DECLARE k CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 10)");
+  ASSERT_EQ(next(*start("FETCH 5 FROM k"))->rows, 5);
+  session.note_failure();
+  EXPECT_THAT(cluster.sql("FETCH 1 FROM k"), ElementsAre(StartsWith("ERROR 55000")));
+}
+
+TEST_F(CursorTest, ACursorOutlastsAnotherStatementsFailure) {
+  cluster.sql("DECLARE k CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 10)");
+  ASSERT_EQ(next(*start("FETCH 1 FROM k"))->rows, 1);
+  session.note_idle();
+  cluster.sql("SELECT 1 / 0");
+  EXPECT_THAT(cluster.sql("FETCH 1 FROM k"), ElementsAre("2"));
+}
+
+TEST_F(CursorTest, TheTimeoutLeavesOutAClientsPauses) {
+  session.set("statement_timeout", "1s");
+  cluster.sql("DECLARE k CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 30000)");
+  for (const char* sql : {"SELECT * FROM generate_series(1, 30000)", "FETCH ALL FROM k"}) {
+    const auto portal = start(sql);
+    size_t rows = 0;
+    while (const std::optional<Batch> batch = next(*portal)) {
+      rows += batch->rows;
+      cluster.world.run_for(2s);
+      portal->resume();
+    }
+    EXPECT_EQ(rows, 30000);
+  }
+}
+
+TEST_F(CursorTest, AJoinLeavesASubscriptionsCursorOnTheLastRowAlone) {
+  EXPECT_THAT(subscribed("s LEFT JOIN tariffs ON id = meter AND rate > meter", 5),
+              ElementsAre(EndsWith("f"), EndsWith("f"), EndsWith("f"), EndsWith("f"), EndsWith("t")));
+}
+
+TEST_F(CursorTest, AlsoWhenTheLastRowHasManyMatches) {
+  const Lines rows = subscribed("s, generate_series(1, 9000) rate", 36000);
+  ASSERT_EQ(rows.size(), 36000);
+  EXPECT_THAT(rows, testing::Contains(EndsWith("t")).Times(1));
+  EXPECT_THAT(rows.back(), EndsWith("t"));
+}
+
+TEST_F(CursorTest, AFilterSeesTheCursorAsTheJoinLeavesIt) {
+  EXPECT_THAT(subscribed("s, generate_series(1, 3) rate WHERE meter < 0 OR cursor IS NOT NULL", 1),
+              ElementsAre(EndsWith("| 3 | t")));
+}
+
+TEST_F(CursorTest, ACursorThatAJoinCouldNotFindIsRefused) {
+  EXPECT_THAT(subscribed("(SELECT meter, cursor || '' AS cursor FROM s) s JOIN tariffs ON id = meter", 1),
+              ElementsAre(StartsWith("ERROR 0A000")));
+}
+
+}  // namespace
+}  // namespace millrace::query
