@@ -1,6 +1,7 @@
 """A stand-in for a Kafka broker, whose topics can be changed in ways that librdkafka's mock does not allow.
 
 It has the oldest version of each request that a consumer needs, and no producers: tests change `topics`.
+As a real one, it answers a fetch with several batches.
 """
 
 import io
@@ -11,8 +12,12 @@ import time
 import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import cache
+
+from checksum import crc32c
 
 UNKNOWN_TOPIC, OUT_OF_RANGE, UNSUPPORTED_VERSION = 3, 1, 35
+PRODUCE, FETCH = 0, 1
 
 
 def text(value: str) -> bytes:
@@ -27,6 +32,23 @@ def array(items: Iterable[bytes]) -> bytes:
 def message(offset: int, value: str) -> bytes:
     body = struct.pack(">bbqii", 1, 0, 0, -1, len(value)) + value.encode()
     return struct.pack(">qiI", offset, len(body) + 4, zlib.crc32(body)) + body
+
+
+def varint(number: int) -> bytes:
+    rest, encoded = number << 1 ^ number >> 63, b""
+    while rest >= 128:
+        rest, encoded = rest >> 7, encoded + bytes([rest & 127 | 128])
+    return encoded + bytes([rest])
+
+
+@cache
+def batch(offset: int, *values: str) -> bytes:
+    """In the format since Kafka 0.11."""
+    records = (b"\0\0" + varint(place) + varint(-1) + varint(len(value)) + value.encode() + b"\0"
+               for place, value in enumerate(values))
+    body = struct.pack(">hiqqqhii", 0, len(values) - 1, 0, 0, -1, -1, -1, len(values)) + b"".join(
+        varint(len(record)) + record for record in records)
+    return struct.pack(">qiibI", offset, len(body) + 9, 0, 2, crc32c(body)) + body
 
 
 class Request(io.BytesIO):
@@ -51,20 +73,34 @@ class Request(io.BytesIO):
 class ChangingBroker(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
-    def __init__(self) -> None:
+    def __init__(self, batch_size: int | None = None) -> None:
+        """Without a `batch_size`, messages have the format from before Kafka 0.11."""
         super().__init__(("127.0.0.1", 0), Connection)
         self.port: int = self.socket.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
         self.topics: dict[str, list[list[str]]] = {}  # The messages of each partition.
         self.offsets: dict[tuple[str, int], tuple[int, str]] = {}  # With their metadata, for any group.
+        self.batch_size = batch_size
+        self.first: dict[str, int] = {}  # By topic: retention has deleted the messages before this offset.
+        self.damage: dict[int, int] = {}  # By a batch's offset: the place of a byte that is wrong.
+        self.commits = 0
+        self.served = 0  # How far the last fetch went.
         self.answers: dict[int, tuple[int, Callable[[Request], bytes]]] = {
             1: (0, self.fetch), 2: (1, self.list_offsets), 3: (0, self.metadata), 8: (2, self.commit),
             9: (1, self.committed), 10: (0, lambda _: b"\0\0" + self.itself()), 18: (0, self.versions)}
+        if batch_size:
+            # librdkafka reads that format only from a broker that could also be sent it.
+            self.answers |= {PRODUCE: (3, lambda _: b""), FETCH: (4, self.fetch)}
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
     def close(self) -> None:
         self.shutdown()
         self.server_close()
+
+    def delete(self, topic: str) -> None:
+        """Kafka deletes the offsets with their topic."""
+        del self.topics[topic]
+        self.offsets = {key: offset for key, offset in self.offsets.items() if key[0] != topic}
 
     def log(self, topic: str, number: int) -> list[str] | None:
         return dict(enumerate(self.topics.get(topic, []))).get(number)
@@ -85,21 +121,36 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
 
         return array([self.itself()]) + array(of_topic(request.text()) for _ in request.count())
 
+    def stored(self, log: list[str], offset: int) -> bytes:
+        size = self.batch_size or 1
+        data = bytearray(batch(offset, *log[offset:offset + size]) if self.batch_size
+                         else message(offset, log[offset]))
+        if offset in self.damage:
+            data[self.damage[offset]] ^= 64
+        return data
+
     def fetch(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
-            log, (offset, _) = self.log(topic, number), request.numbers("qi")
-            if log is None or offset > len(log):
-                return struct.pack(">hqi", UNKNOWN_TOPIC if log is None else OUT_OF_RANGE, -1, 0)
-            data = b"".join(message(*entry) for entry in enumerate(log[offset:], offset))
-            return struct.pack(">hqi", 0, len(log), len(data)) + data
+            found, (offset, _) = self.log(topic, number), request.numbers("qi")
+            log, size = [*(found or [])], self.batch_size or 1
+            error = (UNKNOWN_TOPIC if found is None
+                     else 0 if self.first.get(topic, 0) <= offset <= len(log) else OUT_OF_RANGE)
+            starts = range(offset // size * size, len(log), size) if not error and offset < len(log) else ()
+            data = b"".join(self.stored(log, start) for start in starts)
+            self.served = len(log) if data else self.served
+            end = -1 if error else len(log)
+            transactions = struct.pack(">qi", end, 0) if self.batch_size else b""
+            return struct.pack(">hq", error, end) + transactions + struct.pack(">i", len(data)) + data
 
-        time.sleep(request.numbers("iii")[1] / 1000)
-        return request.by_partition(answer)
+        time.sleep(request.numbers("iiiib" if self.batch_size else "iii")[1] / 1000)
+        throttled = struct.pack(">i", 0) if self.batch_size else b""
+        return throttled + request.by_partition(answer)
 
     def list_offsets(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
             log, at_end = self.log(topic, number), request.numbers("q") == (-1,)
-            return struct.pack(">hqq", UNKNOWN_TOPIC if log is None else 0, -1, len(log or []) * at_end)
+            offset = len(log or []) if at_end else self.first.get(topic, 0)
+            return struct.pack(">hqq", UNKNOWN_TOPIC if log is None else 0, -1, offset)
 
         request.numbers("i")
         return request.by_partition(answer)
@@ -110,7 +161,9 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
             return b"\0\0"
 
         request.text(), request.numbers("i"), request.text(), request.numbers("q")
-        return request.by_partition(answer)
+        reply = request.by_partition(answer)
+        self.commits += 1
+        return reply
 
     def committed(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:

@@ -13,6 +13,7 @@ import pytest
 
 import stored_cluster as stored
 import stored_move
+from checksum import crc32c
 from cluster import Cluster, eventually, millrace
 from stored_cluster import ADMIN, READER, Row
 
@@ -115,15 +116,6 @@ def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_
         cluster[1].sql(f"CALL seal('t', '{stored_move.SEAL}')")
         finals = f"SELECT * FROM counts WHERE window_end <= '{stored_move.SEAL}' ORDER BY window_end"
         assert cluster[2].sql(finals) == stored_move.FINALS
-
-
-def crc32c(data: bytes) -> int:
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return crc ^ 0xFFFFFFFF
 
 
 def as_newer_document(old: bytes) -> bytes:

@@ -26,10 +26,11 @@ class Topic(Meters):
     def make(self, *partitions: list[str]) -> None:
         self.broker.topics[self.table] = list(partitions)
 
-    def subscribe(self, reset: str, readers: int = 1) -> None:
+    def subscribe(self, reset: str, readers: int = 1, others: str = "") -> None:
         self.node.sql(f"""CREATE SUBSCRIPTION {self.table}
                           CONNECTION 'bootstrap.servers={self.broker.address} auto.offset.reset={reset}'
-                          PUBLICATION {self.table} WITH (table = '{self.table}', readers = {readers})""")
+                          PUBLICATION {self.table} {others}
+                          WITH (table = '{self.table}', readers = {readers})""")
         eventually(lambda: self.readers("state, lag") == {("running", 0)})
 
     def unsubscribe(self) -> None:

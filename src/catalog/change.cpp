@@ -238,8 +238,18 @@ void apply_change(State& state, CreateSource create) {
   if (state.sources.contains(create.source.name)) {
     throw Error(sqlstate::kDuplicateObject, "subscription \"{}\" already exists", create.source.name);
   }
-  create.source.id = state.next_id++;
-  put(state.sources, std::move(create.source));
+  // One that is restored starts afresh.
+  put(state.sources,
+      SourceDef{state.next_id++, create.source.name, create.source.table, create.source.options});
+}
+
+void apply_change(State& state, const NoteReading& note) {
+  const auto found = find(state.sources, note.source);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
+  SourceDef source = *found;
+  source.bookmarked.insert(note.bookmarked.begin(), note.bookmarked.end());
+  for (const auto& [reader, loss] : note.losses) source.losses[reader] = loss;
+  put(state.sources, std::move(source));
 }
 
 void apply_change(State& state, const DropSource& drop) {

@@ -83,6 +83,13 @@ struct DropSource {
   std::string name;
 };
 
+// Adds to what a subscription's readers have found.
+struct NoteReading {
+  uint32_t source = 0;
+  std::set<std::string> bookmarked;
+  std::map<uint32_t, std::string> losses;
+};
+
 // The first user gets kAdmin on everything, and the last with that right can neither lose it nor be dropped
 // while other users remain.
 struct CreateUser {
@@ -176,10 +183,10 @@ struct Together {
 };
 
 // Stored by position: add new kinds at the end.
-using Change =
-    std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable, CreateView,
-                 DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser, Grant, PutNode,
-                 SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together, AddShards, PutPlainView>;
+using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
+                            CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
+                            Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
+                            AddShards, PutPlainView, NoteReading>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

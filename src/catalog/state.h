@@ -91,6 +91,9 @@ struct SourceDef {
   std::string name;
   uint32_t table = 0;
   std::map<std::string, std::string> options;
+  Since<3> since_3;
+  std::set<std::string> bookmarked;        // The feeds of the partitions that have had an offset committed.
+  std::map<uint32_t, std::string> losses;  // The last that each reader has met.
 };
 
 inline constexpr std::string_view kAsideSuffix = "_aside";

@@ -24,6 +24,34 @@ struct Landmark {
   bool operator==(const Landmark&) const = default;
 };
 
+// The messages from one offset to another, both included.
+struct Stretch {
+  int64_t first = 0;
+  int64_t last = 0;
+};
+
+// Of a run of messages, to tell whether a second reading gave the same.
+struct Digest {
+  void add(Landmark message) {
+    if (!last) first = message.offset;
+    sum += uint64_t{message.fingerprint} * (2 * static_cast<uint64_t>(message.offset) + 1);
+    last = message;
+  }
+
+  void add(const Digest& next) {
+    if (!next.last) return;
+    if (!last) first = next.first;
+    sum += next.sum;
+    last = next.last;
+  }
+
+  bool operator==(const Digest&) const = default;
+
+  int64_t first = 0;
+  std::optional<Landmark> last;  // Nothing if there are no messages.
+  uint64_t sum = 0;
+};
+
 // Where to read on.
 struct Bookmark {
   int64_t next_offset = 0;
@@ -33,7 +61,7 @@ struct Bookmark {
 };
 
 using Offsets = std::map<TopicPartition, int64_t>;
-using Landmarks = std::map<TopicPartition, Landmark>;
+using Stretches = std::map<TopicPartition, Stretch>;
 using Bookmarks = std::map<TopicPartition, Bookmark>;
 
 }  // namespace millrace::kafka

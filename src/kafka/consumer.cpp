@@ -79,9 +79,8 @@ std::optional<Landmark> from_metadata(absl::string_view text) {
   return ours ? std::optional(landmark) : std::nullopt;
 }
 
-// librdkafka has no event for this, only a warning in its log.
-bool tells_of_loss(std::string_view facility, std::string_view text) {
-  return facility == "OFFSET" && text.contains("out of range");
+TopicPartition partition_of(const rd_kafka_message_t& message) {
+  return {rd_kafka_topic_name(message.rkt), message.partition};
 }
 
 PartitionList list_of(const Offsets& offsets) {
@@ -134,15 +133,13 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
                {"queued.min.messages", "1000000"},
                {"queued.max.messages.kbytes", std::to_string(queue_bytes >> 10)}});
   set(config, properties);
-  // Whatever the subscription says, this is asked only when an offset is out of range, and must skip nothing.
-  set(config, {{"auto.offset.reset", purpose == Purpose::kReading ? "earliest" : "error"}});
-  if (purpose == Purpose::kLooking)
-    set(config, {{"max.partition.fetch.bytes", "32768"}, {"fetch.wait.max.ms", "10"}});
+  // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
+  set(config, {{"auto.offset.reset", "error"}});
+  if (purpose == Purpose::kLooking) set(config, {{"fetch.wait.max.ms", "10"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
-      config.get(), [](const rd_kafka_t* handle, int level, const char* facility, const char* text) {
-        if (level <= LOG_WARNING)
-          static_cast<Consumer*>(rd_kafka_opaque(handle))->complain(text, tells_of_loss(facility, text));
+      config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {
+        if (level <= LOG_WARNING) static_cast<Consumer*>(rd_kafka_opaque(handle))->complain(text);
       });
 
   ErrorText error{};
@@ -154,22 +151,24 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
 
 Consumer::~Consumer() { rd_kafka_destroy(handle_); }
 
-std::vector<TopicPartition> Consumer::list_partitions(const std::vector<std::string>& topics) {
+std::vector<TopicPartition> Consumer::list_partitions(const std::string& name) {
+  const std::string what = "topic " + name;
+  const Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic(rd_kafka_topic_new(handle_, name.c_str(), {}));
+  if (!topic) expect_success(rd_kafka_last_error(), what);
+  const rd_kafka_metadata_t* answer = nullptr;
+  expect_success(rd_kafka_metadata(handle_, 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
+  const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
   std::vector<TopicPartition> partitions;
-  for (const std::string& name : topics) {
-    const std::string what = "topic " + name;
-    const Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic(
-        rd_kafka_topic_new(handle_, name.c_str(), {}));
-    if (!topic) expect_success(rd_kafka_last_error(), what);
-    const rd_kafka_metadata_t* answer = nullptr;
-    expect_success(rd_kafka_metadata(handle_, 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
-    const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
-    for (const rd_kafka_metadata_topic_t& found : std::span(metadata->topics, metadata->topic_cnt)) {
-      expect_success(found.err, what);
-      for (int32_t number = 0; number < found.partition_cnt; ++number) partitions.push_back({name, number});
-    }
+  for (const rd_kafka_metadata_topic_t& found : std::span(metadata->topics, metadata->topic_cnt)) {
+    if (found.err == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART) continue;
+    expect_success(found.err, what);
+    for (int32_t number = 0; number < found.partition_cnt; ++number) partitions.push_back({name, number});
   }
   return partitions;
+}
+
+Offsets Consumer::first_offsets(const std::vector<TopicPartition>& partitions) {
+  return offsets_at(partitions, RD_KAFKA_OFFSET_BEGINNING);
 }
 
 Offsets Consumer::end_offsets(const std::vector<TopicPartition>& partitions) {
@@ -210,42 +209,48 @@ void Consumer::assign(const std::vector<TopicPartition>& partitions, const Bookm
   expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
 }
 
+void Consumer::unassign(const TopicPartition& partition) {
+  expect_success(rd_kafka_incremental_unassign(handle_, list_of(Offsets{{partition, 0}}).get()));
+}
+
 std::map<TopicPartition, Messages> Consumer::poll(size_t bytes_max) {
   std::map<TopicPartition, Messages> polled;
   TopicPartition last;
   Messages* run = nullptr;  // Of `last`. Messages come in long runs.
-  Message latest;           // Of `run`.
-  const auto end_run = [&] {
-    if (latest) run->reached.last_message = landmark_of(*std::exchange(latest, {}));
-  };
   Clock::time_point deadline = Clock::now() + kWaitForFirst;
   for (size_t bytes = 0; bytes < bytes_max;) {
-    Message message = receive(handle_, deadline);
+    const Message message = receive(handle_, deadline);
     if (!message) break;
-    const bool at_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
-    if (!at_end && message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-      // It fetches the same offset again, also after a damaged batch, which a test checks.
+    if (message->rkt == nullptr || message->partition < 0) {
       // That all brokers are down comes after the cause, and would hide it.
       if (message->err != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
         complain(rd_kafka_message_errstr(message.get()));
       continue;
     }
-    const char* topic = rd_kafka_topic_name(message->rkt);
     if (run == nullptr) deadline = Clock::now() + kWaitForMore;
-    if (run == nullptr || message->partition != last.number || topic != last.topic) {
-      end_run();
-      last = {topic, message->partition};
+    if (run == nullptr || message->partition != last.number ||
+        rd_kafka_topic_name(message->rkt) != last.topic) {
+      last = partition_of(*message);
       run = &polled[last];
     }
-    // The end may lie past the last message, since the markers of transactions have offsets too.
-    run->reached.next_offset = at_end ? message->offset : message->offset + 1;
-    if (at_end) continue;
-    if (message->len > 0)
-      run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
-    bytes += sizeof(std::string) + message->len;
-    latest = std::move(message);
+    if (run->stop) continue;
+    if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) {
+      // The end may lie past the last message, since the markers of transactions have offsets too.
+      run->next_offset = message->offset;
+    } else if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
+      // librdkafka would go on behind a damaged batch.
+      run->stop =
+          Error(message->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET ? kOutOfRange : sqlstate::kUnavailable,
+                "{}", rd_kafka_message_errstr(message.get()));
+      unassign(last);
+    } else {
+      run->next_offset = message->offset + 1;
+      run->digest.add(landmark_of(*message));
+      if (message->len > 0)
+        run->payloads.emplace_back(static_cast<const char*>(message->payload), message->len);
+      bytes += sizeof(std::string) + message->len;
+    }
   }
-  end_run();
   return polled;
 }
 
@@ -257,35 +262,36 @@ void Consumer::commit_and_wait(const Bookmarks& bookmarks) {
   if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 0), "committing");
 }
 
-std::map<TopicPartition, bool> Consumer::look_for(const Landmarks& landmarks) {
+std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches) {
+  if (stretches.empty()) return {};
   Offsets starts;
-  for (const auto& [partition, landmark] : landmarks) starts[partition] = landmark.offset;
+  for (const auto& [partition, stretch] : stretches) starts[partition] = stretch.first;
   expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
-  const auto stop = [&](const Offsets& some) {
-    expect_success(rd_kafka_incremental_unassign(handle_, list_of(some).get()));
-  };
 
-  std::map<TopicPartition, bool> agrees;
-  std::vector<TopicPartition> missing;
+  std::map<TopicPartition, Digest> found;
   const auto patiently = [] { return Clock::now() + kBrokerTimeoutMillis * 1ms; };
-  for (Clock::time_point deadline = patiently(); !starts.empty();) {
+  for (Clock::time_point deadline = patiently(); !stretches.empty();) {
     const Message message = receive(handle_, deadline);
     if (!message) break;
     const bool present = message->err == RD_KAFKA_RESP_ERR_NO_ERROR;
     if (!present && message->err != RD_KAFKA_RESP_ERR__PARTITION_EOF &&
         message->err != RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET)
       continue;
-    const TopicPartition partition{rd_kafka_topic_name(message->rkt), message->partition};
-    if (starts.erase(partition) == 0) continue;
-    stop({{partition, 0}});
+    const auto wanted = stretches.find(partition_of(*message));
+    if (wanted == stretches.end()) continue;
+    const auto& [partition, stretch] = *wanted;
     deadline = patiently();
-    agrees[partition] = present && landmark_of(*message) == landmarks.at(partition);
-    if (!agrees[partition]) missing.push_back(partition);
+    Digest& digest = found[partition];
+    if (present && message->offset <= stretch.last) digest.add(landmark_of(*message));
+    if (present && message->offset < stretch.last) continue;
+    unassign(partition);
+    stretches.erase(wanted);
   }
-  if (!starts.empty()) stop(starts);
-  for (const auto& [partition, first] : offsets_at(missing, RD_KAFKA_OFFSET_BEGINNING))
-    agrees[partition] = first > landmarks.at(partition).offset;
-  return agrees;
+  for (const auto& [partition, stretch] : stretches) {
+    unassign(partition);
+    found.erase(partition);
+  }
+  return found;
 }
 
 std::string Consumer::take_complaint() {
@@ -293,15 +299,10 @@ std::string Consumer::take_complaint() {
   return std::exchange(complaint_, {});
 }
 
-std::string Consumer::take_loss() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(loss_, {});
-}
-
-void Consumer::complain(std::string_view complaint, bool of_loss) {
+void Consumer::complain(std::string_view complaint) {
   spdlog::debug("librdkafka: {}", complaint);
   const std::scoped_lock lock(mutex_);
-  (of_loss ? loss_ : complaint_) = complaint;
+  complaint_ = complaint;
 }
 
 }  // namespace millrace::kafka

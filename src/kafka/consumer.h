@@ -11,11 +11,15 @@ struct rd_kafka_s;
 namespace millrace::kafka {
 
 inline constexpr std::string_view kNoSuchPartition = "42704";
+inline constexpr std::string_view kOutOfRange = "22003";
 
-// Consecutive messages of one partition. There are none if only its end was reached.
+// Consecutive messages of one partition. There are none if only its end was reached, or it stopped at once.
 struct Messages {
   std::vector<std::string> payloads;
-  Bookmark reached;
+  Digest digest;
+  std::optional<int64_t> next_offset;
+  // Why the partition is no longer read, until it is assigned again. kOutOfRange if its log lacks the offset.
+  std::optional<Error> stop;
 };
 
 // Several threads may use it at once. Calls that wait for a broker say so, and throw kUnavailable if it does
@@ -27,16 +31,17 @@ class Consumer {
 
   enum class Purpose : uint8_t {
     kReading,  // Holds about `queue_bytes` that poll() has not taken yet.
-    kLooking,  // For look_for(), which would lose a reader its place.
+    kLooking,  // For read_again(), which would lose a reader its place.
   };
 
   Consumer(const Properties& properties, Purpose purpose, size_t queue_bytes);
   Consumer(const Consumer&) = delete;
   ~Consumer();
 
-  // Waits. Throws kNoSuchPartition if a topic is missing.
-  std::vector<TopicPartition> list_partitions(const std::vector<std::string>& topics);
-  // Waits. For each partition, the offset that its next message will have.
+  // Waits. None if the topic is missing.
+  std::vector<TopicPartition> list_partitions(const std::string& topic);
+  // Wait. For each partition, the offset of its oldest message, and the one that its next will have.
+  Offsets first_offsets(const std::vector<TopicPartition>& partitions);
   Offsets end_offsets(const std::vector<TopicPartition>& partitions);
 
   // Waits. The group's, for those that have one.
@@ -50,22 +55,19 @@ class Consumer {
   void commit(const Bookmarks& bookmarks);
   void commit_and_wait(const Bookmarks& bookmarks);
 
-  // Waits. For each partition that answers, whether its log still agrees with the landmark. One that has
-  // deleted all its messages up to there does.
-  std::map<TopicPartition, bool> look_for(const Landmarks& landmarks);
+  // Waits. For each partition that answers, what it has of the stretch; nothing, unless it has its start.
+  std::map<TopicPartition, Digest> read_again(Stretches stretches);
 
   // The last thing that librdkafka complained of since the previous call, and is retrying by itself.
   std::string take_complaint();
-  // Likewise, the last news of messages that Kafka deleted before they were read.
-  std::string take_loss();
 
  private:
   Offsets offsets_at(const std::vector<TopicPartition>& partitions, int64_t end);
-  void complain(std::string_view complaint, bool of_loss = false);
+  void complain(std::string_view complaint);
+  void unassign(const TopicPartition& partition);
 
   std::mutex mutex_;
   std::string complaint_;
-  std::string loss_;
   rd_kafka_s* handle_;
 };
 

@@ -17,7 +17,6 @@ struct ReaderStatus {
   std::optional<uint64_t> lag;  // Offsets that Kafka has and the table has not acknowledged, if known.
   std::string error;
   std::string last_invalid;
-  std::string last_loss;
 };
 
 struct AskReader {

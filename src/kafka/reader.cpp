@@ -59,11 +59,13 @@ Task<> both(Runtime& runtime, Task<> first, Task<> second) {
 
 }  // namespace
 
-Reader::Reader(feed::Client& feeds, const catalog::SourceDef& source, Settings settings,
-               std::function<Properties()> connection, uint32_t number)
-    : feeds_(feeds),
+Reader::Reader(catalog::Service& catalog, feed::Client& feeds, const catalog::SourceDef& source,
+               Settings settings, std::function<Properties()> connection, uint32_t number)
+    : catalog_(catalog),
+      feeds_(feeds),
       router_(feeds.router()),
       runtime_(router_.runtime()),
+      source_(source.id),
       subscription_(source.name),
       table_(source.table),
       settings_(std::move(settings)),
@@ -79,6 +81,7 @@ Task<> Reader::run() {
     consumer_.reset();
     scout_.reset();
     discovered_.clear();
+    unmarked_.clear();
     positions_.clear();
     co_await sleep(runtime_, kRetryDelay);
   }
@@ -89,59 +92,86 @@ Task<> Reader::connect_and_read() {
   starts_at_latest_ = properties.at(catalog::SourceDef::kOffsetReset) == "latest";
   std::tie(consumer_, scout_) = co_await blocking(runtime_, [properties, bytes = queue_bytes(runtime_)] {
     return std::pair(open_consumer(properties, Consumer::Purpose::kReading, bytes),
-                     open_consumer(properties, Consumer::Purpose::kLooking, bytes / 2));
+                     open_consumer(properties, Consumer::Purpose::kLooking, bytes));
   });
-  co_await both(runtime_, keep_watching(), keep_reading());
+  co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
 }
 
 // The feeds of all readers are opened before this one reads, so that the first to start cannot move the
 // watermark past what the others have yet to read.
 Task<> Reader::discover() {
-  std::vector<TopicPartition> found = co_await blocking(
-      runtime_,
-      [consumer = consumer_, topics = settings_.topics] { return consumer->list_partitions(topics); });
+  std::vector<TopicPartition> found = co_await list_partitions();
   if (std::erase_if(found, [&](const TopicPartition& partition) { return discovered_.contains(partition); }) <
       discovered_.size()) {
-    throw Error(kNoSuchPartition, "a topic has lost partitions, so it has been made anew");
+    throw Error(kNoSuchPartition, "a topic has lost partitions, so it has been deleted or made anew");
   }
   if (found.empty()) co_return;
   if (starts_at_latest_ && discovered_.empty()) {
     for (const std::string& topic : settings_.topics) co_await skip_history(topic, found);
   }
-  co_await for_each_index(runtime_, found.size(), kFeedsAtOnce,
-                          [&](size_t i) { return partition::open_feed(router_, table_, feed_of(found[i])); });
+  FeedStates states;
+  for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_))
+    states[feed.feed] = feed.state;
+  const std::shared_ptr<const catalog::SourceDef> known = source();
+  Bookmarks starts =
+      co_await blocking(runtime_, [consumer = consumer_, found] { return consumer->committed(found); });
+  // Kafka deletes a topic's offsets with it. A feed is closed if an earlier subscription has read it.
+  const auto forgotten = std::ranges::find_if(found, [&](const TopicPartition& partition) {
+    const std::string feed = feed_of(partition);
+    return !starts.contains(partition) && !replaced_.contains(partition) &&
+           (states[feed] == "closed" || (is_mine(partition) && known->bookmarked.contains(feed)));
+  });
+  if (forgotten != found.end()) {
+    co_await note_loss(
+        fmt::format("{} has lost its offset, as when a topic is made anew, and is read from its beginning",
+                    feed_of(*forgotten)));
+  }
+  for (const TopicPartition& partition : replaced_) starts.erase(partition);
+  co_await open_feeds(found, std::move(states), starts);
 
   std::vector<TopicPartition> mine;
-  for (const TopicPartition& partition : found) {
-    const size_t topic = std::ranges::find(settings_.topics, partition.topic) - settings_.topics.begin();
-    if ((topic + partition.number) % settings_.readers == number_) mine.push_back(partition);
-  }
-  Bookmarks starts =
-      co_await blocking(runtime_, [consumer = consumer_, mine] { return consumer->committed(mine); });
+  std::ranges::copy_if(found, std::back_inserter(mine), std::bind_front(&Reader::is_mine, this));
   for (const TopicPartition& partition : mine) {
-    if (replaced_.contains(partition)) starts.erase(partition);
     const auto start = starts.contains(partition) ? std::optional(starts.at(partition)) : std::nullopt;
+    if (start && start->next_offset > 0 && !start->last_message) unmarked_.insert(partition);
     positions_.insert_or_assign(partition, Position{Trail(start), std::nullopt, runtime_.now()});
   }
-  co_await blocking(
-      runtime_, [consumer = consumer_, scout = scout_, topics = settings_.topics, mine, starts] {
-        scout->list_partitions(topics);  // Or its first look would wait up to a second to learn of them.
-        consumer->assign(mine, starts);
-        return true;
-      });
+  co_await blocking(runtime_,
+                    [consumer = consumer_, scout = scout_, topics = settings_.topics, mine, starts] {
+                      // Or its first look would wait up to a second to learn of them.
+                      for (const std::string& topic : topics) scout->list_partitions(topic);
+                      consumer->assign(mine, starts);
+                      return true;
+                    });
   discovered_.insert(found.begin(), found.end());
   status_.partitions = positions_.size();
 }
 
-// Only the subscription's very first start skips anything, by committing the ends of all the topic's
-// partitions before it opens their feeds. A partition that has no offset later on is new, or has lost it. The
-// ends are asked for first, so that those which any reader commits date from before all reading.
+// A topic that has never been read has no feeds to hold the watermark for it, so all the others wait for it.
+Task<std::vector<TopicPartition>> Reader::list_partitions() {
+  std::vector<TopicPartition> found;
+  std::string missing;
+  for (const std::string& topic : settings_.topics) {
+    const std::vector<TopicPartition> some = co_await blocking(
+        runtime_, [consumer = consumer_, topic] { return consumer->list_partitions(topic); });
+    found.insert(found.end(), some.begin(), some.end());
+    if (!some.empty()) continue;
+    missing = fmt::format("topic {}: Broker: Unknown topic or partition", topic);
+    if (!source()->bookmarked.contains(feed_of({topic, 0}))) throw Error(kNoSuchPartition, "{}", missing);
+  }
+  missing_topic_ = std::move(missing);
+  co_return found;
+}
+
+// Only the very first start under the subscription's name skips anything, by committing the ends of all the
+// topic's partitions before it opens their feeds. A partition that has no offset later on is new, or has lost
+// it. The ends are asked for first, so that those which any reader commits date from before all reading.
 Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> partitions) {
   std::erase_if(partitions, [&](const TopicPartition& partition) { return partition.topic != topic; });
   const Offsets ends = co_await blocking(
       runtime_, [consumer = consumer_, partitions] { return consumer->end_offsets(partitions); });
   for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_)) {
-    if (feed.state != "closed" && feed.feed.starts_with(feed_prefix(subscription_) + topic + '/')) co_return;
+    if (feed.feed.starts_with(feed_prefix(subscription_) + topic + '/')) co_return;
   }
   Bookmarks starts;
   for (const auto& [partition, end] : ends) starts[partition] = {end};
@@ -149,6 +179,41 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
     if (consumer->committed(partitions).empty()) consumer->commit_and_wait(starts);
     return true;
   });
+}
+
+// One that is known already, and has nothing to read, is left as it is: it may have timed out.
+Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts) {
+  std::vector<TopicPartition> known;
+  std::ranges::copy_if(partitions, std::back_inserter(known), [&](const TopicPartition& partition) {
+    const std::string& state = states[feed_of(partition)];
+    return (state == "open" || state == "silent") && starts.contains(partition);
+  });
+  const Offsets ends = co_await blocking(runtime_, [consumer = consumer_, known] {
+    try {
+      return consumer->end_offsets(known);
+    } catch (const Error&) {
+      return Offsets();  // A partition without a leader must not keep the others from being read.
+    }
+  });
+  std::erase_if(partitions, [&](const TopicPartition& partition) {
+    return ends.contains(partition) && ends.at(partition) == starts.at(partition).next_offset;
+  });
+  co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, [&](size_t i) {
+    return partition::open_feed(router_, table_, feed_of(partitions[i]));
+  });
+}
+
+// Takes the message before each such offset for its landmark. The marker of a transaction may lie between.
+Task<> Reader::find_landmarks() {
+  Stretches before;
+  for (const TopicPartition& partition : std::exchange(unmarked_, {})) {
+    const int64_t offset = positions_.at(partition).trail.fetched()->next_offset;
+    before[partition] = {std::max<int64_t>(offset - 2, 0), offset - 1};
+  }
+  if (before.empty()) co_return;
+  for (const auto& [partition, digest] :
+       co_await blocking(runtime_, [scout = scout_, before] { return scout->read_again(before); }))
+    positions_.at(partition).trail = Trail(Bookmark{before.at(partition).last + 1, digest.last});
 }
 
 // The next load is fetched and parsed while the last is written.
@@ -160,10 +225,12 @@ Task<> Reader::keep_reading() {
 }
 
 Task<> Reader::fetch(Load& load) {
+  co_await resume_stopped();
   auto polled = co_await blocking(
       runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8] { return consumer->poll(bytes); });
-  for (const auto& [partition, messages] : polled)
-    positions_.at(partition).trail.note_fetched(messages.reached, runtime_.now());
+  co_await find_landmarks();
+  for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
+  std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
   load.confirmed = co_await check_trails();
   // Taken after the wait, so that a message may use a column that was added meanwhile.
   load.table = router_.table(table_);
@@ -174,44 +241,101 @@ Task<> Reader::fetch(Load& load) {
     std::vector<Parcel> parcels;
     parcels.reserve(polled.size());
     for (const auto& [partition, messages] : polled)
-      parcels.push_back({partition, decode(messages.payloads, options), messages.reached.next_offset});
+      parcels.push_back({partition, decode(messages.payloads, options), *messages.next_offset});
     return parcels;
   });
 }
 
+Task<> Reader::resume_stopped() {
+  std::vector<TopicPartition> due;
+  Bookmarks starts;
+  for (auto& [partition, position] : positions_) {
+    if (!position.resumes_at || *position.resumes_at > runtime_.now()) continue;
+    position.resumes_at.reset();
+    due.push_back(partition);
+    if (position.trail.fetched()) starts[partition] = *position.trail.fetched();
+  }
+  if (due.empty()) co_return;
+  co_await blocking(runtime_, [consumer = consumer_, due, starts] {
+    consumer->assign(due, starts);
+    return true;
+  });
+}
+
+Task<> Reader::note_polled(TopicPartition partition, const Messages& messages) {
+  Position& position = positions_.at(partition);
+  if (messages.next_offset) {
+    position.trail.note_fetched(*messages.next_offset, messages.digest, runtime_.now());
+    position.trouble.clear();
+  }
+  if (!messages.stop) co_return;
+  if (messages.stop->is(kOutOfRange)) {
+    co_await note_loss(fmt::format("the offset of {} is out of range, and it is read from its beginning",
+                                   feed_of(partition)));
+    position.trail = Trail(std::nullopt);
+    position.resumes_at = runtime_.now();
+  } else {
+    position.trouble = fmt::format("{}: {}", feed_of(partition), messages.stop->message());
+    position.resumes_at = runtime_.now() + kRetryDelay;
+  }
+}
+
 // Throws if a log is no longer the one that was read, or if one that has moved cannot be checked.
 Task<Bookmarks> Reader::check_trails() {
-  const bool sweep = runtime_.now() >= sweep_at_ && status_.state == "running";
+  const bool sweep = runtime_.now() >= sweep_at_ && status_.lag;
   if (sweep) sweep_at_ = runtime_.now() + kSweepPeriod;
   std::vector<TopicPartition> due;
-  Landmarks landmarks;
+  Stretches stretches;
   for (const auto& [partition, position] : positions_) {
-    if (!sweep && !position.trail.is_due(runtime_.now())) continue;
+    if (unmarked_.contains(partition) || (!sweep && !position.trail.is_due(runtime_.now()))) continue;
     due.push_back(partition);
-    if (const std::optional<Landmark> landmark = position.trail.landmark()) landmarks[partition] = *landmark;
+    if (const Digest& read = position.trail.unchecked(); read.last)
+      stretches[partition] = {read.first, read.last->offset};
   }
-  std::map<TopicPartition, bool> agrees;
-  if (!landmarks.empty())
-    agrees = co_await blocking(runtime_, [scout = scout_, landmarks] { return scout->look_for(landmarks); });
+  std::map<TopicPartition, Digest> found;
+  if (!stretches.empty())
+    found = co_await blocking(runtime_, [scout = scout_, stretches] { return scout->read_again(stretches); });
+  std::vector<TopicPartition> changed;
+  for (const auto& [partition, digest] : found) {
+    if (digest != positions_.at(partition).trail.unchecked()) changed.push_back(partition);
+  }
+  const std::set<TopicPartition> expired = co_await expired_among(changed);
 
   std::optional<Error> doubt;
   Bookmarks confirmed;
   for (const TopicPartition& partition : due) {
     Trail& trail = positions_.at(partition).trail;
-    if (landmarks.contains(partition) && !agrees.contains(partition)) {
+    if (stretches.contains(partition) && !found.contains(partition)) {
       if (trail.has_moved()) doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
-    } else if (landmarks.contains(partition) && !agrees.at(partition)) {
-      replaced_.insert(partition);
+    } else if (std::ranges::binary_search(changed, partition) && !expired.contains(partition)) {
       doubt = Error(kNoSuchPartition,
-                    "{} no longer has the message at offset {}, and is read again from its beginning",
-                    feed_of(partition), landmarks.at(partition).offset);
-      note_loss(doubt->message());
+                    "{} no longer has the messages from offset {}, and is read again from its beginning",
+                    feed_of(partition), stretches.at(partition).first);
+      co_await note_loss(doubt->message());
+      replaced_.insert(partition);
     } else if (const std::optional<Bookmark> bookmark = trail.confirm(runtime_.now())) {
       confirmed[partition] = *bookmark;
     }
   }
   if (doubt) throw Error(*doubt);
   co_return confirmed;
+}
+
+// Those whose messages Kafka's retention has taken since they were read. A topic that is made anew may start
+// as late, but the group's offsets go with the old one.
+Task<std::set<TopicPartition>> Reader::expired_among(std::vector<TopicPartition> changed) {
+  std::set<TopicPartition> expired;
+  if (changed.empty()) co_return expired;
+  const std::shared_ptr<const catalog::SourceDef> known = source();
+  const auto [firsts, committed] = co_await blocking(runtime_, [consumer = consumer_, changed] {
+    return std::pair(consumer->first_offsets(changed), consumer->committed(changed));
+  });
+  for (const auto& [partition, first] : firsts) {
+    const bool is_forgotten =
+        !committed.contains(partition) && known->bookmarked.contains(feed_of(partition));
+    if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired.insert(partition);
+  }
+  co_return expired;
 }
 
 Task<> Reader::deliver(Load load) {
@@ -253,8 +377,11 @@ Task<> Reader::keep_watching() {
       complaint = std::move(latest);
     if (error) status_.lag.reset();
     if (error && error->is(kNoSuchPartition) && !discovered_.empty()) throw Error(*error);
-    note_loss(consumer_->take_loss());
-    note_health(!error              ? complaint
+    std::string trouble = missing_topic_;
+    for (const auto& [partition, position] : positions_) {
+      if (trouble.empty()) trouble = position.trouble;
+    }
+    note_health(!error              ? (trouble.empty() ? complaint : trouble)
                 : complaint.empty() ? error->message()
                                     : fmt::format("{} ({})", error->message(), complaint));
     co_await sleep(runtime_, kWatchPeriod);
@@ -282,11 +409,12 @@ Task<> Reader::watch() {
   status_.lag = 0;
   std::vector<Task<>> reports;
   for (const auto& [partition, end] : ends) {
-    const auto& [trail, acknowledged, last_message_at] = positions_.at(partition);
+    const Position& position = positions_.at(partition);
+    const std::optional<int64_t>& acknowledged = position.acknowledged;
     status_.lag = status_.lag && acknowledged
                       ? std::optional(*status_.lag + std::max<int64_t>(end - *acknowledged, 0))
                       : std::nullopt;
-    const Duration quiet = runtime_.now() - last_message_at;
+    const Duration quiet = runtime_.now() - position.last_message_at;
     if (acknowledged < end) {
       // It waits its turn behind other partitions' backlogs, which must not count as silence.
       if (quiet >= kWatchPeriod) reports.push_back(report(partition, {Progress::Kind::kUnchanged}));
@@ -312,12 +440,44 @@ void Reader::note_health(std::string error) {
   status_.error = std::move(error);
 }
 
-void Reader::note_loss(std::string loss) {
-  if (loss.empty()) return;
-  ++runtime_.metrics()["kafka_losses_total"];
+// Returns once it is stored, so that no offset passes a loss that could be forgotten.
+Task<> Reader::note_loss(std::string loss) {
   spdlog::error("subscription {}: Kafka may have deleted messages before they were read: {}", subscription_,
                 loss);
-  status_.last_loss = std::move(loss);
+  or_throw(co_await catalog_.change(catalog::NoteReading{.source = source_, .losses = {{number_, loss}}}));
+  ++runtime_.metrics()["kafka_losses_total"];
+}
+
+// Stores which partitions have offsets, so that any later reader can tell when one has gone.
+Task<> Reader::note_bookmarks() {
+  const auto note = [this](std::vector<TopicPartition> partitions) -> Task<> {
+    catalog::NoteReading reading{.source = source_};
+    for (const auto& [partition, bookmark] : co_await blocking(
+             runtime_, [consumer = consumer_, partitions] { return consumer->committed(partitions); }))
+      reading.bookmarked.insert(feed_of(partition));
+    if (!reading.bookmarked.empty()) or_throw(co_await catalog_.change(std::move(reading)));
+  };
+  while (true) {
+    co_await sleep(runtime_, kWatchPeriod / 4);
+    std::vector<TopicPartition> unnoted;
+    for (const auto& [partition, position] : positions_) {
+      if (position.acknowledged && !source()->bookmarked.contains(feed_of(partition)))
+        unnoted.push_back(partition);
+    }
+    // Reading goes on while Kafka or the catalog does not answer this.
+    if (!unnoted.empty()) std::ignore = co_await server::failure_of(note(std::move(unnoted)));
+  }
+}
+
+std::shared_ptr<const catalog::SourceDef> Reader::source() const {
+  const auto found = catalog::find(catalog_.state()->sources, source_);
+  if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
+  return found;
+}
+
+bool Reader::is_mine(const TopicPartition& partition) const {
+  const size_t topic = std::ranges::find(settings_.topics, partition.topic) - settings_.topics.begin();
+  return (topic + partition.number) % settings_.readers == number_;
 }
 
 std::string Reader::feed_of(const TopicPartition& partition) const {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "catalog/service.h"
 #include "feed/client.h"
 #include "kafka/consumer.h"
 #include "kafka/decode.h"
@@ -17,7 +18,7 @@ namespace millrace::kafka {
 class Reader {
  public:
   // `connection` is called for each try, and its Error is reported as any other.
-  Reader(feed::Client& feeds, const catalog::SourceDef& source, Settings settings,
+  Reader(catalog::Service& catalog, feed::Client& feeds, const catalog::SourceDef& source, Settings settings,
          std::function<Properties()> connection, uint32_t number);
 
   const ReaderStatus& status() const { return status_; }
@@ -27,6 +28,8 @@ class Reader {
     Trail trail;
     std::optional<int64_t> acknowledged;  // Every message before this offset has its outcome.
     Instant last_message_at;
+    std::string trouble;                // Why it last stopped, until it gets further.
+    std::optional<Instant> resumes_at;  // While it is stopped.
   };
 
   struct Parcel {
@@ -41,14 +44,22 @@ class Reader {
     Bookmarks confirmed;  // To be committed once this load and those before it are saved.
   };
 
+  using FeedStates = std::map<std::string, std::string>;
+
   Task<> run();
   Task<> connect_and_read();
   Task<> discover();
+  Task<std::vector<TopicPartition>> list_partitions();
   Task<> skip_history(std::string topic, std::vector<TopicPartition> partitions);
+  Task<> open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts);
+  Task<> find_landmarks();
 
   Task<> keep_reading();
   Task<> fetch(Load& load);
+  Task<> resume_stopped();
+  Task<> note_polled(TopicPartition partition, const Messages& messages);
   Task<Bookmarks> check_trails();
+  Task<std::set<TopicPartition>> expired_among(std::vector<TopicPartition> changed);
   Task<> deliver(Load load);
   Task<> deliver(partition::TablePtr table, Parcel parcel);
 
@@ -56,13 +67,18 @@ class Reader {
   Task<> watch();
   Task<> report(TopicPartition partition, feed::Progress progress);
   void note_health(std::string error);
-  void note_loss(std::string loss);
+  Task<> note_loss(std::string loss);
+  Task<> note_bookmarks();
 
+  std::shared_ptr<const catalog::SourceDef> source() const;
+  bool is_mine(const TopicPartition& partition) const;
   std::string feed_of(const TopicPartition& partition) const;
 
+  catalog::Service& catalog_;
   feed::Client& feeds_;
   partition::Router& router_;
   Runtime& runtime_;
+  uint32_t source_;
   std::string subscription_;
   partition::TableId table_;
   Settings settings_;
@@ -71,10 +87,12 @@ class Reader {
   bool starts_at_latest_ = false;
 
   std::shared_ptr<Consumer> consumer_;
-  std::shared_ptr<Consumer> scout_;      // Looks for landmarks.
+  std::shared_ptr<Consumer> scout_;      // Reads again what the other has read.
   Instant sweep_at_;                     // When it next looks in the partitions that have not moved.
   std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.
+  std::set<TopicPartition> unmarked_;    // Their offsets were set without a landmark.
+  std::string missing_topic_;
   std::map<TopicPartition, Position> positions_;
   ReaderStatus status_;
   TaskScope tasks_;

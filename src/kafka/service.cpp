@@ -71,7 +71,7 @@ void Service::place_readers(Subscription& subscription) {
   for (uint32_t number = 0; number < subscription.settings.readers; ++number) {
     const consensus::Group* group = groups_.find(partition::group_id(subscription.source->table, number));
     if (group != nullptr && group->leading()) {
-      subscription.readers.try_emplace(number, feeds_, *subscription.source, subscription.settings,
+      subscription.readers.try_emplace(number, catalog_, feeds_, *subscription.source, subscription.settings,
                                        connection, number);
     } else {
       subscription.readers.erase(number);

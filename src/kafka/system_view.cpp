@@ -46,7 +46,8 @@ void append(const Row& row, BatchBuilder& batch) {
     ColumnBuilder& out = batch[column++];
     number ? out.add<int64_t>(*number) : out.add_null();
   }
-  add_text(status.last_loss);
+  const auto loss = row.source->losses.find(row.reader);
+  add_text(loss == row.source->losses.end() ? "" : loss->second);
 }
 
 Task<> ask(Rpc& rpc, Address node, Row& row) {

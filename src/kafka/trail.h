@@ -6,31 +6,35 @@
 
 namespace millrace::kafka {
 
-// What has been fetched may be committed only once an earlier landmark has been found again. A busy partition
-// is checked every second. One that wakes up is checked before its messages are used, since they would move
-// its feed's progress past any that were skipped.
+// What has been fetched may be committed only once a second reading, from the last committed message on, has
+// given the same: a log can be cut and grow again between any two fetches. A busy partition is checked every
+// second. One that wakes up is checked before its messages are used, since they would move its feed's
+// progress past any that were skipped.
 class Trail {
  public:
   // With nothing, it is read from its beginning.
-  explicit Trail(std::optional<Bookmark> start) : confirmed_(start), fetched_(start) {}
+  explicit Trail(std::optional<Bookmark> start) : fetched_(start) { confirm(Instant()); }
 
-  // `reached` has no landmark if no message came.
-  void note_fetched(Bookmark reached, Instant now) {
-    if (!reached.last_message && fetched_) reached.last_message = fetched_->last_message;
+  void note_fetched(int64_t next_offset, const Digest& messages, Instant now) {
+    unchecked_.add(messages);
+    const Bookmark reached{next_offset, unchecked_.last};
     if (reached == fetched_) return;
     if (!fetched_at_ || now - *fetched_at_ >= kCheckPeriod) check_at_ = now;
     fetched_ = reached;
     fetched_at_ = now;
   }
 
+  const std::optional<Bookmark>& fetched() const { return fetched_; }
   bool has_moved() const { return fetched_ != confirmed_; }
   bool is_due(Instant now) const { return has_moved() && now >= check_at_; }
   // What a check has to find.
-  std::optional<Landmark> landmark() const { return confirmed_ ? confirmed_->last_message : std::nullopt; }
+  const Digest& unchecked() const { return unchecked_; }
 
   // After a check. Gives what may be committed, once all that was fetched is saved.
   std::optional<Bookmark> confirm(Instant now) {
     check_at_ = now + kCheckPeriod;
+    unchecked_ = {};
+    if (fetched_ && fetched_->last_message) unchecked_.add(*fetched_->last_message);
     return confirmed_ = fetched_;
   }
 
@@ -39,6 +43,7 @@ class Trail {
 
   std::optional<Bookmark> confirmed_;
   std::optional<Bookmark> fetched_;
+  Digest unchecked_;
   std::optional<Instant> fetched_at_;
   Instant check_at_;
 };

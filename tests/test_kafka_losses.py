@@ -1,0 +1,172 @@
+"""No offset is committed past a message that is neither saved, set aside nor recorded as lost."""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing
+
+import pytest
+
+from changing_broker import ChangingBroker
+from cluster import Cluster, eventually
+from test_kafka_changes import Topic
+
+FORMAT_BYTE, IN_A_VALUE = 16, -3
+
+
+@pytest.fixture
+def make_topic(shared_cluster: Cluster) -> Iterator[Callable[..., Topic]]:
+    made: list[Topic] = []
+
+    def make(batch_size: int | None = 10) -> Topic:
+        made.append(Topic(shared_cluster[0], ChangingBroker(batch_size)))
+        return made[-1]
+
+    yield make
+    for topic in made:
+        topic.node.sql(f"DROP TABLE {topic.table} CASCADE")
+        topic.broker.close()
+
+
+@pytest.fixture
+def topic(make_topic: Callable[..., Topic]) -> Topic:
+    return make_topic()
+
+
+def read_from_start(topic: Topic, reset: str = "earliest", count: int = 100) -> list[str]:
+    topic.make([])
+    topic.subscribe(reset)
+    topic.make(log := topic.messages(count))
+    topic.await_commit(count)
+    return log
+
+
+def await_stored_bookmarks(topic: Topic) -> None:
+    """A reader notes its first commit in the catalog at once, and commits a quiet partition every 5 s."""
+    before = topic.broker.commits
+    eventually(lambda: topic.broker.commits > before + 1)
+
+
+def await_loss(topic: Topic) -> None:
+    eventually(lambda: topic.readers("state, lag, last_loss IS NOT NULL") == {("running", 0, True)}, 30)
+
+
+def test_a_short_cut_of_a_busy_log_is_noticed(topic: Topic) -> None:
+    log = read_from_start(topic)
+
+    def produce() -> None:
+        log.extend(topic.messages(10))
+        eventually(lambda: topic.broker.served == len(log))
+
+    for _ in range(2):  # The first commit wakes it up. The cut then falls between two checks.
+        committed = topic.broker.offsets[topic.table, 0]
+        while topic.broker.offsets[topic.table, 0] == committed:
+            produce()
+    produce()
+    produce()
+    topic.make(log := log[:-5] + topic.messages(15))
+    topic.await_commit(len(log))
+    await_loss(topic)
+    assert topic.count() + len(topic.aside()) >= len(log)
+
+
+@pytest.mark.parametrize("batch_size, place", [(None, IN_A_VALUE), (1, FORMAT_BYTE), (10, IN_A_VALUE)])
+def test_nothing_behind_a_damaged_batch_is_read(make_topic: Callable[..., Topic], batch_size: int | None,
+                                                place: int) -> None:
+    topic = make_topic(batch_size)
+    topic.make([])
+    topic.subscribe("earliest")
+    topic.broker.damage[100] = place
+    topic.make(topic.messages(200))
+    eventually(lambda: topic.broker.offsets.get((topic.table, 0), (0,))[0] >= 100)
+    assert topic.broker.offsets[topic.table, 0][0] == topic.count() == 100
+    eventually(lambda: topic.readers("state, lag, last_loss") == {("failing", 100, None)})
+    topic.broker.damage.clear()
+    eventually(lambda: topic.count() == 200 and topic.readers("state, last_loss") == {("running", None)})
+
+
+def test_a_loss_is_stored_before_the_offset_passes_it(cluster: Cluster) -> None:
+    with closing(ChangingBroker(10)) as broker:
+        topic = Topic(cluster[0], broker)
+        log = read_from_start(topic)
+        [(address,)] = topic.readers("node")
+        reader = next(node for node in cluster.nodes if node.address == address)
+        topic.node = next(node for node in cluster.nodes if node is not reader)
+        broker.first[topic.table] = 180
+        log += topic.messages(100)
+        topic.await_commit(200)
+        reader.kill()
+        await_loss(topic)
+
+
+def test_retention_of_what_was_read_is_no_loss(topic: Topic) -> None:
+    log = read_from_start(topic)
+    topic.broker.first[topic.table] = 100
+    log += topic.messages(50)
+    topic.await_commit(150)
+    assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+@pytest.mark.parametrize("watched", [True, False])
+def test_a_topic_that_is_made_anew_without_its_offsets_is_a_loss(topic: Topic, watched: bool) -> None:
+    read_from_start(topic, "latest")
+    await_stored_bookmarks(topic) if watched else topic.unsubscribe()
+    topic.broker.delete(topic.table)
+    if watched:
+        eventually(lambda: topic.readers("state") == {("failing",)})
+    topic.make(topic.messages(150))
+    if not watched:
+        topic.subscribe("latest")
+    await_loss(topic)
+    assert topic.count() == 250
+
+
+def test_a_change_is_noticed_before_any_message_was_read(topic: Topic) -> None:
+    topic.make(topic.messages(100))
+    topic.subscribe("latest")
+    topic.make(topic.messages(150))
+    await_loss(topic)
+    eventually(lambda: topic.count() == 150)
+
+
+def test_a_new_topic_that_has_deleted_up_to_the_old_offset_is_a_loss(topic: Topic) -> None:
+    read_from_start(topic)
+    await_stored_bookmarks(topic)
+    topic.broker.offsets.clear()
+    topic.broker.first[topic.table] = 100
+    topic.make(topic.messages(150))
+    await_loss(topic)
+
+
+def test_a_deleted_topic_does_not_stop_the_others(topic: Topic) -> None:
+    topic.broker.topics["other"] = [[]]
+    log: list[str] = []
+    topic.make(log)
+    topic.subscribe("earliest", others=", other")
+    log += topic.messages(10)
+    topic.await_commit(10)
+    await_stored_bookmarks(topic)
+    topic.broker.delete("other")
+    eventually(lambda: topic.readers("state") == {("failing",)})
+    log += topic.messages(10)
+    eventually(lambda: topic.count() == 20, 20)
+    eventually(lambda: "topic other" in str(topic.readers("error")))
+
+
+def test_a_reader_that_starts_again_leaves_a_silent_feed_alone(cluster: Cluster) -> None:
+    with closing(ChangingBroker(10)) as broker:
+        topic = Topic(cluster[0], broker)
+        topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '3 seconds')")
+        log: list[str] = []
+        topic.make(log, [])
+        topic.subscribe("earliest")
+        silent = f"SELECT 1 FROM millrace.feeds WHERE feed LIKE '%{topic.table}/1' AND state = 'silent'"
+
+        def times_out() -> bool:
+            log.extend(topic.messages(1))
+            return bool(topic.node.sql(silent))
+
+        eventually(times_out)
+        topic.node.sql(f"ALTER TABLE {topic.table} SET (feed_timeout = '1 hour')")
+        cluster.restart()
+        log += topic.messages(10)
+        topic.await_commit(len(log))
+        assert topic.node.sql(silent)
