@@ -11,6 +11,7 @@
 #include "catalog/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/temporary_file.h"
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
 #include "server/upload.h"
@@ -196,8 +197,10 @@ class Feeder {
     reading.keep_invalid = options_.on_error == "aside";
     reading.values = options_.values;
     reading.conventions = options_.conventions;
-    server::RecordStream stream(client_.runtime, std::move(reading),
-                                [&](size_t bytes) { return read(input, bytes, endless); });
+    reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
+    server::RecordStream stream(client_.runtime, std::move(reading), [&](size_t bytes) {
+      return read(input, bytes, endless, stream.holds_records());
+    });
     while (std::optional<format::Records> records = co_await stream.next()) {
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
@@ -208,9 +211,10 @@ class Feeder {
     }
   }
 
-  Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless) {
+  Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless, bool holds_records) {
     while (true) {
       if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
+      if (holds_records && !upload_) begin_request();  // Or the feed would be taken for silent.
       const auto read_input = [input, bytes] { return input->read(bytes); };
       if (const std::optional<Bytes> data =
               co_await offload(client_.runtime, Priority::kIntake, read_input)) {
@@ -223,7 +227,8 @@ class Feeder {
   void begin_request() {
     request_began_ = client_.runtime.now();
     upload_.emplace(client_.runtime,
-                    feeds_.begin(read_under_, options_.name, {.named_fields = options_.values},
+                    feeds_.begin(read_under_, options_.name,
+                                 {.named_fields = options_.values, .conventions = options_.conventions},
                                  options_.resend ? feed::Purpose::kResend : feed::Purpose::kDeliver),
                     [this](std::span<const Outcome> outcomes) { tally_.add(outcomes); });
   }

@@ -45,16 +45,17 @@ Request::~Request() {
   if (channel_ && number_) channel_->abandon(*number_);
 }
 
-Task<std::vector<Outcome>> Request::write(Batch records, Duration patience) {
+Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Origin origin) {
   check_records(*table_, records);
-  co_return co_await send(std::move(records), std::nullopt, patience);
+  co_return co_await send(std::move(records), std::nullopt, patience, origin);
 }
 
 Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience,
                                                   bool has_unknown_fields) {
   ColumnBuilder texts({TypeId::kText});
   for (const std::string& raw : raw_rows) texts.add_string(format::printable(raw, SIZE_MAX));
-  co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience, has_unknown_fields);
+  co_return co_await send({{texts.view()}, texts.size()}, Outcome::kInvalid, patience,
+                          {.has_unknown_fields = has_unknown_fields});
 }
 
 Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, Duration patience) {
@@ -63,7 +64,7 @@ Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, D
 }
 
 Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
-                                         bool has_unknown_fields) {
+                                         Origin origin) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
   const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
@@ -71,7 +72,7 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
   std::vector<Outcome> outcomes =
-      co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, has_unknown_fields);
+      co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
   if (number_ && !aside_as) channel->note_outcomes(*number_, event_times.as<int64_t>(), outcomes);

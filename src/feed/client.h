@@ -67,7 +67,7 @@ class Request {
   // Gives each row's outcome. `records` has the columns of table(), in order. Writes may run side by side.
   // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
   // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped.
-  Task<std::vector<Outcome>> write(Batch records, Duration patience);
+  Task<std::vector<Outcome>> write(Batch records, Duration patience, Origin origin = {});
 
   // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged. If
   // some have a field that is no column, this throws if the table has gained one.
@@ -91,7 +91,7 @@ class Request {
   Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose);
 
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
-                                  bool has_unknown_fields = false);
+                                  Origin origin = {});
 
   std::shared_ptr<Channel> channel_;  // Null once finished.
   partition::TablePtr table_;

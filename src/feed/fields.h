@@ -2,7 +2,7 @@
 // since.
 #pragma once
 
-#include "format/options.h"
+#include "format/readers/record_reader.h"
 #include "partition/table.h"
 
 namespace millrace::feed {
@@ -11,9 +11,10 @@ namespace millrace::feed {
 inline constexpr std::string_view kUnknownField = "42703";
 
 // The rows that reading the same input under `now` would have given: a column that has been added takes its
-// field out of the open column. Throws columns_changed() if only the input itself could tell.
+// field out of the open column. Throws columns_changed() if only the input itself could tell. `options` has
+// only the syntax, values and conventions under which it was read.
 Batch match_fields_again(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
-                         const format::Options& values);
+                         format::ReadOptions options);
 
 // Asks a sender to send its input again.
 Error columns_changed(const partition::TableDef& table);

@@ -7,10 +7,9 @@ namespace millrace::feed {
 
 using partition::Outcome;
 
-Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, bool has_unknown_fields) {
+Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
   const Route route = write.aside_as ? Route::kDirect : Route::kCheapest;
-  Delivery delivery =
-      co_await deliver(router_, current_, as_of_now(write, has_unknown_fields), deadline, route);
+  Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = delivery.outcomes;
   if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
     co_return std::move(outcomes);
@@ -18,18 +17,21 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, bool h
   const Rows refused =
       rows_where(outcomes.size(), [&](size_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
   write.rows = write.rows.take(refused);
-  const std::vector<Outcome> later = co_await send(std::move(write), deadline, has_unknown_fields);
+  const std::vector<Outcome> later = co_await send(std::move(write), deadline, origin);
   for (size_t i = 0; i < refused.size(); ++i) outcomes[refused[i]] = later[i];
   co_return std::move(outcomes);
 }
 
-Shipment Sender::as_of_now(Shipment write, bool has_unknown_fields) const {
+Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
   if (!terms_.named_fields || current_ == read_under_) return write;
   if (!write.unparsed()) {
-    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_, *terms_.named_fields);
-  } else if (has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
-                                    current_->options.open_column.has_value())) {
+    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_,
+                                    {.syntax = origin.is_csv ? format::Syntax::kCsv : format::Syntax::kNdjson,
+                                     .values = *terms_.named_fields,
+                                     .conventions = terms_.conventions});
+  } else if (origin.has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
+                                           current_->options.open_column.has_value())) {
     throw columns_changed(*current_);
   }
   return write;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "feed/delivery.h"
-#include "format/options.h"
+#include "format/readers/conventions.h"
 
 namespace millrace::feed {
 
@@ -12,6 +12,13 @@ struct Terms {
   std::function<void()> authorise;
   // Set if fields were matched to columns by name: how their values were read.
   std::optional<format::Options> named_fields;
+  format::Conventions conventions;  // Likewise.
+};
+
+// What only the reader knows of some rows.
+struct Origin {
+  bool is_csv = false;
+  bool has_unknown_fields = false;  // They are unparsed, for want of a column.
 };
 
 class Sender {
@@ -21,11 +28,11 @@ class Sender {
       : router_(router), read_under_(table), current_(std::move(table)), terms_(std::move(terms)) {}
 
   // As deliver(). If a partition has a newer epoch, this catches up with the catalog and meets the terms
-  // again. `has_unknown_fields` says that unparsed rows are so for want of a column.
-  Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, bool has_unknown_fields);
+  // again.
+  Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, Origin origin);
 
  private:
-  Shipment as_of_now(Shipment write, bool has_unknown_fields) const;
+  Shipment as_of_now(Shipment write, Origin origin) const;
   // False if this process cannot learn of `epoch` by the deadline.
   Task<bool> renew(partition::Epoch epoch, Instant deadline);
 

@@ -85,6 +85,8 @@ void Service::add_table(VirtualTable table) { engine_->virtual_tables.push_back(
 void Service::check_sources_with(SourceCheck check) { engine_->check_source = std::move(check); }
 const std::vector<VirtualTable>& Service::tables() const { return engine_->virtual_tables; }
 
+std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool->spill; }
+
 Task<> Service::add_filter(window::SubscribeRequest& request, std::string condition, std::string user) {
   Binder binder{{.catalog = engine_->catalog.state(), .virtual_tables = &tables(), .user = std::move(user)}};
   request.filters = co_await offload(engine_->runtime(), Priority::kIntake,

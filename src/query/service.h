@@ -26,6 +26,7 @@ struct SubscribeRequest;
 namespace millrace::query {
 
 struct Engine;
+class SpillSpace;
 
 // Who reads a virtual table.
 struct Viewer {
@@ -54,6 +55,8 @@ class Service {
   void add_table(VirtualTable table);
   void check_sources_with(SourceCheck check);
   const std::vector<VirtualTable>& tables() const;
+
+  std::shared_ptr<SpillSpace> spill_space() const;
 
   // Gives a request the filter that `condition`, in SQL, is for each of its views. Times without a zone are
   // UTC.

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "query/errors.h"
+#include "query/exec/spill_space.h"
+#include "query/service.h"
+
 namespace millrace::server {
 
 namespace {
@@ -12,6 +16,23 @@ void keep_with(Batch& rows, std::shared_ptr<const void> extra) {
   values = {std::make_shared<std::pair<Bytes, std::shared_ptr<const void>>>(values, std::move(extra)),
             values.view()};
 }
+
+class SpilledInput final : public format::SpoolFile {
+ public:
+  explicit SpilledInput(std::shared_ptr<query::SpillSpace> space) : file_(std::move(space)) {}
+
+  uint64_t append(std::string_view bytes) override try {
+    return file_.append(bytes);
+  } catch (const Error& error) {
+    if (!error.is(query::code::kDiskFull)) throw;
+    throw Error(sqlstate::kUnavailable,
+                "the input must wait on disk until more of it is read, and this node has no room for it");
+  }
+  Bytes read(uint64_t offset, size_t size) const override { return file_.read(offset, size); }
+
+ private:
+  query::SpillFile file_;
+};
 
 }  // namespace
 
@@ -60,6 +81,7 @@ Task<std::optional<format::Records>> RecordStream::next() {
     } else {
       records = step();  // Cheaper than waking a worker.
     }
+    holds_records_ = reader_->holds_records();
     if (records && records->size() > 0) {
       if (long_record_) keep_with(records->batch, std::move(long_record_));
       co_return records;
@@ -79,6 +101,10 @@ format::ReadOptions read_options_for(const partition::TableDef& table) {
                               .event_time = table.event_time};
   for (const uint32_t column : table.key) options.schema[column].not_null = true;
   return options;
+}
+
+format::MakeSpoolFile spool_files_of(const query::Service& queries) {
+  return [space = queries.spill_space()] { return std::make_unique<SpilledInput>(space); };
 }
 
 std::vector<std::string> raw_rows_of(const format::Records& records) {

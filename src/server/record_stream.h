@@ -6,6 +6,10 @@
 #include "partition/table.h"
 #include "server/input_charge.h"
 
+namespace millrace::query {
+class Service;
+}
+
 namespace millrace::server {
 
 // How long a source waits for more, once it has something. Large batches are what makes a record cheap in
@@ -26,6 +30,8 @@ class RecordStream {
   // format::RecordReader does.
   Task<std::optional<format::Records>> next();
 
+  bool holds_records() const { return holds_records_; }
+
  private:
   size_t piece_bytes() const;
   Task<> make_room();
@@ -37,11 +43,15 @@ class RecordStream {
   Source source_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
+  bool holds_records_ = false;
   bool ended_ = false;
 };
 
 // For records that name their fields, and go to `table`.
 format::ReadOptions read_options_for(const partition::TableDef& table);
+
+// On a node, input waits where queries spill.
+format::MakeSpoolFile spool_files_of(const query::Service& queries);
 
 std::vector<std::string> raw_rows_of(const format::Records& records);
 

@@ -150,6 +150,13 @@ void Cells::reject(Error cause) {
   if (!fault_) fault_ = std::move(cause);
 }
 
+void Cells::skip_empty_row() {
+  const uint64_t next = records_.first_row + size();
+  std::vector<EmptyRows>& runs = records_.empty_rows;
+  if (runs.empty() || runs.back().before_record != next) runs.push_back({next});
+  runs.back().total = ++empty_rows_;
+}
+
 // The record may also give the open column by name.
 void Cells::fill_open_column() {
   std::string_view& cell = cells_[rows_ * width_ + *options_.open_column];
@@ -215,7 +222,8 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };
     if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);
-    out.add(is_event_time && local_times_ ? local_times_->place(cell, time, series) : time);
+    if (is_event_time && local_times_) local_times_->check_exists(cell, time);
+    out.add(time);
   } else if (column == options_.open_column) {
     out.add_string(normalize_jsonb_fields(cell));
   } else {
@@ -261,9 +269,6 @@ bool Cells::read_plain(size_t column, PlainValues& values) const {
     read_plain_doubles(cells, values);
   } else if (type.id == TypeId::kTimestamp) {
     read_plain_timestamps(cells, options_.values.zone, values);
-    // A local time is placed by the time before it, so that one has to go the general way too.
-    if (local_times_ && column == options_.event_time)
-      values.unread |= values.unread >> 1 | uint64_t{1} << (rows_ - 1);
     if (unzoned_times_ && column == options_.event_time) leave_watched_times(cells, values);
   } else {
     return false;
@@ -341,13 +346,32 @@ Error Cells::located(size_t row, const Fault& fault) const {
                printable(fault.cause.message(), 600));
 }
 
+void Cells::observe_local_times() {
+  const size_t column = *options_.event_time;
+  const Column times = builder_[column].borrow();
+  for (size_t row = 0; row < rows_; ++row) {
+    const size_t in_step = converted_rows_ + row;
+    if (times.is_null(in_step)) continue;
+    std::optional<Doubt> doubt =
+        local_times_->observe(records_.first_row + in_step, cells_[row * width_ + column],
+                              times.as<int64_t>()[in_step], [&] { return series_of(row); });
+    if (!doubt || faults_.contains(row)) continue;
+    doubt->line = origins_[row].line;
+    if (options_.keep_invalid) doubt->raw = printable(origins_[row].raw, kRecordBytesMax);
+    local_times_->add_doubt(std::move(*doubt));
+  }
+}
+
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
   for (size_t column = 0; column < width_ && rows_ > 0; ++column) {
     if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
     convert_column(column);
   }
+  if (local_times_ && rows_ > 0 && options_.syntax != Syntax::kCopyBinary) observe_local_times();
   for (const auto& [row, fault] : faults_) {
+    // Alone, the second row with a key would pass as a duplicate.
+    if (unzoned_times_ && fault.column == options_.event_time) rest_on_others();
     if (!options_.keep_invalid) throw located(row, fault);
     if (may_hide_records(row, fault)) {
       throw Error(fault.cause.code(), "{}; it cannot be set aside, since other records may have run into it",
@@ -368,6 +392,7 @@ Records Cells::take() {
   for (Reader& reader : readers_) reader.strings.reset();
   if (kept_.capacity() > 2 * kKeptPieceBytes) kept_ = {};
   records_.batch = std::exchange(builder_, BatchBuilder(types_of(options_.schema))).view();
+  records_.from_csv = options_.syntax == Syntax::kCsv;
   if (!records_.invalid.empty()) {
     Rows valid;
     auto invalid = records_.invalid.begin();

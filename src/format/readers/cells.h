@@ -33,6 +33,8 @@ class Cells {
     return (local_times_ ? local_times_->memory_bytes() : 0) +
            (unzoned_times_ ? unzoned_times_->memory_bytes() : 0);
   }
+  // Null unless event times are in a zone other than UTC.
+  LocalTimes* local_times() { return local_times_ ? &*local_times_ : nullptr; }
   bool is_null_word(std::string_view text) const;
   Error undeclared_field(std::string_view name) const;
 
@@ -64,6 +66,11 @@ class Cells {
     origins_[rows_++] = {line, raw};
     if (rows_ == block_rows_) convert_block();
   }
+
+  // Counts a row that has only separators.
+  void skip_empty_row();
+  // Says that a record of this step is read as it is because of others.
+  void rest_on_others() { records_.rest_on_others = true; }
 
   // Takes the plain lines that `text` starts with, up to the end of a block, and returns their bytes.
   // `cut(text, record)` sets every cell from the first line and gives its size without its end, or else zero.
@@ -129,6 +136,7 @@ class Cells {
   void join_parts();
   void follow_conventions(size_t column);
   void convert_block();
+  void observe_local_times();
   void convert_column(size_t column);
   void leave_watched_times(CellColumn cells, PlainValues& values) const;
   bool read_plain(size_t column, PlainValues& values) const;
@@ -148,6 +156,8 @@ class Cells {
   FieldNames names_{options_.schema, options_.conventions};
   std::optional<LocalTimes> local_times_;      // Unless the zone is UTC.
   std::optional<UnzonedTimes> unzoned_times_;  // If a zone could have been given, and was not.
+
+  uint64_t empty_rows_ = 0;
 
   // Of the step.
   Records records_;

@@ -54,6 +54,8 @@ class CsvSplitter final : public Splitter {
     if (!is_blank_row()) {
       fill(record);
       cells_.end_record(line_, text.substr(0, end));
+    } else if (!is_blank(text.substr(0, end))) {
+      cells_.skip_empty_row();
     }
     line_ += 1 + quoted_lines_;
     return next;
@@ -283,6 +285,7 @@ class CsvSplitter final : public Splitter {
     const size_t width = header_.size();
     if (fields_.size() != width || row_fields_ != width) [[unlikely]] {
       if (!has_right_width()) {
+        if (fills_header()) cells_.rest_on_others();  // Among others like it, it would pass.
         return cells_.reject(Error(kBadRecord, "the row has {} fields, but the header has {}{}",
                                    fields_.size(), width,
                                    row_fields_ > width ? ", and other rows end with a separator" : ""));

@@ -9,7 +9,6 @@
 namespace millrace::format {
 namespace {
 
-constexpr size_t kSeriesMax = 900'000;
 constexpr size_t kKeysSeenMax = 200'000;
 
 // What the clock on the wall showed. Nothing if the text has a zone of its own, or is only a date.
@@ -28,78 +27,88 @@ bool is_local_time(std::string_view text, const Options& values) {
   return wall_time(text, values).has_value();
 }
 
-int64_t LocalTimes::place(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
-  const std::optional<absl::Time> wall = clocks_change_near(micros) ? wall_time(text, values_) : std::nullopt;
-  if (!wall) return previous_.emplace(micros);
-
-  using Info = absl::TimeZone::TimeInfo;
-  const absl::TimeZone::CivilInfo civil = absl::UTCTimeZone().At(*wall);
-  const Info info = values_.zone.At(civil.cs);
-  if (info.kind == Info::SKIPPED) {
-    throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
-                values_.zone.name(), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
-  }
-  const auto series_at = [&](const Info& change) { return series() + absl::ToUnixSeconds(change.trans); };
-  if (info.kind == Info::UNIQUE) {
-    if (const Info before = values_.zone.At(civil.cs - 1); before.kind == Info::REPEATED)
-      note_leaving(text, series_at(before));
-    return previous_.emplace(micros);
-  }
-  const int64_t first = absl::ToUnixMicros(info.pre + civil.subsecond);
-  const int64_t length = absl::ToInt64Microseconds(info.post - info.pre);
-  const Pass pass = pass_of(text, series_at(info), absl::ToUnixMicros(info.trans) - length, first);
-  return pass == Pass::kFirst ? first : first + length;
-}
-
-bool LocalTimes::clocks_change_near(int64_t micros) {
+const std::optional<LocalTimes::Change>& LocalTimes::change_near(int64_t micros) {
   const int64_t day = micros / kMicrosPerDay;
-  if (std::exchange(day_, day) != day) {
-    const auto offset = [&](int64_t at) {
-      return values_.zone.At(absl::FromUnixMicros(at * kMicrosPerDay)).offset;
-    };
-    change_near_day_ = offset(day - 1) != offset(day + 2);
+  if (std::exchange(day_, day) == day) return change_near_day_;
+  change_near_day_.reset();
+  const auto start_of = [](int64_t number) { return absl::FromUnixMicros(number * kMicrosPerDay); };
+  for (absl::Time from = start_of(day - 2); !change_near_day_;) {
+    absl::TimeZone::CivilTransition next;
+    if (!values_.zone.NextTransition(from, &next)) break;
+    from = values_.zone.At(next.to).trans;
+    if (from > start_of(day + 2)) break;
+    if (next.from != next.to)
+      change_near_day_ = {absl::ToUnixMicros(from), (next.from - next.to) * kMicrosPerSecond};
   }
   return change_near_day_;
 }
 
-LocalTimes::Pass LocalTimes::pass_of(std::string_view text, uint64_t series, int64_t hour_begin,
-                                     int64_t micros) {
-  const auto known = series_.find(series);
-  if (known == series_.end()) {
-    // Input that starts within the hour may have had its first pass in another file, and input that comes
-    // from after it is not in order.
-    if (!previous_ || *previous_ >= hour_begin || *previous_ < hour_begin - kMicrosPerDay)
-      refuse_as_unclear(text);
-    if (series_.size() == kSeriesMax) {
-      throw Error(sqlstate::kLimitExceeded,
-                  "over {} series pass through an hour that comes twice; split the input by key", kSeriesMax);
-    }
-    series_[series] = {micros, Pass::kFirst};
-    return Pass::kFirst;
+void LocalTimes::check_exists(std::string_view text, int64_t micros) {
+  const std::optional<Change>& change = change_near(micros);
+  if (!change || micros < change->at || micros >= change->at - change->back_by) return;
+  const std::optional<absl::Time> wall = wall_time(text, values_);
+  if (wall && values_.zone.At(absl::UTCTimeZone().At(*wall).cs).kind == absl::TimeZone::TimeInfo::SKIPPED) {
+    throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
+                values_.zone.name(), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
   }
-  Place& last = known->second;
-  const bool went_back = micros <= last.micros;
-  if (last.pass == Pass::kLeftAfterFirst || (last.pass == Pass::kSecond && went_back))
-    refuse_as_unclear(text);
-  last = {micros, went_back ? Pass::kSecond : last.pass};
-  return last.pass;
 }
 
-// A file that has the ends of intervals may call the moment of the change 03:00, as well as that an hour
-// later.
-void LocalTimes::note_leaving(std::string_view text, uint64_t series) {
-  const auto known = series_.find(series);
-  if (known == series_.end() || known->second.pass == Pass::kSecond) return;
-  if (std::exchange(known->second.pass, Pass::kLeftAfterFirst) == Pass::kLeftAfterFirst)
-    refuse_as_unclear(text);
+// A local time that is one of two has been parsed as the later.
+std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view text, int64_t micros,
+                                         absl::FunctionRef<uint64_t()> series) {
+  if (const std::optional<Change>& near = change_near(micros);
+      near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
+      micros <= near->at + near->back_by &&
+      RepeatedHour::is_close_before(micros - near->at + near->back_by, near->back_by)) {
+    settle();
+    open_ = {*near, {near->back_by, row}};
+  }
+  if (!open_) return std::nullopt;
+  const auto [at, length] = open_->change;
+  if (micros < at - length) {
+    open_->rows.add_before(series(), micros - at + length);
+  } else if (micros > at + length) {
+    open_->rows.add_after(series(), micros - at);
+    if (!open_->rows.is_open()) settle();
+  } else if (micros >= at && is_local_time(text, values_)) {
+    Doubt doubt{.row = row, .series = series(), .stretch = settled_stretches()};
+    open_->rows.add_within(row, doubt.series, micros - at);
+    return doubt;
+  }
+  return std::nullopt;
 }
 
-void LocalTimes::refuse_as_unclear(std::string_view text) const {
-  throw Error(
-      kInvalidDatetime,
-      "\"{}\" comes twice in {}, and the rows do not show which is meant: send the hour in order, together "
-      "with the rows before it{}",
-      excerpt(text), values_.zone.name(), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
+void LocalTimes::add_doubt(Doubt doubt) {
+  open_->has_doubts = true;
+  doubts_.push_back(std::move(doubt));
+}
+
+void LocalTimes::settle() {
+  if (open_ && open_->has_doubts) {
+    open_->rows.settle(habits_);
+    settled_bytes_ += open_->rows.memory_bytes();
+    settled_.push_back(std::move(*open_));
+  }
+  open_.reset();
+}
+
+void LocalTimes::forget_before(uint64_t stretch) {
+  for (; forgotten_ < stretch; ++forgotten_) {
+    settled_bytes_ -= settled_.front().rows.memory_bytes();
+    settled_.pop_front();
+  }
+}
+
+Result<int64_t> LocalTimes::place(const Doubt& doubt, int64_t micros) {
+  forget_before(doubt.stretch);
+  const Stretch& stretch = settled_.front();
+  if (const std::optional<Pass> pass = stretch.rows.pass_of(doubt.row, doubt.series))
+    return pass == Pass::kFirst ? micros - stretch.change.back_by : micros;
+  return fail(kInvalidDatetime,
+              "{} comes twice in {}, and the rows do not show which is meant: send both passes of the hour "
+              "together, in order and without repeats, or write its times with their offsets{}",
+              absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros), values_.zone),
+              values_.zone.name(), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
 }
 
 // The last Sunday of October, and the first of November and of April.

@@ -2,51 +2,80 @@
 // be lost as a duplicate or a conflict of the first.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
+#include "base/error.h"
 #include "format/readers/conventions.h"
+#include "format/readers/repeated_hour.h"
 
 namespace millrace::format {
 
 // Whether a valid timestamp has a time of day, and names no zone.
 bool is_local_time(std::string_view text, const Options& values);
 
-// Places the event times of one input, in the order of its rows. A series is the rows whose keys are the same
-// but for the time. Each passes through the hour once, and then again from where its local time stops rising.
+// A valid row whose event time is one of two.
+struct Doubt {
+  uint64_t row = 0;
+  uint64_t line = 0;
+  uint64_t series = 0;
+  uint64_t stretch = 0;  // The number of the stretch of input that will tell.
+  std::string raw;       // If invalid rows are kept.
+};
+
+// Places the event times of one input. It is cut into stretches, each of which ends once no later row can
+// tell more about its rows in an hour that comes twice.
 class LocalTimes {
  public:
   LocalTimes(const Options& values, const Conventions& conventions)
       : values_(values), conventions_(conventions) {}
 
-  // The time that is meant, given that `text` was parsed as `micros`. Throws if the clocks skipped it, or if
-  // the rows do not show which of two it is. `series` gives a hash.
-  int64_t place(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);
+  // Throws if the clocks skipped the time. `text` was parsed as `micros`, here and below.
+  void check_exists(std::string_view text, int64_t micros);
+  // Takes each row in turn, also one that is invalid for another cause. `series` gives a hash. Returns a
+  // doubt, to be completed and added, if the time is one of two.
+  std::optional<Doubt> observe(uint64_t row, std::string_view text, int64_t micros,
+                               absl::FunctionRef<uint64_t()> series);
+  void add_doubt(Doubt doubt);
+  std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
+  // Ends the stretch, as the end of the input does.
+  void settle();
 
-  size_t memory_bytes() const { return series_.capacity() * (sizeof(Series::value_type) + 1); }
+  uint64_t settled_stretches() const { return forgotten_ + settled_.size(); }
+  // The time that is meant, or why that is not known. Doubts must come in order, and be settled.
+  Result<int64_t> place(const Doubt& doubt, int64_t micros);
+  // No doubt of the stretches before this one is left to place.
+  void forget_before(uint64_t stretch);
+
+  size_t memory_bytes() const { return settled_bytes_ + (open_ ? open_->rows.memory_bytes() : 0); }
 
  private:
-  enum class Pass : uint8_t { kFirst, kSecond, kLeftAfterFirst };
-
-  struct Place {
-    int64_t micros;  // As in the first pass.
-    Pass pass;
+  // In microseconds.
+  struct Change {
+    int64_t at;
+    int64_t back_by;  // Negative if the clocks went forward.
   };
 
-  using Series = absl::flat_hash_map<uint64_t, Place>;
+  struct Stretch {
+    Change change;
+    RepeatedHour rows;
+    bool has_doubts = false;
+  };
 
-  bool clocks_change_near(int64_t micros);
-  Pass pass_of(std::string_view text, uint64_t series, int64_t hour_begin, int64_t micros);
-  void note_leaving(std::string_view text, uint64_t series);
-  [[noreturn]] void refuse_as_unclear(std::string_view text) const;
+  const std::optional<Change>& change_near(int64_t micros);
 
   const Options& values_;
   const Conventions& conventions_;
   std::optional<int64_t> day_;
-  bool change_near_day_ = false;
-  std::optional<int64_t> previous_;  // The last time that was not in such an hour.
-  Series series_;                    // By their hash and the change of the clocks.
+  std::optional<Change> change_near_day_;
+  std::optional<Stretch> open_;
+  std::deque<Stretch> settled_;  // Only those with doubts count.
+  uint64_t forgotten_ = 0;
+  size_t settled_bytes_ = 0;
+  RepeatedHour::Habits habits_;
+  std::vector<Doubt> doubts_;
 };
 
 // Watches input that was given no zone, and so counts as UTC, for the sign that it is in local time: a key

@@ -1,10 +1,15 @@
 // A field goes into the open column until a column is declared for it. So one input can give two records.
 #pragma once
 
-#include "column/column.h"
 #include "format/readers/field_names.h"
+#include "format/readers/record_reader.h"
 
 namespace millrace::format {
+
+// What reading some records would have given for their open column and for columns that were added since,
+// from what it gave for the open column. `options` has those columns, the open one first, and the syntax and
+// conventions of the load. Throws if a field does not suit its column.
+Batch read_moved_fields(const Column& open, const ReadOptions& options);
 
 // Immutable, and safe on any thread.
 class MovedFields {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/readers/decompressor.h"
+#include "format/readers/held_records.h"
 #include "format/readers/splitter.h"
 
 namespace millrace::format {
@@ -48,6 +49,7 @@ class RecordReader::Impl {
   explicit Impl(ReadOptions options) : options_(std::move(options)) {
     if (options_.syntax == Syntax::kDetect && !options_.conventions.header.empty())
       options_.syntax = Syntax::kCsv;
+    if (LocalTimes* const times = cells_.local_times()) held_.emplace(options_, *times);
   }
 
   void push(Bytes chunk) { input_.push(std::move(chunk)); }
@@ -58,20 +60,31 @@ class RecordReader::Impl {
   }
 
   std::optional<Records> next(size_t text_bytes) {
-    if (starved_ && !refill(text_bytes)) return std::nullopt;
+    if (std::optional<Records> released = release()) return released;
+    if (starved_ && !refill(text_bytes)) {
+      if (!last_ || !held_) return std::nullopt;
+      cells_.local_times()->settle();
+      return release();
+    }
     if (splitter_ || start()) split();
-    return cells_.take();
+    return held_ ? held_->pass(cells_.take()) : cells_.take();
   }
 
+  bool holds_records() const { return held_ && !held_->empty(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
-  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
+  size_t window_bytes() const {
+    return input_.window_bytes() + cells_.remembered_bytes() + (held_ ? held_->memory_bytes() : 0);
+  }
 
   bool has_much_to_do() const {
-    return !starved_ || input_.is_compressed() || input_.unread_bytes() + rest().size() > kLittleBytes;
+    return !starved_ || holds_records() || input_.is_compressed() ||
+           input_.unread_bytes() + rest().size() > kLittleBytes;
   }
 
  private:
   std::string_view rest() const { return text_.view().substr(taken_); }
+
+  std::optional<Records> release() { return held_ ? held_->release() : std::nullopt; }
 
   // Adds to the unread text. False if there is nothing new to look at.
   bool refill(size_t text_bytes) {
@@ -185,6 +198,7 @@ class RecordReader::Impl {
   bool skipping_line_ = false;
   size_t preamble_lines_ = 0;
   Cells cells_{options_};
+  std::optional<HeldRecords> held_;
   std::unique_ptr<Splitter> splitter_;
 };
 
@@ -196,6 +210,7 @@ void RecordReader::finish() { impl_->finish(); }
 std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->next(text_bytes); }
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
+bool RecordReader::holds_records() const { return impl_->holds_records(); }
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 
 }  // namespace millrace::format

@@ -4,8 +4,10 @@
 #include <memory>
 #include <optional>
 
+#include "base/codec.h"
 #include "column/column.h"
 #include "format/readers/conventions.h"
+#include "format/readers/spool.h"
 
 namespace millrace::format {
 
@@ -44,12 +46,23 @@ struct ReadOptions {
   Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
+  MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
 
 struct InvalidRecord {
   uint64_t row;     // Counted from 1 over the whole input, valid and invalid alike.
   std::string raw;  // Valid UTF-8, and cut at kRecordBytesMax.
   Error cause;      // Names the line and the column.
+
+  static InvalidRecord decode(Reader& in) {
+    return {in.get<uint64_t>(), millrace::decode<std::string>(in), millrace::decode<Error>(in)};
+  }
+};
+
+// Lines of CSV that have only separators. They are no records, but senders count them as rows.
+struct EmptyRows {
+  uint64_t before_record = 0;
+  uint64_t total = 0;  // From the start of the input.
 };
 
 // A run of consecutive records.
@@ -57,6 +70,10 @@ struct Records {
   uint64_t first_row = 1;
   Batch batch;  // The valid ones, with every column of the schema.
   std::vector<InvalidRecord> invalid;
+  std::vector<EmptyRows> empty_rows;
+  bool from_csv = false;
+  // Whether some of them could be read differently in a part of the input.
+  bool rest_on_others = false;
 
   size_t size() const { return batch.rows + invalid.size(); }
   // The number, in the whole input, of a row of `batch`.
@@ -81,6 +98,8 @@ class RecordReader {
   // it needs more input. Throws Error at input that cannot be read on from, and at an invalid record unless
   // `keep_invalid`.
   std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
+  // Whether records have been read that wait for later input to show what they mean.
+  bool holds_records() const;
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 

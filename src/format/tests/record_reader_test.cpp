@@ -349,12 +349,14 @@ TEST(LocalTimes, AnHourThatComesTwiceIsTwoHours) {
   const auto berlin = [](std::string_view rows) { return in_utc("Europe/Berlin", "2026-10-25", rows); };
   EXPECT_EQ(berlin("a0130 a0200 a0230 a0200 a0230 a0300"), "a2330 a0000 a0030 a0100 a0130 a0200");
   EXPECT_EQ(berlin("a0100 b0100 a0200 b0200 a0200 b0200"), "a2300 b2300 a0000 b0000 a0100 b0100");
-  EXPECT_EQ(berlin("a0100 a0240 a0210 a0300 b0100 b0200 b0300"), "a2300 a0040 a0110 a0200 b2300 b0000 b0200");
-  EXPECT_EQ(in_utc("Europe/London", "2026-10-25", "a0030 a0100 a0100"), "a2330 a0000 a0100");
+  EXPECT_EQ(berlin("a0100 a0200 a0200 a0300 b0100 b0300"), "a2300 a0000 a0100 a0200 b2300 b0200");
+  EXPECT_EQ(berlin("a0100 a0200 a0300 a0300"), "a2300 a0000 a0100 a0200");
+  EXPECT_EQ(in_utc("Europe/London", "2026-10-25", "a0000 a0100 a0100"), "a2300 a0000 a0100");
   EXPECT_EQ(in_utc("Australia/Lord_Howe", "2026-04-05", "a0115 a0145 a0145"), "a1415 a1445 a1515");
   EXPECT_EQ(in_utc("+01:00", "2026-10-25", "a0200"), "a0100");
-  for (const std::string_view unclear : {"a0200", "a0300 a0200", "a0100 a0200 a0200 a0200",
-                                         "a0100 a0200 a0300 a0300", "a0100 a0245 a0300 a0215"}) {
+  for (const std::string_view unclear :
+       {"a0200", "a0300 a0200", "a0100 a0200 a0200 a0200", "a0100 a0240 a0210 a0300", "a0100 a0200 a0300",
+        "a0130 a0200 a0200", "a0100 a0245 a0300 a0215"}) {
     EXPECT_THAT(berlin(unclear), HasSubstr("comes twice")) << unclear;
   }
   EXPECT_THAT(in_utc("Europe/Berlin", "2026-03-29", "a0130 a0230"), HasSubstr("went forward"));

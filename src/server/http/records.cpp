@@ -71,20 +71,44 @@ class UnsavedRows {
  public:
   explicit UnsavedRows(Runtime& runtime) : charge_(runtime) {}
 
+  // Records are expected in order, and their outcomes are then added in the same batches.
+  void expect(const format::Records& records) {
+    std::ranges::copy(records.empty_rows, std::back_inserter(empty_rows_));
+    rest_on_others_.push_back(records.rest_on_others);
+  }
+
+  // The row's number as the sender counts, of a record that is expected.
+  uint64_t row_of(uint64_t record) const {
+    const auto later = std::ranges::upper_bound(empty_rows_, record, {}, &format::EmptyRows::before_record);
+    return record + (later == empty_rows_.begin() ? 0 : std::prev(later)->total);
+  }
+
   void add(std::span<const Outcome> outcomes) {
+    needs_all_ |= rest_on_others_.front() && std::ranges::count(outcomes, Outcome::kUnacknowledged) > 0;
+    rest_on_others_.pop_front();
     for (const Outcome outcome : outcomes) {
-      ++rows_;
+      ++records_;
       if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
-      if (runs_.empty() || runs_.back().end != rows_ || runs_.back().outcome != outcome) {
-        runs_.push_back({rows_, rows_, outcome});
-      }
-      ++runs_.back().end;
+      const uint64_t row = row_of(records_);
+      if (runs_.empty() || runs_.back().outcome != outcome ||
+          (runs_.back().end != row && !may_list_empty_rows(outcome)))
+        runs_.push_back({row, row, outcome});
+      runs_.back().end = row + 1;
+      last_listed_ = records_;
     }
+    while (empty_rows_.size() > 1 && empty_rows_[1].before_record <= records_) empty_rows_.pop_front();
     full_ |= runs_.size() > kRunsMax || !charge_.try_set(runs_.size() * sizeof(Run));
   }
 
   // Once this is true the rest of the body goes unacknowledged, which takes one run more.
   bool full() const { return full_; }
+
+  // Rows that were read with the help of others would not mean the same without them. So if one of those is
+  // unacknowledged, this makes all so, and returns true.
+  bool widen() {
+    if (needs_all_) runs_ = {{1, row_of(records_) + 1, Outcome::kUnacknowledged}};
+    return needs_all_;
+  }
 
   // Writes a JSON list's elements: `describe(row, outcome)` for the rows that are, or are not,
   // unacknowledged.
@@ -109,7 +133,16 @@ class UnsavedRows {
     Outcome outcome;
   };
 
-  uint64_t rows_ = 0;
+  // So that the rest of a body takes one run, whatever is in it.
+  bool may_list_empty_rows(Outcome outcome) const {
+    return full_ && outcome == Outcome::kUnacknowledged && last_listed_ + 1 == records_;
+  }
+
+  uint64_t records_ = 0;
+  uint64_t last_listed_ = 0;
+  std::deque<format::EmptyRows> empty_rows_;
+  std::deque<bool> rest_on_others_;
+  bool needs_all_ = false;
   std::deque<Run> runs_;
   InputCharge charge_;
   bool full_ = false;
@@ -125,10 +158,10 @@ class RecordsCall {
         table_(std::move(table)),
         stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
         upload_(call.services.runtime,
-                call.services.feeds.begin(
-                    table_, call.request.parameter("feed").value_or(""),
-                    {[this] { call_.require(Right::kWrite, table_->id, table_->name); }, options.values},
-                    purpose),
+                call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
+                                          {[this] { call_.require(Right::kWrite, table_->id, table_->name); },
+                                           options.values, options.conventions},
+                                          purpose),
                 [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
@@ -141,7 +174,13 @@ class RecordsCall {
 
     Response response = error ? response_for(*error) : Response{};
     const feed::Tally& tally = upload_.tally();
-    if (!error && tally[Outcome::kUnacknowledged] > 0) {
+    all_unacknowledged_ = unsaved_.widen();
+    if (!error && all_unacknowledged_) {
+      error =
+          Error(sqlstate::kUnavailable,
+                "some rows are unacknowledged, and can only be read with the others; send them all again");
+      response = response_for(*error);
+    } else if (!error && tally[Outcome::kUnacknowledged] > 0) {
       error = Error(sqlstate::kUnavailable, "{} rows are unacknowledged, as {}; send them again",
                     tally[Outcome::kUnacknowledged],
                     unsaved_.full() ? "the reply is full" : "a partition has no majority or no room");
@@ -163,8 +202,10 @@ class RecordsCall {
       std::optional<format::Records> records = co_await stream_.next();
       if (!records) co_return co_await upload_.drain();
       reply_due_ = call_.services.runtime.now() + kReplyTime - waited;
+      unsaved_.expect(*records);
       for (const format::InvalidRecord& invalid : records->invalid) {
-        if (causes_.size() < kCausesMax) causes_.emplace(invalid.row, invalid.cause.message());
+        if (causes_.size() < kCausesMax)
+          causes_.emplace(unsaved_.row_of(invalid.row), invalid.cause.message());
       }
       // After one wait in vain the rest is only counted, so that the reply is not long in coming.
       const bool gave_up = upload_.tally()[Outcome::kUnacknowledged] > 0 || unsaved_.full();
@@ -205,8 +246,9 @@ class RecordsCall {
   Task<> reply(Response response, std::optional<Error> error) {
     BodyWriter body(call_.connection, std::move(response));
     Buffer& out = body.out();
-    out.append(fmt::format(R"({{"saved":{},"duplicate":{},"aside":[)", upload_.tally()[Outcome::kSaved],
-                           upload_.tally()[Outcome::kDuplicate]));
+    const feed::Tally tally = all_unacknowledged_ ? feed::Tally() : upload_.tally();
+    out.append(fmt::format(R"({{"saved":{},"duplicate":{},"aside":[)", tally[Outcome::kSaved],
+                           tally[Outcome::kDuplicate]));
     co_await unsaved_.write(body, false, [&](uint64_t row, Outcome outcome) {
       out.append(fmt::format(R"({{"row":{},"reason":"{}"}})", row, partition::name_of(outcome)));
     });
@@ -216,7 +258,7 @@ class RecordsCall {
       co_await unsaved_.write(body, true, [&](uint64_t row, Outcome) { format::print_integer(out, row); });
       out.append("]");
     }
-    if (!causes_.empty()) write_causes(out);
+    if (!causes_.empty() && !all_unacknowledged_) write_causes(out);
     if (error) out.append(",\"error\":" + to_json(*error));
     out.append("}\n");
     co_await body.finish();
@@ -235,6 +277,7 @@ class RecordsCall {
   bool expects_aside_;
   std::string advice_on_conflicts_;
   bool body_accounted_for_ = false;  // Every row has an outcome, so the unacknowledged ones can be listed.
+  bool all_unacknowledged_ = false;
   Instant reply_due_ = call_.arrived_at + kReplyTime;
   UnsavedRows unsaved_{call_.services.runtime};
   std::map<uint64_t, std::string> causes_;  // Of the first invalid rows.
@@ -263,6 +306,7 @@ Task<> post_records(const Call& call, std::string table_name) {
   format::ReadOptions options = read_options_for(*table);
   options.syntax = *syntax;
   options.keep_invalid = request.chooses("on_error", "error", "aside");
+  options.make_spool_file = spool_files_of(call.services.queries);
   take_input_options(request, options);
   const feed::Progress progress = progress_of(request, options.values);
   const bool resends = request.chooses("resend", "false", "true");

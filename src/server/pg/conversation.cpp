@@ -57,7 +57,7 @@ Conversation::Conversation(const Services& services, Wire& wire, catalog::Login 
     : runtime_(services.runtime),
       wire_(wire),
       session_(services.queries, std::move(login)),
-      runner_(services.runtime, wire, session_) {}
+      runner_(services.runtime, wire, session_, services.queries) {}
 
 Task<> Conversation::run() {
   using Interrupt = query::Session::Interrupt;

@@ -98,7 +98,8 @@ Task<> Runner::receive_rows(Execution& copy) {
                        .key = given.key,
                        .event_time = given.event_time,
                        .values = format_options(),
-                       .keep_invalid = session_.sets_invalid_aside()},
+                       .keep_invalid = session_.sets_invalid_aside(),
+                       .make_spool_file = spool_files_of(queries_)},
                       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });
   while (std::optional<format::Records> records = co_await stream.next()) {
     if (records->batch.rows > 0) co_await guarded(copy.write(std::move(records->batch)));

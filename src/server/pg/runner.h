@@ -1,6 +1,7 @@
 // Carries a running statement's rows over the wire, in either direction.
 #pragma once
 
+#include "query/service.h"
 #include "query/session.h"
 #include "server/pg/row_encoder.h"
 #include "server/pg/wire.h"
@@ -22,8 +23,8 @@ struct Portal {
 
 class Runner {
  public:
-  Runner(Runtime& runtime, Wire& wire, query::Session& session)
-      : runtime_(runtime), wire_(wire), session_(session), wake_(runtime) {}
+  Runner(Runtime& runtime, Wire& wire, query::Session& session, const query::Service& queries)
+      : runtime_(runtime), queries_(queries), wire_(wire), session_(session), wake_(runtime) {}
 
   // Runs a portal that has its execution to the end, or until it has sent `rows_max` rows if that is not
   // zero.
@@ -62,6 +63,7 @@ class Runner {
   Task<Bytes> gather_copy_data(size_t wanted_bytes, bool& done);
 
   Runtime& runtime_;
+  const query::Service& queries_;
   Wire& wire_;
   query::Session& session_;
   Signal wake_;

@@ -1,0 +1,256 @@
+// A night in which Berlin's clocks go back, exported whole or with flaws.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "format/readers/record_reader.h"
+#include "format/scan.h"
+
+namespace millrace::format {
+namespace {
+
+constexpr int64_t kChange = 1'761'440'400;  // 2025-10-26T01:00:00Z
+constexpr int64_t kHour = 3600;
+
+struct Reading {
+  int meter;
+  int64_t second;  // Since the change.
+};
+using Night = std::vector<Reading>;
+
+struct Export {
+  int64_t step;
+  int meters;
+  bool by_time;
+  bool has_interval_ends;
+
+  Night night() const {
+    Night rows;
+    for (int meter = 0; meter < meters; ++meter) {
+      for (int64_t second = -3 * kHour; second <= 3 * kHour; second += step) rows.push_back({meter, second});
+    }
+    if (by_time)
+      std::ranges::sort(rows, {}, [](const Reading& row) { return std::pair(row.second, row.meter); });
+    return rows;
+  }
+
+  std::string text(const Night& rows) const {
+    std::string csv = "meter,ts,truth\n";
+    for (const auto [meter, second] : rows) {
+      const int64_t offset = second < 0 || (second == 0 && has_interval_ends) ? 2 * kHour : kHour;
+      const absl::CivilSecond wall = absl::CivilSecond(1970) + kChange + second + offset;
+      csv += fmt::format("{},{},{}\n", meter, absl::FormatCivilTime(wall), kChange + second);
+    }
+    return csv;
+  }
+};
+
+std::vector<Export> exports() {
+  std::vector<Export> all;
+  for (const int64_t step : {600, 900, 1800, 3600}) {
+    for (const bool ends : {false, true}) {
+      for (const auto [meters, by_time] : {std::pair(1, false), {3, false}, {3, true}})
+        all.push_back({step, meters, by_time, ends});
+    }
+  }
+  return all;
+}
+
+class FileInMemory final : public SpoolFile {
+ public:
+  uint64_t append(std::string_view bytes) override {
+    bytes_.append(bytes);
+    return bytes_.size() - bytes.size();
+  }
+  Bytes read(uint64_t offset, size_t size) const override {
+    return Bytes::copy_of(std::string_view(bytes_).substr(offset, size));
+  }
+
+ private:
+  std::string bytes_;
+};
+
+struct Loaded {
+  size_t right = 0;
+  size_t wrong = 0;
+  size_t refused = 0;
+  size_t before_the_end = 0;
+  size_t memory_bytes = 0;
+};
+
+Loaded load(std::string_view text, size_t piece_bytes = 200) {
+  static const absl::TimeZone kBerlin = find_zone("Europe/Berlin");
+  RecordReader reader(
+      {.schema = {{"meter", {TypeId::kBigint}}, {"ts", {TypeId::kTimestamp}}, {"truth", {TypeId::kBigint}}},
+       .key = {0, 1},
+       .event_time = 1,
+       .values = {kBerlin},
+       .keep_invalid = true,
+       .make_spool_file = [] { return std::make_unique<FileInMemory>(); }});
+  Loaded loaded;
+  const auto drain = [&] {
+    while (const std::optional<Records> records = reader.next()) {
+      loaded.memory_bytes = std::max(loaded.memory_bytes, reader.window_bytes());
+      if (records->size() == 0) continue;
+      EXPECT_EQ(records->first_row, loaded.right + loaded.wrong + loaded.refused + 1);
+      loaded.refused += records->invalid.size();
+      const std::vector<Column>& columns = records->batch.columns;
+      for (size_t row = 0; row < records->batch.rows; ++row) {
+        const int64_t truth = columns[2].as<int64_t>()[row] * kMicrosPerSecond;
+        ++(columns[1].as<int64_t>()[row] == truth ? loaded.right : loaded.wrong);
+      }
+    }
+  };
+  for (size_t at = 0; at < text.size(); at += piece_bytes) {
+    reader.push(Bytes::copy_of(text.substr(at, piece_bytes)));
+    drain();
+  }
+  loaded.before_the_end = loaded.right;
+  reader.finish();
+  drain();
+  return loaded;
+}
+
+void expect_right_or_refused(const Export& form, const Night& rows) {
+  const std::string text = form.text(rows);
+  const Loaded loaded = load(text);
+  ASSERT_EQ(loaded.wrong, 0) << text;
+  ASSERT_EQ(loaded.right + loaded.refused, rows.size()) << text;
+}
+
+// With no other row of its series in the hour, the end of an interval at the change is just 03:00.
+bool has_lone_end(const Export& form, const Night& rows) {
+  return form.has_interval_ends && std::ranges::any_of(rows, [&](const Reading& end) {
+           return end.second == 0 && std::ranges::none_of(rows, [&](const Reading& other) {
+                    return other.meter == end.meter && other.second != 0 && std::abs(other.second) <= kHour;
+                  });
+         });
+}
+
+TEST(RepeatedHour, AnOrderedExportLoadsWholeAndNeedNotEndForThat) {
+  for (const Export& form : exports()) {
+    const Loaded loaded = load(form.text(form.night()));
+    EXPECT_EQ(loaded.before_the_end, form.night().size()) << form.text(form.night());
+  }
+}
+
+TEST(RepeatedHour, NoRepeatedLineMovesAReading) {
+  for (const Export& form : exports()) {
+    const Night night = form.night();
+    for (size_t row = 0; row < night.size(); ++row) {
+      for (size_t at = row; at <= std::min(row + 5, night.size()); ++at) {
+        Night rows = night;
+        rows.insert(rows.begin() + static_cast<ptrdiff_t>(at), night[row]);
+        ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, NoSwapMovesAReading) {
+  for (const Export& form : exports()) {
+    const Night night = form.night();
+    for (size_t row = 0; row < night.size(); ++row) {
+      for (size_t other = row + 1; other < std::min(row + 3, night.size()); ++other) {
+        Night rows = night;
+        std::swap(rows[row], rows[other]);
+        // Two readings of a meter that show the same time can only be taken in the order that they come.
+        const auto of_meter = [&](const Reading& a, const Reading& b) {
+          return a.meter == b.meter && a.second - b.second == kHour;
+        };
+        const auto changed = std::span(rows).subspan(row, other - row + 1);
+        if (of_meter(changed[0], changed[1]) || of_meter(changed[0], changed.back()) ||
+            of_meter(changed[1], changed.back()))
+          continue;
+        ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, NoSplitMovesAReading) {
+  for (const Export& form : exports()) {
+    const Night night = form.night();
+    for (auto cut = night.begin(); cut != night.end(); ++cut) {
+      for (const Night& part : {Night(night.begin(), cut), Night(cut, night.end())}) {
+        if (!has_lone_end(form, part)) ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, part));
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, NoSubsetMovesAReading) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (const Export& form : exports()) {
+    for (unsigned round = 0; round < 300; ++round) {
+      Night rows = form.night();
+      std::erase_if(rows, [&](const Reading&) { return random() % 10 <= round % 9; });
+      if (!has_lone_end(form, rows)) ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+    }
+  }
+}
+
+TEST(RepeatedHour, APartWithARepeatedLineMovesNoQuarterHourlyReading) {
+  const Export form{900, 1, false, false};
+  const Night night = form.night();
+  for (size_t begin = 0; begin < night.size(); ++begin) {
+    for (size_t end = begin + 1; end <= night.size(); ++end) {
+      for (size_t row = 0; row < end - begin; ++row) {
+        Night rows(&night[begin], night.data() + end);
+        rows.insert(rows.begin() + static_cast<ptrdiff_t>(row), night[begin + row]);
+        ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, NoOtherOrderMovesAReading) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (Export form : exports()) {
+    form.meters = 200;
+    form.has_interval_ends = false;
+    Night rows = form.night();
+    std::ranges::reverse(rows);
+    ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+    std::ranges::shuffle(rows, random);
+    ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+  }
+}
+
+TEST(RepeatedHour, InTheOrderOfTimeOtherSeriesPlaceOneWithGaps) {
+  for (const int64_t step : {900, 3600}) {
+    const Export form{step, 6, true, false};
+    Night rows = form.night();
+    std::erase_if(rows, [](const Reading& row) {
+      return (row.meter == 2 && row.second < 0) || (row.meter == 3 && row.second >= 0);
+    });
+    const Loaded loaded = load(form.text(rows));
+    EXPECT_EQ(loaded.before_the_end, rows.size());
+  }
+  Night events;
+  for (int event = -100; event < 100; ++event) events.push_back({event, event * 61});
+  EXPECT_EQ(load(Export{}.text(events)).right, events.size());
+}
+
+TEST(RepeatedHour, ASeriesWithAGapOrAnUnevenClockProvesItself) {
+  const Export form{900, 2, false, false};
+  for (size_t gap = 0; gap < form.night().size(); ++gap) {
+    Night rows = form.night();
+    rows.erase(rows.begin() + static_cast<ptrdiff_t>(gap));
+    EXPECT_EQ(load(form.text(rows)).right, rows.size()) << gap;
+  }
+  Night rows = form.night();
+  for (size_t row = 0; row < rows.size(); ++row) rows[row].second += static_cast<int64_t>(row * 7 % 11);
+  EXPECT_EQ(load(form.text(rows)).right, rows.size());
+}
+
+TEST(RepeatedHour, ManyMetersWaitInAFile) {
+  const Export form{1800, 30'000, true, false};
+  const Night rows = form.night();
+  const Loaded loaded = load(form.text(rows), 1 << 20);
+  EXPECT_EQ(loaded.right, rows.size());
+  EXPECT_LT(loaded.memory_bytes, 5 << 20);
+}
+
+}  // namespace
+}  // namespace millrace::format

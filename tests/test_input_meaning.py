@@ -1,0 +1,132 @@
+"""A row means the same whatever is sent with it, and whenever its table gains a column."""
+
+import http.client
+import json
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from decimal import Decimal
+from typing import Any
+
+import pytest
+
+from cluster import PROGRAM, Cluster, eventually
+from meters import Meters
+
+NINE = "2026-02-02T09:00:00Z"
+
+
+def upload(meters: Meters, parts: Iterator[str], **parameters: str) -> tuple[int, Any]:
+    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+        connection.request("POST", meters.path(**parameters), (part.encode() for part in parts))
+        response = connection.getresponse()
+        return response.status, json.load(response)
+
+
+@contextmanager
+def piped(cluster: Cluster, meters: Meters, *options: str) -> Iterator[Callable[[str], None]]:
+    """Gives a way to write to a running `millrace feed`, which must then end well."""
+    command = [str(PROGRAM), "feed", meters.table, "--cluster", cluster.addresses, *options]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as feed:
+        def write(text: str) -> None:
+            assert feed.stdin
+            feed.stdin.write(text)
+            feed.stdin.flush()
+
+        yield write
+    assert feed.returncode == 0
+
+
+@pytest.mark.parametrize("times", ["11:00 12:00 13:00 14:00", "01:00 02:00 02:00 03:00"])
+def test_sending_the_listed_rows_again_saves_every_reading(cluster: Cluster, times: str) -> None:
+    meters = Meters(cluster[0], view=False)
+    hours = [[f"{meter},2025-10-26 {time}\n" for meter in range(10)] + [",\n", " \n"]
+             for time in times.split()]
+    rows = [line for hour in hours for line in hour if line.strip()]
+
+    def parts() -> Iterator[str]:
+        yield "meter,ts\n" + "".join(hours[0])
+        eventually(lambda: meters.count() == 10)
+        cluster[1].kill()
+        cluster[2].kill()
+        yield "".join(line for hour in hours[1:] for line in hour)
+
+    status, reply = upload(meters, parts(), zone="Europe/Berlin", feed="north")
+    assert status == 503, reply
+    cluster[1].start()
+    cluster[2].start()
+    cluster.await_health()
+    again = "meter,ts\n" + "".join(rows[row - 1] for row in reply["unacknowledged"])
+
+    def is_saved() -> bool:
+        response = meters.post(again, "text/csv", zone="Europe/Berlin", feed="north")
+        assert response.status in (200, 503), response.json()
+        return response.status == 200
+
+    eventually(is_saved)
+    assert meters.count() == 40
+
+
+def test_a_line_of_separators_counts_as_a_row(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    body = f',\nmeter,ts\n,\n\n1,{NINE}\n"",\n , \n \nx,{NINE}\n,\ny,{NINE}\n,\n'
+    reply = meters.post(body, "text/csv", on_error="aside").json()
+    assert [[entry["row"] for entry in reply[part]] for part in ("aside", "causes")] == [[5, 7], [5, 7]]
+
+
+@pytest.mark.parametrize("way", ["feed", "http", "copy"])
+def test_a_night_of_many_meters_loads_whole(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    times = ("01:30", "02:00", "02:30", "02:00", "02:30", "03:00")
+    text = "meter,ts,kw\n" + "".join(f"{meter},2025-10-26 {time},{number}\n"
+                                     for number, time in enumerate(times) for meter in range(20_000))
+    if way == "feed":
+        shared_cluster.run("feed", meters.table, "--hold", "--zone", "Europe/Berlin", input=text)
+    elif way == "http":
+        eventually(lambda: meters.post(text, "text/csv", zone="Europe/Berlin").status == 200)
+    else:
+        with meters.node.connect() as connection:
+            connection.execute("SET TIME ZONE 'Europe/Berlin'")
+            statement = f"COPY {meters.table} (meter, ts, kw) FROM STDIN CSV HEADER"
+            with connection.cursor().copy(statement) as copy:
+                copy.write(text)
+    right = "extract(epoch FROM ts) = 1761435000 + 1800 * kw"
+    assert meters.node.sql(f"SELECT count(*) FROM {meters.table} WHERE {right}") == [(120_000,)]
+
+
+def test_a_pipe_is_waited_for_while_it_is_in_the_repeated_hour(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '5 seconds'", view=False)
+    feeds = f"SELECT feed, state FROM millrace.feeds WHERE table_name = '{meters.table}' ORDER BY 1"
+    with piped(shared_cluster, meters, "--zone", "Europe/Berlin", "--name", "north") as write:
+        write("meter,ts\n7,2025-10-26 01:00\n")
+        eventually(lambda: meters.count() == 1)
+        write("7,2025-10-26 02:00\n")
+        meters.save({"meter": 8, "ts": NINE}, feed="south")
+        eventually(lambda: ("south", "silent") in meters.node.sql(feeds))
+        assert ("north", "open") in meters.node.sql(feeds)
+        write("7,2025-10-26 02:00\n7,2025-10-26 03:00\n7,2025-10-26 04:00\n")
+        eventually(lambda: meters.count() == 6)
+
+
+@pytest.mark.parametrize("way", ["feed", "http"])
+def test_a_column_added_during_a_load_is_read_by_its_conventions(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+
+    def parts() -> Iterator[str]:
+        values = f"{NINE};1.250;[1,2]; ;03.02.2026 10:00\n"
+        yield f"meter;ts;kwh;phases;hops;seen\n1;{values}"
+        eventually(lambda: meters.count() == 1)
+        for column in ("kwh numeric(12,3)", "phases jsonb", "hops int", "seen timestamptz"):
+            meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN {column}")
+        yield f"2;{values}"
+
+    options = {"decimal": "comma", "zone": "Europe/Berlin", "date_order": "dmy"}
+    if way == "http":
+        assert upload(meters, parts(), **options)[0] == 200
+    else:
+        flags = (f"--{name.replace('_', '-')}={value}" for name, value in options.items())
+        with piped(shared_cluster, meters, *flags) as write:
+            for part in parts():
+                write(part)
+    saved = f"SELECT kwh, phases, hops, seen::text, extra FROM {meters.table} WHERE meter = 2"
+    assert meters.node.sql(saved) == [(Decimal(1250), [1, 2], None, "2026-02-03 09:00:00+00", None)]
