@@ -67,3 +67,24 @@ def test_every_recipe_gives_the_right_answer(cluster: Cluster) -> None:
     for reading in readings:
         months[local_day(reading).replace(day=1)] += reading.load_kw // 60 * (reading.district_id == 0)
     assert monthly == list(months.items())
+
+
+def test_the_top_and_the_alarm_show_restated_windows(cluster: Cluster) -> None:
+    statements = "".join(re.findall(r"```sql\n(.*?)```", PAGE.read_text(), re.DOTALL)).split(";\n")
+    now = datetime.now(timezone.utc)
+    end = now.replace(minute=now.minute // 5 * 5, second=0, microsecond=0)
+    insert = "INSERT INTO readings VALUES (%s, %s, %s, %s, %s, %s, %s, %s)"
+    with cluster[0].connect() as connection:
+        connection.execute(statements[0].encode())
+        top, read_top, alarm, read_alarm = (text.encode() for text in statements
+                                            if "top_transformers" in text or "gone_silent" in text)
+        connection.execute(insert, Reading(1, end - 40 * MINUTE, 1, 0, 0, 15, 0, "ok"))
+        connection.execute(top)
+        connection.execute(alarm)
+        connection.execute("CALL seal('readings', %s)", [end])
+        connection.execute("SET millrace.on_error = 'aside'")
+        for ago in 20, 1:
+            connection.execute(insert, Reading(2, end - ago * MINUTE, 2, 0, 0, 30, 0, "ok"))
+        connection.execute("CALL restate('readings', %s, %s)", [end - 60 * MINUTE, end])
+        assert connection.execute(read_top).fetchone() == (2, 2)
+        assert (1, end - 40 * MINUTE) in connection.execute(read_alarm).fetchall()
