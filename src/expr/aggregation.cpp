@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "column/kernels.h"
 #include "expr/states/cells.h"
+#include "expr/value_hash.h"
 
 namespace millrace::expr {
 namespace {
@@ -59,7 +59,8 @@ void Aggregation::merge_saved(Reader& in) {
 
 std::vector<Rows> Aggregation::split(size_t parts) const {
   const Batch keys = groups_.keys();
-  const std::vector<uint64_t> hashes = hash_rows(keys, all_rows(keys.columns.size()));
+  std::vector<uint64_t> hashes(keys.rows);
+  for (const Column& column : keys.columns) mix_value_hashes(column, hashes);
   std::vector<Rows> shards(parts);
   for (uint32_t group = 0; group < hashes.size(); ++group)
     shards[UInt128{hashes[group]} * parts >> 64].push_back(group);

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <numbers>
 
-#include "column/kernels.h"
 #include "expr/states/cells.h"
+#include "expr/value_hash.h"
 
 namespace millrace::expr {
 namespace {
@@ -66,7 +66,7 @@ class DistinctSketches final : public ObjectCells<DistinctSketch> {
 
   void update(const Batch& inputs, RowSpan groups) override {
     std::vector<uint64_t> hashes(inputs.rows);
-    mix_hashes(inputs.columns[0], hashes);
+    mix_value_hashes(inputs.columns[0], hashes);
     for_each_value(inputs.columns[0], [&](size_t row) {
       change(groups[row], [&](DistinctSketch& sketch) { sketch.add(hashes[row]); });
     });

@@ -1,27 +1,13 @@
 #include "query/exec/split.h"
 
 #include "column/builder.h"
-#include "column/kernels.h"
-#include "expr/json.h"
+#include "expr/value_hash.h"
 
 namespace millrace::query {
-namespace {
-
-// The stored hash of a jsonb value goes by its spelling, in which 1 and 1.0 differ.
-Column hashable(const Column& column) {
-  if (column.type != expr::kJsonb) return column;
-  ColumnBuilder texts(expr::kText);
-  for (size_t row = 0; row < column.size(); ++row) {
-    column.is_null(row) ? texts.add_null() : texts.add_string(expr::json::comparable(column.string(row)));
-  }
-  return texts.view();
-}
-
-}  // namespace
 
 std::vector<Rows> Split::by(const Batch& keys) const {
   std::vector<uint64_t> hashes(keys.rows, (uint64_t{salt} + 1) * 0xd6e8feb86659fd93);
-  for (const Column& column : keys.columns) mix_hashes(hashable(column), hashes);
+  for (const Column& column : keys.columns) expr::mix_value_hashes(column, hashes);
   std::vector<Rows> rows(parts);
   for (uint32_t row = 0; row < keys.rows; ++row) rows[(hashes[row] >> 32) * parts >> 32].push_back(row);
   return rows;

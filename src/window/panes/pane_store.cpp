@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "column/flags.h"
-#include "column/kernels.h"
 #include "expr/columns.h"
+#include "expr/value_hash.h"
 
 namespace millrace::window {
 namespace {
@@ -48,7 +48,7 @@ SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const 
   invariant(std::has_single_bit(shard_count), "shards come in powers of two");
   if (shard_count == 1) return {pack(range, records, keys, states)};
   std::vector<uint64_t> hashes(keys.rows);
-  for (size_t key = 0; key < def.keys.size(); ++key) mix_hashes(keys.columns[key], hashes);
+  for (size_t key = 0; key < def.keys.size(); ++key) expr::mix_value_hashes(keys.columns[key], hashes);
   std::vector<Rows> cells(shard_count);
   for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[hashes[cell] & (shard_count - 1)].push_back(cell);
 
