@@ -95,7 +95,7 @@ class TableRestorer {
   // them.
   Task<> restore_saved_windows(const TableDef& source, const catalog::ViewDef& view,
                                const SavedTable& records) {
-    const window::Windows windows(window::parse_plan(view.plan).window);
+    const window::Windows windows(window::window_of(view.plan));
     kept_.end = window::first_whole_end(windows, records.cutoff);
     const partition::Rollup rollup{view.id, original_.rollup->retention, true};
     co_await target_.change(

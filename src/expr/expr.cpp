@@ -4,10 +4,23 @@
 #include <charconv>
 #include <tuple>
 
+#include "base/codec.h"
 #include "expr/columns.h"
+#include "expr/errors.h"
 #include "expr/resolve.h"
 
 namespace millrace::expr {
+
+Expr Expr::decode(Reader& in, size_t depth) {
+  if (depth > kDepthMax)
+    throw Error(errors::kTooComplex, "an expression is nested more than {} levels deep", kDepthMax);
+  Expr expr;
+  boost::pfr::for_each_field(expr, [&]<class Field>(Field& field) {
+    if constexpr (!std::is_same_v<Field, std::vector<Expr>>) field = millrace::decode<Field>(in);
+  });
+  for (auto left = in.get<uint32_t>(); left > 0; --left) expr.args.push_back(decode(in, depth + 1));
+  return expr;
+}
 
 bool Expr::operator==(const Expr&) const = default;
 

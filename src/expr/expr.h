@@ -36,6 +36,11 @@ inline constexpr Type kBytes{TypeId::kBytes};
 struct Expr {
   // These numbers are stored: add new ones at the end.
   enum class Kind : uint8_t { kColumn, kConstant, kParameter, kCall };
+  // Work on an expression recurses, so one that is stored or sent may be no deeper.
+  static constexpr size_t kDepthMax = 2000;
+
+  // As base/codec.h would. Throws 54001 beyond that depth.
+  static Expr decode(Reader& in, size_t depth = 1);
 
   Kind kind = Kind::kConstant;
   Type type;

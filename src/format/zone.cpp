@@ -2,11 +2,10 @@
 
 #include <absl/strings/str_split.h>
 
-#include <filesystem>
-#include <map>
 #include <unordered_map>
 
 #include "format/scan.h"
+#include "format/zone_rules.h"
 
 namespace millrace::format {
 namespace {
@@ -100,20 +99,6 @@ std::unordered_map<std::string, Abbreviation> list_abbreviations() {
   return all;
 }
 
-// Lower-case names to real ones. Only listed names are loaded, since Abseil would open any path.
-std::map<std::string, std::string> list_zones() {
-  namespace fs = std::filesystem;
-  const char* chosen = std::getenv("TZDIR");
-  const fs::path root = chosen != nullptr ? chosen : "/usr/share/zoneinfo";
-  std::map<std::string, std::string> zones;
-  std::error_code missing;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root, missing)) {
-    const std::string name = entry.path().lexically_relative(root);
-    if (absl::ascii_isupper(name.front()) && !entry.is_directory()) zones.emplace(lower(name), name);
-  }
-  return zones;
-}
-
 // What a POSIX zone calls itself: "utc" in "utc+2", or "+02" in "<+02>-02".
 std::string_view take_label(Scanner& in) {
   if (!in.take('<'))
@@ -151,12 +136,14 @@ std::optional<int> posix_offset(std::string_view name) {
 std::optional<absl::TimeZone> try_find_zone(std::string_view name) {
   const std::string key = lower(name);
   if (key == "utc") return absl::UTCTimeZone();
-  static const auto kZones = list_zones();
-  absl::TimeZone zone;
-  if (const auto found = kZones.find(key); found != kZones.end() && absl::LoadTimeZone(found->second, &zone))
-    return zone;
+  if (const std::optional<absl::TimeZone> zone = load_zone(key)) return zone;
   if (const Abbreviation* known = find_abbreviation(key)) return try_find_zone(known->zone);
   return posix_offset(key).transform(absl::FixedTimeZone);
+}
+
+bool is_listed_zone(std::string_view name) {
+  const Abbreviation* known = find_abbreviation(name);
+  return lower(name) != "utc" && (load_zone(lower(name)) || (known != nullptr && !known->offset));
 }
 
 absl::TimeZone find_zone(std::string_view name) {

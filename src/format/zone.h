@@ -15,6 +15,8 @@ namespace millrace::format {
 absl::TimeZone find_zone(std::string_view name);
 // Nothing if it is no name. Throws only for a valid one that is not supported.
 std::optional<absl::TimeZone> try_find_zone(std::string_view name);
+// Whether the time zone database decides what it means.
+bool is_listed_zone(std::string_view name);
 
 struct Abbreviation {
   std::string zone;           // The name of what it stands for.

@@ -10,8 +10,8 @@ namespace millrace::window {
 namespace {
 
 template <class T>
-bool read_number(std::string_view text, T& value) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+bool read_number(std::string_view text, T& value, int base = 10) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
   return error == std::errc() && end == text.end();
 }
 
@@ -28,18 +28,23 @@ std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : s
 }  // namespace
 
 Cursor Cursor::parse(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text.substr(0, 100)), '.');
+  const size_t mark = text.find('_');
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
   Cursor cursor;
-  const bool is_valid = (parts.size() == 3 || parts.size() == 4) && read_number(parts[0], cursor.view) &&
-                        read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
-                        (parts.size() == 3 || read_time(parts[3], cursor.restating_through));
+  const bool is_valid =
+      (parts.size() == 3 || parts.size() == 4) && read_number(parts[0], cursor.view) &&
+      read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
+      (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
+      (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16));
   if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", text.substr(0, 100));
   return cursor;
 }
 
 std::string Cursor::to_string() const {
-  const std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
-  return restating_through == kBeginningOfTime ? text : text + "." + time_text(restating_through);
+  std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
+  if (restating_through != kBeginningOfTime) text += "." + time_text(restating_through);
+  return fmt::format("{}_{:x}", text, cluster);
 }
 
 }  // namespace millrace::window

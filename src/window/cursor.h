@@ -18,6 +18,7 @@ struct Cursor {
   uint32_t restated = 0;                 // and what this many restatements replaced,
   // and what the next restatement replaced among the windows that end by this.
   Timestamp restating_through = kBeginningOfTime;
+  uint64_t cluster = 0;  // Whose view it is. Zero in a cursor from before 0.4.0.
 
   auto operator<=>(const Cursor&) const = default;
 };

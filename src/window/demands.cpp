@@ -9,7 +9,7 @@ namespace {
 // A plan that this release cannot read holds back as much as any could.
 Duration window_size_of(const catalog::ViewDef& view) {
   try {
-    return parse_plan(view.plan).window.longest();
+    return window_of(view.plan).longest();
   } catch (const Error&) {
     return WindowSpec::kSizeMax;
   }

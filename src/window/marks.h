@@ -32,4 +32,24 @@ inline Timestamp closed_through(const Windows& windows, Timestamp watermark) {
   return watermark == kBeginningOfTime ? watermark : windows.last_ending_by(watermark).end;
 }
 
+// The ends of the windows that have closed since an unfinished restatement was issued, and that it may
+// change. It will replace no final of theirs, so they can have none yet.
+inline TimeRange held_by(const partition::Restatement& restatement, const Windows& windows,
+                         Timestamp watermark) {
+  const TimeRange period = intersection(restatement.period, {.end = watermark});
+  if (restatement.done || is_empty(period)) return {kEndOfTime, kEndOfTime};
+  return windows.trimmed({std::max(period.begin, restatement.watermark) + 1us,
+                          std::min(windows.last_starting_by(period.end - 1us).end, watermark) + 1us});
+}
+
+// The end of the newest window up to which all can have their finals.
+inline Timestamp settled_through(const Windows& windows, const partition::Marks& marks) {
+  Timestamp through = marks.seal();
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    const TimeRange held = held_by(restatement, windows, marks.seal());
+    if (!is_empty(held)) through = std::min(through, held.begin - 1us);
+  }
+  return closed_through(windows, through);
+}
+
 }  // namespace millrace::window

@@ -4,14 +4,35 @@
 
 namespace millrace::window {
 
-ViewPlan parse_plan(const Bytes& stored) {
+namespace {
+
+Reader reader_of(const Bytes& stored) {
   const auto format = from_bytes<uint32_t>(stored);
   if (format > kLayout)
     throw Error(sqlstate::kUnsupported, "this view was created by a newer version of Millrace");
-  Reader in(stored, format);
+  return Reader(stored, format);
+}
+
+}  // namespace
+
+ViewPlan parse_plan(const Bytes& stored) {
+  Reader in = reader_of(stored);
   ViewPlan plan = decode<ViewPlan>(in);
   plan.format = kLayout;
   return plan;
+}
+
+std::optional<ViewPlan> try_parse_plan(const Bytes& stored) {
+  try {
+    return parse_plan(stored);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+WindowSpec window_of(const Bytes& stored) {
+  Reader in = reader_of(stored);
+  return decode<std::pair<uint32_t, WindowSpec>>(in).second;
 }
 
 bool shows_groups(const ViewPlan& plan) {

@@ -56,8 +56,12 @@ struct ViewPlan {
   std::optional<Top> top;
 };
 
-// Throws kUnsupported if a later release stored it.
+// Throws if a later release stored it, or if it is nested too deeply.
 ViewPlan parse_plan(const Bytes& stored);
+// For work on all views, which one that cannot run must not stop.
+std::optional<ViewPlan> try_parse_plan(const Bytes& stored);
+// Just that part. Throws kUnsupported if a later release stored it.
+WindowSpec window_of(const Bytes& stored);
 
 // Whether the outputs include every key as it is, so that a row tells which group it is of.
 bool shows_groups(const ViewPlan& plan);

@@ -4,7 +4,10 @@
 
 #include <numeric>
 
+#include "expr/accumulator.h"
+#include "expr/key_words.h"
 #include "expr/rewrite.h"
+#include "format/zone.h"
 
 namespace millrace::window {
 namespace {
@@ -22,6 +25,49 @@ void for_each_input(Plan& plan, Visit visit) {
     if (state.filter) visit(*state.filter);
     for (auto& input : state.inputs) visit(input);
   }
+}
+
+// Visits those that are evaluated on groups.
+template <class Plan, class Visit>
+void for_each_result(Plan& plan, Visit visit) {
+  if (plan.having) visit(*plan.having);
+  for (auto& output : plan.outputs) visit(output);
+  if (!plan.top) return;
+  for (auto& value : plan.top->partition) visit(value);
+  for (auto& order : plan.top->order) visit(order.value);
+  visit(plan.top->filter);
+}
+
+bool may_use_zones(const ViewPlan& plan) {
+  bool uses = format::is_listed_zone(plan.window.zone);
+  const auto note = [&](const Expr& node) {
+    const bool takes_zone = node.is_call("timezone") || node.is_call("date_trunc");
+    for (const Expr& arg : node.args) {
+      if (arg.type == expr::kText) uses |= arg.value ? format::is_listed_zone(*arg.value) : takes_zone;
+    }
+  };
+  const auto search = [&](const Expr& value) { expr::for_each_node(value, note); };
+  for_each_input(plan, search);
+  for_each_result(plan, search);
+  return uses;
+}
+
+// Among equal values the maximum is the spelling that GROUP BY chooses.
+expr::State spelling_of(const Expr& key) { return {expr::State::Kind::kMax, {key}}; }
+
+// A pane set's groups outlast its windows, so their keys have spellings from records of any window.
+ViewPlan with_spellings(ViewPlan plan) {
+  const uint32_t rank = plan.rank_column();
+  for (const Expr& key : plan.keys) {
+    if (expr::is_spelled(key.type) && std::ranges::count(plan.states, spelling_of(key)) == 0)
+      plan.states.push_back(spelling_of(key));
+  }
+  if (!plan.top || rank == plan.rank_column()) return plan;
+  for_each_result(plan, [&](Expr& value) {
+    value = expr::remap_columns(value,
+                                [&](uint32_t index) { return index == rank ? plan.rank_column() : index; });
+  });
+  return plan;
 }
 
 bool can_fail(const ViewPlan& plan) {
@@ -118,6 +164,12 @@ View::View(std::shared_ptr<const catalog::ViewDef> def_in, ViewPlan plan_in, con
   }
   if (plan.top) ranking.emplace(plan);
   family = family_of(*this, table);
+  uses_zones = may_use_zones(plan);
+  for (uint32_t key = 0; key < plan.keys.size(); ++key) {
+    const auto state = std::ranges::find(plan.states, spelling_of(plan.keys[key]));
+    if (expr::is_spelled(plan.keys[key].type) && state != plan.states.end())
+      spellings[key] = state - plan.states.begin();
+  }
 }
 
 Duration View::revise_every() const {
@@ -127,7 +179,10 @@ Duration View::revise_every() const {
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table) {
   ViewPlan plan = parse_plan(def->plan);
   check(plan);
-  return std::make_shared<View>(std::move(def), std::move(plan), table);
+  // Leaders and mergers compile these for their pane sets, where a failure would not be this view's alone.
+  for_each_input(plan, [](const Expr& input) { std::ignore = expr::Evaluator(input); });
+  for (const expr::State& state : plan.states) std::ignore = expr::Accumulator(state);
+  return std::make_shared<View>(std::move(def), with_spellings(std::move(plan)), table);
 }
 
 ViewPlan with_bounds(ViewPlan plan, const Expr& start, const Expr& end) {

@@ -45,6 +45,10 @@ struct View {
   // may be added that exclude only records which cannot affect the results.
   std::vector<expr::Expr> terms;
   FamilyId family{};
+  // Whether its results may depend on the rules of a place's time zone.
+  bool uses_zones = false;
+  // By key whose equal values can be spelt differently: the state that has a group's spelling in one window.
+  std::map<uint32_t, uint32_t> spellings;
 
   std::optional<expr::Evaluator> having;
   std::optional<Ranking> ranking;
@@ -56,6 +60,7 @@ struct View {
 
 using SharedView = std::shared_ptr<const View>;
 
+// Throws if any part of the view cannot run, whatever the records.
 SharedView compile(std::shared_ptr<const catalog::ViewDef> def, const partition::TableDef& table);
 
 // The plan with these in place of window_start and window_end in its filter, keys and states.

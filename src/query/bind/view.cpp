@@ -1,5 +1,6 @@
 // A standing query is bound like any other, and then must have one shape: windows over a table, a filter, an
 // aggregate, and then filters, projections and at most one ranking.
+#include "window/view.h"
 #include "expr/rewrite.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
@@ -114,11 +115,13 @@ class AfterGrouping {
 
  private:
   Expr over_groups(const Expr& value) {
-    return expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
+    Expr inlined = expr::rewrite(value, [&](const Expr& node) -> std::optional<Expr> {
       if (!node.is_column()) return {};
       binder_.note_copy(node_count(view_.outputs[node.index]) - 1);
       return view_.outputs[node.index];
     });
+    // What could not be read back is refused here, before the next operator builds on it.
+    return from_bytes<Expr>(to_bytes(inlined));
   }
 
   Expr rank() const { return expr::column(view_.rank_column(), expr::kBigint); }
@@ -188,10 +191,9 @@ catalog::ViewDef bind_view(Binder& binder, const Node& select, Nodes column_name
   }
   ViewPlan plan = as_view(binder, query.plan);
   plan.revise_every = revise_every;
-  window::check(plan);
-  return {.table = std::get<TableScan>(query.plan.source).table->id,
-          .columns = query.columns(),
-          .plan = to_bytes(plan)};
+  const partition::TableDef& table = *std::get<TableScan>(query.plan.source).table;
+  const catalog::ViewDef view{.table = table.id, .columns = query.columns(), .plan = to_bytes(plan)};
+  return *window::compile(std::make_shared<catalog::ViewDef>(view), table)->def;
 }
 
 }  // namespace millrace::query

@@ -65,7 +65,8 @@ void check_open_fields(const catalog::State& state, const partition::TableDef& b
   if (!loss.of_all && loss.new_columns.empty()) return;
   std::vector<std::string_view> readers;
   for (const auto& [name, view] : state.views) {
-    if (view->table == before.id && loss.is_read_by(window::parse_plan(view->plan))) readers.push_back(name);
+    const auto plan = view->table == before.id ? window::try_parse_plan(view->plan) : std::nullopt;
+    if (plan && loss.is_read_by(*plan)) readers.push_back(name);
   }
   if (readers.empty()) return;
   throw Error(

@@ -21,7 +21,7 @@ std::vector<catalog::Step> with_owner(const Environment& environment, catalog::S
 // Records are kept until their windows are final.
 void check_retention(const Environment& environment, const catalog::ViewDef& view) {
   const partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
-  const Duration size = window::parse_plan(view.plan).window.size;
+  const Duration size = window::window_of(view.plan).size;
   if (size <= table->options.retention.value_or(size) ||
       environment.catalog->allows(environment.user, Right::kAdmin, table->id))
     return;

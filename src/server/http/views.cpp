@@ -27,9 +27,9 @@ std::string describe_columns(const catalog::ViewDef& view, const window::ViewPla
   return json;
 }
 
-std::string describe(const catalog::ViewDef& view, const partition::TableDef& table) {
+std::string describe(const catalog::ViewDef& view, const window::ViewPlan& plan,
+                     const partition::TableDef& table) {
   using Seconds = std::chrono::duration<double>;
-  const window::ViewPlan plan = window::parse_plan(view.plan);
   return fmt::format(
       R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"shows_groups":{},"columns":[{}]}})",
       format::to_json_string(view.name), format::to_json_string(table.name),
@@ -41,7 +41,8 @@ std::string describe_all(const catalog::State& state, const std::string& user) {
   std::string json;
   for (const auto& [name, view] : state.views) {
     if (!state.allows(user, Right::kRead, view->id)) continue;
-    json += (json.empty() ? "" : ",") + describe(*view, *catalog::find(state.tables, view->table));
+    if (const std::optional<window::ViewPlan> plan = window::try_parse_plan(view->plan))
+      json += (json.empty() ? "" : ",") + describe(*view, *plan, *catalog::find(state.tables, view->table));
   }
   return fmt::format("{{\"views\":[{}]}}\n", json);
 }

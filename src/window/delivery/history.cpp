@@ -24,7 +24,7 @@ History::History(const Context& context, const SharedView& view, Timestamp after
 }
 
 bool History::can_go_on_from(Timestamp after, const Terms& terms) const {
-  return terms == terms_ && windows_.from() <= after &&
+  return !is_abandoned_ && terms == terms_ && windows_.from() <= after &&
          (after < windows_.through() || (after == windows_.through() && reader_));
 }
 

@@ -27,6 +27,8 @@ class History {
   bool can_go_on_from(Timestamp after, const Terms& terms) const;
   // Reads some more, or waits for whoever does. Throws what reading throws.
   Task<> extend();
+  // Nobody is to go on from it, since the pages of one of its windows could not be had.
+  void abandon() { is_abandoned_ = true; }
   // The last window that was passed over because retention had cut into it.
   std::optional<TimeRange> last_retired() const { return last_retired_; }
 
@@ -40,6 +42,7 @@ class History {
   Bulletin windows_;
   std::optional<TimeRange> last_retired_;
   std::optional<Error> error_;
+  bool is_abandoned_ = false;
   Signal extended_;
   Charge charge_;
   TaskScope tasks_;

@@ -25,6 +25,10 @@ Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
   });
 }
 
+Error restating(const View& view) {
+  return Error(kClockMoved, "a restatement of view \"{}\" is under way", view.def->name);
+}
+
 }  // namespace
 
 Error too_large(const View& view) {
@@ -72,6 +76,7 @@ Task<std::optional<TimeRange>> Recomputation::find_records(TimeRange range, Time
   Survey found = co_await survey(
       context_, {table->id, without(table->partition_ids(), missing_), range, level}, kPatience);
   leave_out(std::move(found.missing));
+  widen(found.extent, intersection(range, {.end = found.cutoff}));
   co_return found.extent;
 }
 
@@ -88,6 +93,11 @@ Task<TimeRange> Recomputation::skip_empty(TimeRange ends, Timestamp watermark) {
 
 Task<Chunk> Recomputation::take(TimeRange ends, partition::Marks marks) {
   const Windows& windows = view_->windows;
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (!is_empty(intersection(ends, held_by(restatement, windows, marks.seal())))) throw restating(*view_);
+  }
+  // Panes that were pulled while they were open may lack records.
+  if (std::exchange(watermark_, marks.seal()) != marks.seal()) workspace_ = nullptr;
   if (std::exchange(should_skip_, false)) ends = co_await skip_empty(ends, marks.seal());
   ends = windows.trimmed(ends);
   if (is_empty(ends)) co_return {.rest = ends};
@@ -260,10 +270,10 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
                      {{std::move(set), part}}};
   Pulled pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
   leave_out(pulled.missing);
-  if (!pulled.is_consistent)
-    throw Error(kClockMoved, "a restatement of view \"{}\" is under way", view_->def->name);
+  if (!pulled.is_consistent) throw restating(*view_);
   if (pulled.cutoff > part.begin)
     throw Error(kClockMoved, "retention has passed part of view \"{}\"", view_->def->name);
+  if (pulled.sets[0].error) throw Error(*pulled.sets[0].error);
   if (pulled.sets[0].is_too_much) co_return std::nullopt;
   co_return std::move(pulled.sets[0].panes);
 }

@@ -29,8 +29,8 @@ class Recomputation {
   // are final. Throws kClockMoved.
   Task<Chunk> take(TimeRange ends, partition::Marks marks);
 
-  // Finds the stretch of `range` that has records, as of now. Like take(), it throws if a partition cannot be
-  // reached, unless results may be incomplete.
+  // Finds the stretch of `range` that has records as of now, or may have lost some to retention. Like take(),
+  // it throws if a partition cannot be reached, unless results may be incomplete.
   Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
   // The partitions left out so far.
   const std::vector<partition::PartitionId>& missing() const { return missing_; }
@@ -65,6 +65,7 @@ class Recomputation {
   std::shared_ptr<Workspace> workspace_;
   SharedPanes panes_;
   TimeRange held_{kEndOfTime, kEndOfTime};
+  Timestamp watermark_ = kBeginningOfTime;
   uint32_t restated_ = 0;
   std::vector<partition::PartitionId> missing_;
 

@@ -205,7 +205,7 @@ std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluat
                 .rows = part_of(changes.changed, first),
                 .removed = part_of(changes.removed, first),
                 .missing_feeds = result.missing_feeds,
-                .more = delivery.more || first + Event::kRowsMax < rows,
+                .more = (delivery.more && !result.error) || first + Event::kRowsMax < rows,
                 .error = result.error};
     if (!event.more) event.cursor = delivery.cursor.to_string();
     if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first));

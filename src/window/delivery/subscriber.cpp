@@ -12,6 +12,8 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
     const Cursor cursor = Cursor::parse(text);
+    if (cursor.cluster != 0 && cursor.cluster != context.catalog.state()->cluster)
+      throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another cluster", text);
     const auto found = options.find(cursor.view);
     if (found == options.end())
       throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);

@@ -71,10 +71,14 @@ bool UnrolledView::suits(const View& view) {
 
 UnrolledView::UnrolledView(const View& view, const partition::TableDef& table) : spec_(view.plan.window) {
   for (int64_t back = 0; back < overlap(spec_); ++back) {
-    const auto layer = std::make_shared<View>(view.def, layer_of(view.plan, back, table.event_time), table);
+    const SharedView layer =
+        std::make_shared<View>(view.def, layer_of(view.plan, back, table.event_time), table);
     const ViewPlan& plan = layer->plan;
-    sets_.push_back(std::make_shared<PaneSet>(
-        PaneSetDef{.table = table.id, .filter = layer->terms, .keys = plan.keys, .states = plan.states}));
+    sets_.push_back(std::make_shared<PaneSet>(PaneSetDef{.table = table.id,
+                                                         .filter = layer->terms,
+                                                         .keys = plan.keys,
+                                                         .states = plan.states,
+                                                         .zone_rules = zone_rules_of({&layer, 1})}));
     if (back == 0)
       binding_ = std::make_shared<Binding>(layer, first_numbers(plan.keys.size()),
                                            first_numbers(plan.states.size()), ClassMask{1});

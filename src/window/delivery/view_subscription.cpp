@@ -119,13 +119,16 @@ Task<> ViewSubscription::start() {
     if (!is_this_tables && context_.partitions.clock(view_->table())->in_touch()) {
       throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
     }
-    if (cursor_.through == kBeginningOfTime) retained_from_ = marks.cutoff;
   } else {
     const Timestamp through = options_.from ? *options_.from : co_await before_newest_final(marks.seal());
     cursor_ = {view_->def->id, std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
                marks.restatements_done()};
     retained_from_ = marks.cutoff;
+    // A cursor cannot tell that, so it starts behind the windows that it has no claim to.
+    if (marks.rollups.of_view(view_->def->plan_id()) == nullptr && marks.cutoff > kUsableTime.begin)
+      cursor_.through = std::max(cursor_.through, view_->windows.last_starting_by(marks.cutoff - 1us).end);
   }
+  restated_before_ = marks.restatements_done();
   stage_ = Stage::kBetweenWindows;
 }
 
@@ -169,14 +172,25 @@ Task<bool> ViewSubscription::step() {
   if (cursor_.restated > bulletin.restated()) co_return false;
   if (cursor_.through >= bulletin.through()) co_return !options_.finals_only && co_await send_revision();
 
-  if (cursor_.through < bulletin.from()) {
-    co_await send_history(bulletin.from());
+  const Timestamp live_from = std::clamp(unpaged_through_, bulletin.from(), bulletin.through());
+  if (cursor_.through < live_from) {
+    co_await send_history(live_from);
   } else if (const SharedEdition final = bulletin.final_after(cursor_.through)) {
-    co_await send_closed(final, {cursor_.view, final->result.window.end, cursor_.restated}, Priority::kPane);
+    co_await send_live(final);
   } else {
     advance(bulletin.through());
   }
   co_return true;
+}
+
+Task<> ViewSubscription::send_live(SharedEdition final) {
+  const Timestamp end = final->result.window.end;
+  try {
+    co_await send_closed(final, {cursor_.view, end, cursor_.restated}, Priority::kPane);
+  } catch (const Error&) {
+    unpaged_through_ = end;
+    throw;
+  }
 }
 
 Task<> ViewSubscription::send_history(Timestamp through) {
@@ -191,6 +205,9 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
   const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
+  // One that was here for it has had all that could be computed again.
+  const Timestamp retained_from =
+      !is_loss && restatement.number <= restated_before_ ? retained_from_ : kEndOfTime;
   for (const TimeRange changed : restatement.changed) {
     const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
                          std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
@@ -200,7 +217,7 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     const auto cursor_after = [&](Timestamp end) {
       return Cursor{cursor_.view, cursor_.through, cursor_.restated, end};
     };
-    if (!co_await send_all(ends.begin - 1us, ends.end - 1us, terms, kEndOfTime, cursor_after)) co_return;
+    if (!co_await send_all(ends.begin - 1us, ends.end - 1us, terms, retained_from, cursor_after)) co_return;
   }
   if (is_loss) co_await withdraw_after(restatement.watermark);
   cursor_ = {cursor_.view, cursor_.through, restatement.number};
@@ -230,7 +247,7 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
 Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
                                       Timestamp retained_from,
                                       std::function<Cursor(Timestamp end)> cursor_after) {
-  const Turns::Turn turn = co_await outbox_.backlog().take_turn();
+  Turns::Turn turn = co_await outbox_.backlog().take_turn();
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
   for (std::shared_ptr<History> history; after < through;) {
@@ -248,7 +265,15 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
     const SharedEdition edition = history->windows().final_after(after);
     after = edition ? edition->result.window.end : history->windows().through();
     if (!edition || after > through) continue;
-    co_await send_closed(edition, cursor_after(after), Priority::kScan);
+    // Pages wait for the subscriber, which must not keep others from their turns.
+    if (edition->is_paged()) turn = nullptr;
+    try {
+      co_await send_closed(edition, cursor_after(after), Priority::kScan);
+    } catch (const Error&) {
+      history->abandon();
+      throw;
+    }
+    if (!turn) turn = co_await outbox_.backlog().take_turn();
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
     }
@@ -266,7 +291,7 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
                                                               : sent->second.revision;
   // An empty window needs a message only to replace one that had rows.
   if (result.rows.rows > 0 || edition->is_paged() || result.error || last_revision > 0) {
-    const Delivery delivery{edition, nullptr, last_revision + 1, next, options_.json};
+    const Delivery delivery{edition, nullptr, last_revision + 1, with_cluster(next), options_.json};
     if (edition->is_paged()) {
       co_await send_pages(delivery);
     } else {
@@ -286,10 +311,17 @@ Task<> ViewSubscription::send_pages(Delivery delivery) {
     co_await outbox_.wait_for_room();
     delivery.edition = std::make_shared<Edition>(co_await pages.next());
     delivery.more = pages.has_more();
-    for (EventPtr& event : co_await renderer_->events_for(delivery, Priority::kScan))
+    for (EventPtr& event : co_await renderer_->events_for(delivery, Priority::kScan)) {
+      stage_ = event->more ? Stage::kWithinWindow : Stage::kBetweenWindows;
       outbox_.add(std::move(event));
-    stage_ = delivery.more ? Stage::kWithinWindow : Stage::kBetweenWindows;
+      if (stage_ == Stage::kBetweenWindows) co_return;  // Also if the window has failed.
+    }
   }
+}
+
+Cursor ViewSubscription::with_cluster(Cursor cursor) const {
+  cursor.cluster = context_.catalog.state()->cluster;
+  return cursor;
 }
 
 void ViewSubscription::advance(Timestamp through) {
@@ -315,7 +347,7 @@ Task<bool> ViewSubscription::send_revision() {
 }
 
 Task<> ViewSubscription::revise(Sent& sent, SharedEdition edition) {
-  const Delivery delivery{edition, sent.edition, sent.revision + 1, cursor_, options_.json};
+  const Delivery delivery{edition, sent.edition, sent.revision + 1, with_cluster(cursor_), options_.json};
   if (sent.edition || edition->result.rows.rows > 0) {
     std::vector<EventPtr> events = co_await renderer_->events_for(delivery, Priority::kRevision);
     if (!events.empty()) sent.revision = delivery.revision;
@@ -341,7 +373,7 @@ void ViewSubscription::report_progress() {
   }
   if (stage_ != Stage::kStarting) {
     reported_through_ = cursor_.through;
-    progress.cursor = cursor_.to_string();
+    progress.cursor = with_cluster(cursor_).to_string();
     const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->bulletin().through());
     const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
     if (through != kBeginningOfTime) progress.final_through = through;

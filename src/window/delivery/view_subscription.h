@@ -70,6 +70,7 @@ class ViewSubscription {
   Task<> move_to(SharedView successor);
   Task<Timestamp> before_newest_final(Timestamp watermark);
   Task<bool> step();
+  Task<> send_live(SharedEdition final);
   Task<> send_history(Timestamp through);
   Task<> send_restated(partition::Restatement restatement);
   // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
@@ -82,6 +83,8 @@ class ViewSubscription {
   Task<bool> send_revision();
   Task<> revise(Sent& sent, SharedEdition edition);
   void advance(Timestamp through);
+  // As subscribers get it.
+  Cursor with_cluster(Cursor cursor) const;
 
   const Context& context_;
   Channels& channels_;
@@ -94,6 +97,9 @@ class ViewSubscription {
   Cursor cursor_;
   // Windows that start earlier had been cut into before the subscription began.
   Timestamp retained_from_ = kBeginningOfTime;
+  uint32_t restated_before_ = 0;  // The restatements that were done when it began.
+  // The mergers may no longer have the pages of the bulletin's finals that end by this.
+  Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
   uint32_t revision_max_ = 0;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.

@@ -1,5 +1,7 @@
 #include "window/merging/layout.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "window/panes/sharing.h"
 
@@ -41,7 +43,10 @@ void assign(const Family& family, std::map<ViewId, SharedPaneSet>& served_by) {
 }  // namespace
 
 Layout Layout::parse(const Bytes& bytes) {
-  return !bytes.empty() && from_bytes<uint32_t>(bytes) == kPaneFormat ? from_bytes<Layout>(bytes) : Layout();
+  const Layout empty;
+  return bytes.view().starts_with(to_bytes(std::pair(empty.format, empty.zone_rules)).view())
+             ? from_bytes<Layout>(bytes)
+             : empty;
 }
 
 Layout revised(const Layout& layout, std::span<const SharedView> views, uint64_t catalog_version) {
@@ -61,7 +66,15 @@ Layout revised(const Layout& layout, std::span<const SharedView> views, uint64_t
     const SharedPaneSet& set = served_by[view->id()] = served_before[view->id()];
     if (set && std::ranges::count(family.sets, set) == 0) family.sets.push_back(set);
   }
-  for (const auto& [id, family] : families) assign(family, served_by);
+  for (const auto& [id, family] : families) {
+    try {
+      assign(family, served_by);
+    } catch (const Error& error) {
+      spdlog::error("no pane set can be planned for the family of view {}: {}",
+                    family.views.back()->def->name, error.message());
+    }
+  }
+  std::erase_if(served_by, [](const auto& view) { return !view.second; });
 
   std::map<PaneSetId, Layout::Set> sets;
   for (const auto& [id, set] : served_by)

@@ -40,7 +40,7 @@ std::vector<SharedBinding> bindings_of(std::span<const Served* const> views) {
 }  // namespace
 
 bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks) {
-  const Timestamp closed = closed_through(windows, marks.seal());
+  const Timestamp closed = settled_through(windows, marks);
   const uint32_t restated = marks.restatements_done();
   if (std::pair(restated, closed) <= std::pair(bulletin.restated(), bulletin.through())) return false;
   bulletin.skip_to(closed, restated);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/shards.h"
+#include "window/panes/filler.h"
 
 namespace millrace::window {
 namespace {
@@ -22,6 +23,19 @@ std::vector<ViewId> ids_of(std::span<const SharedView> views) {
   std::vector<ViewId> ids;
   for (const SharedView& view : views) ids.push_back(view->id());
   return ids;
+}
+
+// Null if it cannot run here. A set that is in use has shown that it can.
+SharedPaneSet runnable(const Bytes& def, const std::map<ViewId, Member>& in_use) {
+  try {
+    auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
+    if (std::ranges::count(std::views::values(in_use), set->id, &Member::set) == 0)
+      std::ignore = Recipe(set->def);
+    return set;
+  } catch (const Error& error) {
+    spdlog::error("a pane set cannot run, so its views are computed one by one: {}", error.message());
+    return nullptr;
+  }
 }
 
 // One shard's part of panes that were made for fewer shards.
@@ -136,8 +150,10 @@ Task<> ShardReplica::follow_layout() {
                         : co_await partition::ask_role(context_.router, table_, partition::shard_group(0),
                                                        kWaitMax, kAnswerTimeMax, [&] { return request; });
       if (layout) {
-        co_await adopt(Layout::parse(*layout), views);
-        known = std::move(views);
+        const Layout parsed = Layout::parse(*layout);
+        co_await adopt(parsed, views);
+        // It may be another program's, which is replaced when the first shard's merger is upgraded.
+        if (std::ranges::includes(parsed.views, ids_of(views))) known = std::move(views);
       }
     } catch (const Error& error) {
       spdlog::debug("could not get the table's pane sets: {}", error.message());
@@ -148,26 +164,27 @@ Task<> ShardReplica::follow_layout() {
 
 Task<> ShardReplica::adopt(Layout layout, std::vector<SharedView> views) {
   using Plan = std::pair<std::map<ViewId, Member>, std::vector<SharedPaneSet>>;
-  auto [members, sets] = co_await offload(
-      context_.runtime, Priority::kRevision,
-      [layout = std::move(layout), views = std::move(views), before = planned_] {
-        Plan plan;
-        for (const SharedView& view : views) plan.first[view->id()] = {view};
-        for (const Layout::Set& planned : layout.sets) {
-          const SharedPaneSet& set =
-              plan.second.emplace_back(std::make_shared<PaneSet>(from_bytes<PaneSetDef>(planned.def)));
-          for (const ViewId id : planned.views) {
-            const auto member = plan.first.find(id);
-            const auto known = before.find(id);
-            if (member == plan.first.end()) continue;
-            const bool is_same = known != before.end() && known->second.set == set->id;
-            member->second.binding =
-                is_same ? known->second.binding : window::bind(member->second.view, *set);
-            if (member->second.binding) member->second.set = set->id;
-          }
-        }
-        return plan;
-      });
+  auto [members, sets] =
+      co_await offload(context_.runtime, Priority::kRevision,
+                       [layout = std::move(layout), views = std::move(views), before = planned_] {
+                         Plan plan;
+                         for (const SharedView& view : views) plan.first[view->id()] = {view};
+                         for (const Layout::Set& planned : layout.sets) {
+                           const SharedPaneSet set = runnable(planned.def, before);
+                           if (!set) continue;
+                           plan.second.push_back(set);
+                           for (const ViewId id : planned.views) {
+                             const auto member = plan.first.find(id);
+                             const auto known = before.find(id);
+                             if (member == plan.first.end()) continue;
+                             const bool is_same = known != before.end() && known->second.set == set->id;
+                             member->second.binding =
+                                 is_same ? known->second.binding : window::bind(member->second.view, *set);
+                             if (member->second.binding) member->second.set = set->id;
+                           }
+                         }
+                         return plan;
+                       });
   planned_ = std::move(members);
   for (SharedPaneSet& set : sets) {
     if (!sets_.contains(set->id)) add_set(std::move(set));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "window/marks.h"
+#include "window/panes/survey.h"
 #include "window/panes/sweep.h"
 
 namespace millrace::window {
@@ -19,6 +20,7 @@ constexpr size_t kShardGroupsMax = 4'000'000;
 constexpr size_t kReadCellsMax = 1 << 20;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kPagesKeptFor = 30s;
+constexpr Duration kConfirmationPause = 500ms;
 // From the watermark. Writes that are slowed from then on leave time to publish within the 5 s that are
 // promised.
 constexpr Duration kLateAfter = 1500ms;
@@ -59,6 +61,7 @@ Tenure::Tenure(const Context& context, partition::TableId table, Shard shard, Li
   ++context.runtime.metrics()["window_tenures_total"];
   tasks_.spawn(run());
   tasks_.spawn(follow_clock());
+  tasks_.spawn(confirm_seals());
 }
 
 void Tenure::stop() {
@@ -149,10 +152,7 @@ Task<> Tenure::run() {
     pass_over_unserved();
 
     const Instant now = context_.runtime.now();
-    std::erase_if(paged_, [&](const auto& paged) { return now - paged.second.used_at > kPagesKeptFor; });
-    size_t paged_bytes = 0;
-    for (const auto& [key, paged] : paged_) paged_bytes += paged.edition->memory_bytes();
-    paged_charge_.set(paged_bytes);
+    trim_pages();
     progressed_.notify();
     if (!is_woken_) co_await woken_.wait_until(std::min(effects.wake_at, now + kPagesKeptFor));
   }
@@ -186,20 +186,42 @@ void Tenure::note_demand(const Set& set) {
   merger_.set_demand(set.set->id, demand);
 }
 
+bool Tenure::is_unserved(const Member& member) const {
+  return !member.set || merger_.phase(*member.set) == Merger::Phase::kSuspended;
+}
+
 // A view that has no panes is computed where it is followed.
 void Tenure::pass_over_unserved() {
   if (clock_->reading().version == 0) return;
-  const auto pass = [&](ViewId id) {
-    const auto outlet = board_.outlets().find(id);
-    if (outlet != board_.outlets().end() &&
-        pass_over(outlet->second->bulletin, members_.at(id).view->windows, marks()))
-      board_.announce();
-  };
   for (const auto& [id, member] : members_) {
-    if (member.view->depends_on_window) pass(id);
+    const auto outlet = is_unserved(member) ? board_.outlets().find(id) : board_.outlets().end();
+    if (outlet != board_.outlets().end() &&
+        pass_over(outlet->second->bulletin, member.view->windows, marks()))
+      board_.announce();
   }
-  for (const auto& [id, set] : sets_) {
-    if (merger_.phase(id) == Merger::Phase::kSuspended) std::ranges::for_each(set->views, pass);
+}
+
+// No round tells whether the partitions have what such a view's finals need.
+Task<> Tenure::confirm_seals() {
+  while (true) {
+    const Timestamp seal = marks().seal();
+    const auto waits = [&](const Member& member) {
+      const Windows& windows = member.view->windows;
+      return is_unserved(member) && closed_through(windows, seal) != closed_through(windows, confirmed_seal_);
+    };
+    const partition::TablePtr table = catalog::find(context_.catalog.state()->tables, table_);
+    if (!table || std::ranges::none_of(std::views::values(members_), waits)) {
+      co_await progressed_.wait();
+      continue;
+    }
+    try {
+      const SurveyRecords request{
+          table_, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.sealed_through = seal}};
+      if ((co_await survey(context_, request, kRefreshPatience)).missing.empty()) confirmed_seal_ = seal;
+    } catch (const Error& error) {
+      spdlog::debug("a seal could not be confirmed: {}", error.message());
+    }
+    co_await sleep(context_.runtime, kConfirmationPause);
   }
 }
 
@@ -267,8 +289,7 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
       if (is_current(set)) listener_.on_sealed(set.set->id, std::move(copy));
     }
   } catch (const Error& error) {
-    spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
-    co_return shed(set, Edit::Kind::kSeal);
+    co_return give_up(set, error);
   }
   set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes());
   const Panes& panes = *set.holding.panes;
@@ -300,6 +321,11 @@ void Tenure::shed(Set& set, Edit::Kind kind) {
   wake();
 }
 
+void Tenure::give_up(Set& set, const Error& error) {
+  spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
+  shed(set, Edit::Kind::kSeal);
+}
+
 Task<> Tenure::publish_finals(Set& set) {
   // Its windows would lack their label if only a peer knew what a restatement changed.
   if (is_restating(set.holding.restated, marks()) || !is_current(set) ||
@@ -313,7 +339,11 @@ Task<> Tenure::publish_soon(SharedSet set) {
   if (std::exchange(set->wants_publishing, true)) co_return;
   const Turns::Turn turn = co_await set->edits.take();
   set->wants_publishing = false;
-  co_await publish_finals(*set);
+  try {
+    co_await publish_finals(*set);
+  } catch (const Error& error) {
+    give_up(*set, error);
+  }
 }
 
 Task<> Tenure::refresh(SharedSet set, Edit edit, const Merger::Round& round, bool is_idle) {
@@ -331,13 +361,17 @@ Task<> Tenure::refresh(SharedSet set, Edit edit, const Merger::Round& round, boo
   if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
   const Holding holding = set->holding;
-  std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
-  const Turns::Turn revision_turn = co_await set->revisions.take();
-  edit_turn = nullptr;
-  const Timestamp event_time =
-      std::max(clock_->reading().event_time.value_or(kBeginningOfTime), marks().seal());
-  const std::set<ViewId> changed =
-      co_await set->publisher.revise(holding, event_time, is_whole, std::move(revisions));
+  std::set<ViewId> changed;
+  try {
+    std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
+    const Turns::Turn revision_turn = co_await set->revisions.take();
+    edit_turn = nullptr;
+    const Timestamp event_time =
+        std::max(clock_->reading().event_time.value_or(kBeginningOfTime), marks().seal());
+    changed = co_await set->publisher.revise(holding, event_time, is_whole, std::move(revisions));
+  } catch (const Error& error) {
+    co_return give_up(*set, error);
+  }
 
   const Cadence cadence = moment().cadence;
   for (const auto& [binding, outlet] : due) {
@@ -365,7 +399,7 @@ Tenure::SharedSet Tenure::set_of(ViewId view) const {
 
 Tenure::Readiness Tenure::readiness(const ReadWindows& request, RoundId asked_after) {
   const SharedSet set = set_of(request.view);
-  if (!set) return Readiness::kNotYet;
+  if (!set) return members_.contains(request.view) ? Readiness::kNoPanes : Readiness::kNotYet;
   const PaneSetId id = set->set->id;
   const Holding& holding = set->holding;
   if (merger_.phase(id) == Merger::Phase::kSuspended) return Readiness::kNoPanes;
@@ -441,8 +475,35 @@ void Tenure::keep_pages(ViewId view, const SharedEdition& edition) {
   if (!edition->is_paged()) return;
   const WindowResult& result = edition->result;
   const PagedKey key{view, result.window.end, is_closed(result.status), edition->basis};
-  paged_.try_emplace(key, edition).first->second.used_at = context_.runtime.now();
+  Paged& paged = paged_.try_emplace(key, edition).first->second;
+  paged.used_at = context_.runtime.now();
+  ++paged.readers;
   wake();
+}
+
+// Each read of an open window that has changed leaves a copy of its rows. Those must not crowd out the panes.
+void Tenure::trim_pages() {
+  const Instant now = context_.runtime.now();
+  std::multimap<Instant, PagedKey> open;
+  size_t bytes = 0;
+  for (auto next = paged_.begin(); next != paged_.end();) {
+    const auto place = next++;
+    const auto& [view, end, is_closed, basis] = place->first;
+    const Paged& paged = place->second;
+    const bool is_replaced = next != paged_.end() && std::get<ViewId>(next->first) == view &&
+                             std::get<Timestamp>(next->first) == end;
+    if (now - paged.used_at > kPagesKeptFor || (!is_closed && is_replaced && paged.readers <= 0)) {
+      paged_.erase(place);
+      continue;
+    }
+    bytes += paged.edition->memory_bytes();
+    if (!is_closed) open.emplace(paged.used_at, place->first);
+  }
+  paged_charge_.set(bytes);
+  // Readers may also have left half way.
+  const Ledger& memory = *context_.memory;
+  for (; open.size() > 1 && memory.is_short() && bytes > memory.room_bytes() / 4; open.erase(open.begin()))
+    paged_charge_.set(bytes -= paged_.extract(open.begin()->second).mapped().edition->memory_bytes());
 }
 
 // A closed window is the same whoever computes it, so a reader can go on where another merger left off.
@@ -456,6 +517,7 @@ Task<std::optional<Bytes>> Tenure::answer(Address node, ReadPage request) {
   const auto found = paged_.find(key);
   if (found == paged_.end()) throw Error(kClockMoved, "a large window changed while it was being read");
   found->second.used_at = context_.runtime.now();
+  if (request.page + 1 == found->second.edition->pieces[0].pages) --found->second.readers;
   co_return co_await offload(
       context_.runtime, Priority::kScan, [edition = found->second.edition, page = request.page] {
         return to_bytes(slice_of(edition->result, page * Piece::kPageRows, (page + 1) * Piece::kPageRows));
@@ -497,9 +559,11 @@ Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, Desc
     DescribeShard::Standing& standing = answer.views[id];
     const SharedSet set = set_of(id);
     const Merger::Phase phase = set ? merger_.phase(set->set->id) : Merger::Phase::kRestoring;
-    standing.pane_set = set ? set->set->name() : member.view->depends_on_window ? "none" : "";
-    if (member.view->depends_on_window || phase == Merger::Phase::kSuspended) {
-      standing.final_through = closed_through(member.view->windows, marks().seal());
+    standing.pane_set = set ? set->set->name() : "none";
+    if (is_unserved(member)) {
+      const Windows& windows = member.view->windows;
+      standing.final_through =
+          std::min(closed_through(windows, confirmed_seal_), settled_through(windows, marks()));
     } else if (phase == Merger::Phase::kLive || phase == Merger::Phase::kCaughtUp) {
       standing.final_through = closed_through(member.view->windows, set->holding.sealed.end);
     }

@@ -7,7 +7,7 @@
 
 namespace millrace::window {
 
-// A view, and where it finds its panes. It has no set if it uses none, or until it has been given one.
+// A view, and where it finds its panes. If it has no set, it is computed where it is read.
 struct Member {
   SharedView view;
   std::optional<PaneSetId> set;
@@ -66,6 +66,7 @@ class Tenure {
   struct Paged {
     SharedEdition edition;
     Instant used_at;
+    int64_t readers = 0;  // That have been told of it, and have yet to fetch its last page.
   };
 
   // The view, the window's end, whether it is closed, and its basis.
@@ -81,7 +82,9 @@ class Tenure {
   void note_seal();
   void follow_demand();
   void note_demand(const Set& set);
+  bool is_unserved(const Member& member) const;
   void pass_over_unserved();
+  Task<> confirm_seals();
   std::vector<Served> followed(const Set& set) const;
 
   Task<> run_round(Merger::Round round);
@@ -93,12 +96,14 @@ class Tenure {
   Task<> apply_in_turn(Set& set, Edit edit);
   void note_start(Set& set);
   void shed(Set& set, Edit::Kind kind);
+  void give_up(Set& set, const Error& error);
   bool is_current(const Set& set) const;
 
   SharedSet set_of(ViewId view) const;
   Readiness readiness(const ReadWindows& request, RoundId asked_after);
   Task<ReadWindows::Answer> sweep(ReadWindows request, Readiness ready);
   void keep_pages(ViewId view, const SharedEdition& edition);
+  void trim_pages();
 
   const Context& context_;
   partition::TableId table_;
@@ -113,6 +118,8 @@ class Tenure {
   std::map<PagedKey, Paged> paged_;
   Charge paged_charge_;
   std::deque<std::pair<Instant, Timestamp>> recent_seals_;  // When each was heard of.
+  // Every partition has shown that it has logged this seal. It moves only while some view is unserved.
+  Timestamp confirmed_seal_ = kBeginningOfTime;
   bool is_stopped_ = false;
   bool is_woken_ = false;
   bool has_new_demand_ = false;

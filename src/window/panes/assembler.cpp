@@ -109,9 +109,10 @@ class Assembler::Totals {
     if (view.ranking) return view.ranking->nominate(batch(binding, view.ranking->columns(), passed), result);
 
     // In the order of their keys, finals come out the same whichever node computes them.
-    if (is_closed(result.status)) passed = passed ? picked(*passed, order_of(keys(passed))) : order();
+    if (is_closed(result.status))
+      passed = passed ? picked(*passed, order_of(keys(binding, passed))) : order(binding);
     result.rows = view.outputs.evaluate(batch(binding, view.output_columns, passed));
-    result.keys = keys(passed);
+    result.keys = keys(binding, passed);
   }
 
  private:
@@ -127,7 +128,7 @@ class Assembler::Totals {
         const Timestamp bound = index == ViewPlan::kWindowStart ? window_.begin : window_.end;
         column = expr::repeat(expr::constant(expr::kTimestamp, micros(bound)), batch.rows);
       } else if (index < first_state) {
-        column = key(index - ViewPlan::kFirstKey, positions);
+        column = key(binding, index - ViewPlan::kFirstKey, positions);
       } else {
         column = finished(binding.states[index - first_state], positions);
       }
@@ -135,17 +136,19 @@ class Assembler::Totals {
     return batch;
   }
 
-  Column key(uint32_t index, const std::optional<Rows>& positions) {
+  Column key(const Binding& binding, uint32_t index, const std::optional<Rows>& positions) {
+    if (const auto spelling = binding.view->spellings.find(index); spelling != binding.view->spellings.end())
+      return finished(binding.states[spelling->second], positions);
     if (positions) return keys_.columns[index].take(picked(groups_, *positions));
     if (groups_.size() == keys_.rows) return keys_.columns[index];
     if (!key_columns_.contains(index)) key_columns_[index] = keys_.columns[index].take(groups_);
     return key_columns_[index];
   }
 
-  Batch keys(const std::optional<Rows>& positions) {
+  Batch keys(const Binding& binding, const std::optional<Rows>& positions) {
     Batch keys{.rows = positions ? positions->size() : groups_.size()};
     for (uint32_t index = 0; index < keys_.columns.size(); ++index)
-      keys.columns.push_back(key(index, positions));
+      keys.columns.push_back(key(binding, index, positions));
     return keys;
   }
 
@@ -169,8 +172,8 @@ class Assembler::Totals {
     return found->second;
   }
 
-  const Rows& order() {
-    if (order_.empty()) order_ = order_of(keys({}));
+  const Rows& order(const Binding& binding) {
+    if (order_.empty()) order_ = order_of(keys(binding, {}));
     return order_;
   }
 

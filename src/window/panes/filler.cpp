@@ -46,7 +46,8 @@ void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time
   } catch (const Error&) {
     // The error must stay with its record's own windows. Views that can fail share only with those that have
     // the same filter, so with classes no one record is to blame.
-    if (!recipe_->def.classes.dimensions.empty()) throw;
+    has_failed_ = !recipe_->def.classes.dimensions.empty();
+    if (has_failed_) return;
     return for_each_pane(batch, extent, event_time, {},
                          [&](Filling& pane, expr::Selection rows, const Column& classes) {
                            add_to(pane, records, recipe_->selector.filter(batch, rows), classes);

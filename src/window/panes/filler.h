@@ -45,6 +45,8 @@ class Filler {
   std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
   // How many values it has tested or aggregated so far.
   uint64_t work() const { return work_; }
+  // Whether it lacks records, for an error that not all of its views would have met.
+  bool has_failed() const { return has_failed_; }
   size_t pane_count() const { return panes_.size(); }
   size_t memory_bytes() const { return memory_bytes_; }
 
@@ -76,6 +78,7 @@ class Filler {
   std::vector<Filling*> recent_;
   int recent_shift_ = 0;
   Rows cells_;  // Of the rows in hand.
+  bool has_failed_ = false;
   uint64_t work_ = 0;
   size_t memory_bytes_ = 0;
 };

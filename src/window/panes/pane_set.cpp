@@ -1,6 +1,7 @@
 #include "window/panes/pane_set.h"
 
 #include <xxhash.h>
+#include "format/zone_rules.h"
 
 namespace millrace::window {
 namespace {
@@ -27,7 +28,14 @@ PaneSet::PaneSet(PaneSetDef def_in)
     : def(std::move(def_in)),
       encoded(to_bytes(def)),
       id(PaneSetId{XXH3_64bits(encoded.data(), encoded.size())}),
-      windows(def.windows.begin(), def.windows.end()) {}
+      windows(def.windows.begin(), def.windows.end()) {
+  if (def.zone_rules != 0 && def.zone_rules != format::zone_rules_id())
+    throw Error(sqlstate::kUnavailable, "the nodes' programs were built with different rules for time zones");
+}
+
+uint64_t zone_rules_of(std::span<const SharedView> views) {
+  return std::ranges::any_of(views, &View::uses_zones) ? format::zone_rules_id() : 0;
+}
 
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time) {
   TimeRange range;
@@ -59,7 +67,8 @@ std::string PaneSet::name() const { return fmt::format("{:08x}", std::to_underly
 SharedBinding bind(SharedView view, const PaneSet& set) {
   const PaneSetDef& def = set.def;
   Binding binding;
-  if (!has(def.windows, view->plan.window) || !locate(view->plan.keys, def.keys, binding.keys) ||
+  if ((view->uses_zones && def.zone_rules == 0) || !has(def.windows, view->plan.window) ||
+      !locate(view->plan.keys, def.keys, binding.keys) ||
       !locate(view->plan.states, def.states, binding.states) ||
       !std::ranges::all_of(def.filter, [&](const expr::Expr& term) { return has(view->terms, term); })) {
     return nullptr;

@@ -11,7 +11,7 @@ enum class PaneSetId : uint64_t {};
 
 // Raise it with any change to PaneSetDef, PackedPane, how groups are split or a saved aggregate state. What
 // was stored with another is ignored, and computed again.
-inline constexpr uint32_t kPaneFormat = 4;
+inline constexpr uint32_t kPaneFormat = 5;
 
 // Complete in itself, so that a request which carries it needs no catalog.
 struct PaneSetDef {
@@ -23,13 +23,18 @@ struct PaneSetDef {
   Classes classes;
   std::vector<expr::Expr> keys;  // If there are several classes, the class follows as one more key.
   std::vector<expr::State> states;
+  uint64_t zone_rules = 0;  // The format::zone_rules_id() that its views go by, if they use any.
 };
+
+// For PaneSetDef::zone_rules.
+uint64_t zone_rules_of(std::span<const SharedView> views);
 
 // The longest stretch around `time` that no window's edge cuts.
 TimeRange between_edges(std::span<const Windows> windows, Timestamp time);
 
 // Immutable, and safe on any thread.
 struct PaneSet {
+  // Throws kUnavailable if this program has other rules for time zones.
   explicit PaneSet(PaneSetDef def);
 
   TimeRange between_edges(Timestamp time) const { return window::between_edges(windows, time); }

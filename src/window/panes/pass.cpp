@@ -73,7 +73,7 @@ class Job {
       const size_t own = filler->memory_bytes();
       bytes += own;
       if (own > largest.first) largest = {own, pass};
-      pass->is_too_much |= filler->pane_count() > kPanesMax;
+      pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed();
     }
     charge_.set(bytes);
     if (charge_.is_excessive() && largest.second != nullptr) largest.second->is_too_much = true;

@@ -31,7 +31,7 @@ struct PanesFound {
 
   // Adds those of other partitions.
   void add(PanesFound other) {
-    if (other.is_too_much) *this = {.is_too_much = true};
+    if (other.is_too_much && !error) *this = {.is_too_much = true, .error = std::move(other.error)};
     if (is_too_much) return;
     std::ranges::move(other.panes, std::back_inserter(panes));
     std::ranges::copy(other.receipts, std::back_inserter(receipts));
@@ -42,6 +42,7 @@ struct PanesFound {
   uint32_t receipts_honoured = 0;
   std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
   bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
+  std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
 };
 
 // What all the sets of a pull have in common.
@@ -97,6 +98,7 @@ struct SurveyRecords {
   struct Reply {
     partition::Redirects redirects;
     std::optional<TimeRange> extent;
+    Timestamp cutoff = kBeginningOfTime;  // See PullPanes.
   };
 
   partition::TableId table;

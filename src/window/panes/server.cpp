@@ -17,9 +17,13 @@ void check_known(const Context& context, partition::TableId table) {
   }
 }
 
-PaneCache::Known compiled(const Bytes& def) {
-  auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
-  return {set, std::make_shared<Recipe>(set->def)};
+Result<PaneCache::Known> compiled(const Bytes& def) {
+  try {
+    auto set = std::make_shared<PaneSet>(from_bytes<PaneSetDef>(def));
+    return PaneCache::Known{set, std::make_shared<Recipe>(set->def)};
+  } catch (const Error& error) {
+    return std::unexpected(error);
+  }
 }
 
 }  // namespace
@@ -30,7 +34,7 @@ PaneServer::PaneServer(const Context& context) : context_(context), cache_(conte
                context.rpc.serve<SurveyRecords>(handler), context.rpc.serve<GatherSurveys>(handler)};
 }
 
-Task<std::expected<std::vector<PaneCache::Known>, std::vector<PaneSetId>>> PaneServer::recall(
+Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> PaneServer::recall(
     const PullPanes& request) {
   check_known(context_, request.terms.table);
   const Instant now = context_.runtime.now();
@@ -38,7 +42,7 @@ Task<std::expected<std::vector<PaneCache::Known>, std::vector<PaneSetId>>> PaneS
     std::erase_if(sets_, [&](const auto& set) { return set.second.used_at < forgotten_at_; });
     forgotten_at_ = now;
   }
-  std::vector<PaneCache::Known> sets;
+  std::vector<Result<PaneCache::Known>> sets;
   std::vector<PaneSetId> unknown;
   for (const PanesWanted& wanted : request.sets) {
     const auto found = sets_.find(wanted.set);
@@ -47,32 +51,52 @@ Task<std::expected<std::vector<PaneCache::Known>, std::vector<PaneSetId>>> PaneS
     if (found == sets_.end() && wanted.def.empty()) unknown.push_back(wanted.set);
   }
   if (!unknown.empty()) co_return std::unexpected(std::move(unknown));
-  if (std::ranges::count(sets, nullptr, &PaneCache::Known::set) == 0) co_return sets;
+  if (std::ranges::all_of(sets, [](const auto& known) { return known->set != nullptr; })) co_return sets;
 
   sets = co_await offload(context_.runtime, request.terms.priority, [sets, wanted = request.sets]() mutable {
     for (size_t i = 0; i < sets.size(); ++i) {
-      if (!sets[i].set) sets[i] = compiled(wanted[i].def);
+      if (!sets[i]->set) sets[i] = compiled(wanted[i].def);
     }
     return sets;
   });
   if (request.terms.purpose == PullTerms::Purpose::kOnce) co_return sets;
-  for (const PaneCache::Known& known : sets) sets_.try_emplace(known.set->id, known, now);
+  for (const Result<PaneCache::Known>& known : sets) {
+    if (known) sets_.try_emplace(known->set->id, *known, now);
+  }
   co_return sets;
 }
 
-Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
+Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
   auto sets = co_await recall(request);
   if (!sets) co_return {.unknown = std::move(sets.error())};
-  co_return co_await cache_.answer(std::move(request), std::move(*sets));
+  std::vector<PaneCache::Known> runnable;
+  for (size_t i = 0; PanesWanted& wanted : std::exchange(request.sets, {})) {
+    const Result<PaneCache::Known>& known = (*sets)[i++];
+    if (!known) continue;
+    runnable.push_back(*known);
+    request.sets.push_back(std::move(wanted));
+  }
+  PullPanes::Reply reply = co_await find(std::move(request), runnable);
+  reply.sets.resize(runnable.size());
+  for (size_t i = 0; i < sets->size(); ++i) {
+    if (!(*sets)[i])
+      reply.sets.insert(reply.sets.begin() + i, {.is_too_much = true, .error = (*sets)[i].error()});
+  }
+  co_return reply;
+}
+
+Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
+  return answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
-  auto sets = co_await recall(request.pull);
-  if (!sets) co_return {.unknown = std::move(sets.error())};
-  Pull pull{request.pull.terms};
-  for (size_t i = 0; PanesWanted& wanted : request.pull.sets)
-    pull.sets.push_back({(*sets)[i++].set, wanted.range, std::move(wanted.receipts)});
-  co_return co_await gather(context_, std::move(pull), std::move(request.pull.partitions), request.patience);
+  return answer_with(std::move(request.pull), [this, patience = request.patience](
+                                                  PullPanes asked, std::vector<PaneCache::Known> sets) {
+    Pull pull{asked.terms};
+    for (size_t i = 0; PanesWanted& wanted : asked.sets)
+      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts)});
+    return gather(context_, std::move(pull), std::move(asked.partitions), patience);
+  });
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
@@ -80,6 +104,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
       co_await context_.partitions.read(request.table, request.partitions, request.level);
   SurveyRecords::Reply reply{std::move(views.redirected)};
   for (const partition::View& view : views.served) {
+    reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
     const std::optional<TimeRange> extent = view.records.extent(request.range);
     if (extent) widen(reply.extent, intersection(*extent, request.range));
   }
@@ -89,7 +114,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
 Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
   check_known(context_, request.survey.table);
   const Survey found = co_await survey_leaders(context_, std::move(request.survey), request.patience);
-  GatherSurveys::Reply reply{.extent = found.extent};
+  GatherSurveys::Reply reply{.extent = found.extent, .cutoff = found.cutoff};
   for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
   co_return reply;
 }

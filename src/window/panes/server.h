@@ -12,6 +12,8 @@ class PaneServer {
   bool holds_up_finals(partition::TableId table) const { return cache_.holds_up_finals(table); }
 
  private:
+  using Find = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<PaneCache::Known>)>;
+
   struct Remembered {
     PaneCache::Known known;
     Instant used_at;
@@ -21,8 +23,11 @@ class PaneServer {
   Task<GatherPanes::Reply> answer(GatherPanes request);
   Task<SurveyRecords::Reply> answer(SurveyRecords request) const;
   Task<GatherSurveys::Reply> answer(GatherSurveys request) const;
+  // Has `find` answer the request without the sets that cannot run on this node.
+  Task<PullPanes::Reply> answer_with(PullPanes request, Find find);
   // The request's sets, or else the ids of those that it must spell out.
-  Task<std::expected<std::vector<PaneCache::Known>, std::vector<PaneSetId>>> recall(const PullPanes& request);
+  Task<std::expected<std::vector<Result<PaneCache::Known>>, std::vector<PaneSetId>>> recall(
+      const PullPanes& request);
 
   const Context& context_;
   std::map<PaneSetId, Remembered> sets_;

@@ -56,7 +56,8 @@ SharedPaneSet set_for(std::span<const SharedView> views) {
                                               .filter = common,
                                               .classes = classes_for(other_terms(views, common)),
                                               .keys = {keys.begin(), keys.end()},
-                                              .states = {states.begin(), states.end()}});
+                                              .states = {states.begin(), states.end()},
+                                              .zone_rules = zone_rules_of(views)});
 }
 
 // Views whose filters test the same operands, most numerous first.

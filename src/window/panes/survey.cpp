@@ -18,6 +18,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   Result<SurveyRecords::Reply> reply = co_await call;
   if (!reply) co_return std::unexpected(reply.error());
   widen(found.extent, reply->extent);
+  found.cutoff = std::max(found.cutoff, reply->cutoff);
   co_return std::move(reply->redirects);
 }
 

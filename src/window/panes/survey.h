@@ -8,6 +8,7 @@ namespace millrace::window {
 struct Survey {
   std::optional<TimeRange> extent;  // Covers every record in the range. Nothing if there is none.
   std::vector<partition::PartitionId> missing;
+  Timestamp cutoff = kBeginningOfTime;  // Of the time before this it can tell nothing.
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);

@@ -1,0 +1,10 @@
+# With two restatements at once, a subscriber kept a wrong final
+
+- **Found by** a model tester of the views.
+- **How it showed.** A view without panes published a count of 1 while a restatement waited behind another. It became 3, and no `restated` came.
+- **Cause.** A restatement replaces only the finals from before it was issued, since mergers hold back later ones. A recomputation noticed only a restatement
+  that a partition had begun.
+- **Fix.** `held_by` names the windows that an unfinished restatement may change and will not resend. Mergers do not pass over them, and a recomputation waits.
+  It also drops its panes when the watermark has moved, since those that it pulled while they were open may lack records.
+- **Cost.** Reading such a window fails with `57P03` after 8 s, as it does during its restatement.
+- **Test.** `Deliveries.AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother`.

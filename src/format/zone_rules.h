@@ -1,0 +1,17 @@
+// The time zone database. It is part of the program, so that no answer depends on a machine's files.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string_view>
+
+namespace millrace::format {
+
+// `name` is in lower case. Nothing unless the database has it.
+std::optional<absl::TimeZone> load_zone(std::string_view name);
+
+// Differs between two programs that were built with different rules. Never zero.
+uint64_t zone_rules_id();
+
+}  // namespace millrace::format

@@ -1,0 +1,254 @@
+// A reader gets each final whole and as it will stay, or an error.
+#include "partition/clock/client.h"
+#include "window/cursor.h"
+#include "window/tests/cluster.h"
+
+namespace millrace::window {
+namespace {
+
+constexpr Timestamp kStart = sim::World::kStart;
+constexpr Timestamp kHour = kStart - 3h;
+
+class Deliveries : public ClusterTest {
+ protected:
+  static ModelView without_panes(Duration size) {
+    return {.window = {size, size},
+            .terms = {{expr::call(">=", {col("ts"), col("window_start")}), [](auto&&...) { return true; }}}};
+  }
+
+  // Enough of them for a window to come in pages. One has no load.
+  void write_meters(Timestamp time) {
+    std::vector<Record> many(120'000, {.time = time, .load = 1});
+    for (int64_t meter = 0; Record& record : many) record.meter = meter++;
+    many[40'000].load = 0;
+    write(many, {});
+  }
+
+  const TestView& form_with_large_view() {
+    form(4, 1, {}, size_t{128} << 20);
+    const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+    write({}, kHour);
+    world->run_for(2s);
+    write_meters(kHour);
+    return view;
+  }
+
+  void expect_retired() {
+    ASSERT_TRUE(world->run_until([&] { return subscription_error.has_value(); }, 60s));
+    EXPECT_EQ(subscription_error->code(), "72000");
+  }
+
+  // The cursor of the first event that has one.
+  std::string first_cursor(SubscribeRequest request) {
+    const std::unique_ptr<Subscription> subscription = nodes[0].windows->subscribe(std::move(request));
+    while (true) {
+      for (const EventPtr& event : world->run(subscription->next())) {
+        if (!event->cursor.empty()) return event->cursor;
+      }
+    }
+  }
+};
+
+TEST_F(Deliveries, ACursorFromBeforeTheFirstWatermarkSkipsNoFinal) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  const std::string cursor = first_cursor(all_views());
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  subscribe(1, {.views = {view.def}, .after = {cursor}});
+  expect_retired();
+}
+
+TEST_F(Deliveries, ACursorHasNoClaimToWhatWasGoneWhenItsSubscriptionBegan) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  const std::string cursor = first_cursor({.views = {view.def}, .from = kBeginningOfTime});
+  write(std::vector<Record>{{1, kHour + 2h}}, kHour + 2h + 10s);
+  subscribe(1, {.views = {view.def}, .after = {cursor}});
+  EXPECT_TRUE(world->run_until([&] { return told[view.def->id].closed().contains(kHour + 2h + 10s); }, 10s));
+  EXPECT_FALSE(subscription_error);
+}
+
+TEST_F(Deliveries, ACursorOfAnotherClusterIsRefused) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}}, kHour + 10s);
+  Cursor cursor = Cursor::parse(first_cursor(all_views()));
+  const auto resume = [&] {
+    nodes[1].windows->subscribe({.views = {view.def}, .after = {cursor.to_string()}});
+  };
+  EXPECT_NO_THROW(resume());
+  ASSERT_EQ(cursor.cluster, catalog->state()->cluster);
+  cursor.cluster = 2;
+  EXPECT_THROW(resume(), Error);
+}
+
+TEST_F(Deliveries, ASubscriberThatMissedARestatementIsToldThatItsWindowIsGone) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  const std::string cursor = first_cursor(all_views());
+  write(std::vector<Record>{{2, kHour}}, {});
+  world->run(partition::restate(*router, table->id, {kHour, kHour + 1s}));
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  subscribe(1, {.views = {view.def}, .after = {cursor}});
+  expect_retired();
+}
+
+class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, HealedAfterSeconds, testing::Range(8, 28, 2));
+
+// In some of these it has just given up on the clock, and then reaches the partitions.
+TEST_P(HealedAfterSeconds, AReaderWithOldMarksDoesNotTakeDeletedWindowsForEmpty) {
+  form(9);
+  const TestView& view = create(without_panes(10s));
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  const auto is_apart = [&](const Node& node) {
+    return std::ranges::count(table->clock, node.machine->address()) == 0;
+  };
+  const size_t home = std::ranges::find_if(nodes, is_apart) - nodes.begin();
+  subscribe(home, {.views = {view.def}, .from = kHour + 2h});
+  world->run_for(5s);
+  for (const Address& replica : table->clock) world->cut(replica, nodes[home].machine->address());
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(5s);
+  world->schedule(GetParam() * 1s, [&] { world->heal(); });
+  subscribe(home, {.views = {view.def}, .after = {fmt::format("{}.{}.0", view.def->id, micros(kHour))}});
+  expect_retired();
+}
+
+TEST_F(Deliveries, VerifyingLeavesOutTheWindowsThatExpireMeanwhile) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  std::vector<Record> some = {{1, kHour}};
+  for (int window = 0; window < 300; ++window) some.push_back({1, kHour + 1h + window * 10s});
+  write(some, kHour + 2h);
+  world->run_for(5s);
+  TaskScope expiring;
+  world->schedule(50ms, [&] { expiring.spawn(partition::expire(*router, table->id, kHour + 1h + 100s)); });
+  const Verification found = world->run(nodes[0].windows->verify(view.def, {}, 1000));
+  EXPECT_THAT(found.wrong, testing::IsEmpty());
+  EXPECT_EQ(found.windows, 290);
+}
+
+TEST_F(Deliveries, AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother) {
+  form();
+  const TestView& view = create(without_panes(1h));
+  const Timestamp start = floor_to(kHour, 1h);
+  write(std::vector<Record>{{1, start}}, start + 10min);
+  subscribe(0, all_views());
+  write(std::vector<Record>{{2, start + 1s}}, {});
+  world->run_for(2s);
+  TaskScope restating;
+  const auto restate = [&](TimeRange period) -> Task<> {
+    co_await partition::restate(*router, table->id, period);
+  };
+  for (int day = 1; day < 12; ++day) restating.spawn(restate({start - day * 24h, start - day * 24h + 1h}));
+  world->run_for(10ms);
+  restating.spawn(restate({start, start + 10min}));
+  world->run_for(10ms);
+  write({}, start + 1h);
+  const partition::Marks marks = world->run(partition::read_clock(*router, table->id)).marks;
+  ASSERT_EQ(marks.seal(), start + 1h);
+  ASSERT_EQ(marks.restatements_issued(), 12);
+  ASSERT_LT(marks.restatements_done(), 11);
+  world->run_for(60s);
+  EXPECT_EQ(told[view.def->id].closed()[start + 1h], Lines{"2|||"});
+}
+
+TEST_F(Deliveries, AViewWithoutPanesIsNotReportedFinalWhileAPartitionHasNoMajority) {
+  form(7);
+  const TestView& view = create(without_panes(10s));
+  write(std::vector<Record>{{1, kHour}}, kHour + 10s);
+  world->run_for(5s);
+  const size_t home = merger_of(view.def);
+  const auto final_through = [&] { return world->run(nodes[home].windows->status())[0].final_through; };
+  EXPECT_EQ(final_through(), kHour + 10s);
+
+  // Two replicas of a partition, whose loss leaves the clock and the shards their majorities.
+  std::vector<Address> lost;
+  for (size_t pair = 0; pair < 3 * table->partitions.size(); ++pair) {
+    partition::Replicas two = table->partitions[pair / 3];
+    two.erase(two.begin() + pair % 3);
+    const auto survives = [&](const partition::Replicas& group) {
+      return std::ranges::count(group, two[0]) == 0 || std::ranges::count(group, two[1]) == 0;
+    };
+    if (survives(table->clock) && std::ranges::count(two, nodes[home].machine->address()) == 0 &&
+        std::ranges::all_of(table->shards, [&](const auto& shard) { return survives(shard.replicas); }))
+      lost = two;
+  }
+  ASSERT_FALSE(lost.empty());
+  for (const Node& node : nodes) {
+    if (std::ranges::count(lost, node.machine->address()) > 0) node.machine->pause();
+  }
+  world->run_for(5s);
+  world->run(partition::seal(*router, table->id, kHour + 40s));
+  world->run_for(5s);
+  EXPECT_NE(final_through(), kHour + 40s);
+  for (const Node& node : nodes) {
+    if (std::ranges::count(lost, node.machine->address()) > 0) node.machine->resume();
+  }
+  world->run_for(10s);
+  EXPECT_EQ(final_through(), kHour + 40s);
+}
+
+TEST_F(Deliveries, APagedWindowEndsAsFailedWhereTheFilterFails) {
+  const TestView& view = form_with_large_view();
+  SubscribeRequest request{.views = {view.def}, .finals_only = true};
+  const expr::Expr quotient = expr::call("/", {expr::number("1"), expr::column(3, expr::kBigint)});
+  request.filters[view.def->id] = expr::call(">", {quotient, expr::number("0")});
+  subscribe(0, request);
+  write({}, kHour + 10s);
+  world->run_for(5s);
+  EXPECT_EQ(told[view.def->id].final_through, kHour + 10s);
+  EXPECT_EQ(told[view.def->id].windows[kHour + 10s].status, Status::kFailed);
+}
+
+TEST_F(Deliveries, LookupsInALargeOpenWindowLeaveRoomForItsFinal) {
+  const TestView& view = form_with_large_view();
+  for (int lookup = 1; lookup <= 40; ++lookup) {
+    write(std::vector<Record>{{7, kHour + lookup * 1ms}}, {});
+    // Some readers leave after their first page.
+    EXPECT_FALSE(read(0, {.view = view.def, .in_parts = true}, lookup <= 20 ? SIZE_MAX : 1).empty());
+  }
+  subscribe(0, {.views = {view.def}, .finals_only = true});
+  write({}, kHour + 10s);
+  expect_finals(view);
+  EXPECT_EQ(metric("window_pane_sets_suspended_total") + metric("window_open_panes_dropped_total"), 0);
+}
+
+TEST_F(Deliveries, ALargeFinalComesLongAfterItsMergerHasLetGoOfIt) {
+  const TestView& view = form_with_large_view();
+  const std::unique_ptr<Subscription> first =
+      nodes[0].windows->subscribe({.views = {view.def}, .finals_only = true});
+  write({}, kHour + 10s);
+  for (const Timestamp time : {kHour + 1min, kHour + 2min}) {
+    world->run_for(20s);
+    write({}, time);
+  }
+  world->run_for(20s);
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kHour});
+  world->run_for(10s);
+  expect_finals(view);
+}
+
+TEST_F(Deliveries, SubscribersThatStallInALargeWindowKeepNobodyFromHistory) {
+  const TestView& large = form_with_large_view();
+  const TestView& small = create(without_panes(10s));
+  write({}, kHour + 10s);
+  write({}, kHour + 30s);
+  world->run_for(3s);
+  const SubscribeRequest history{.views = {large.def}, .finals_only = true, .from = kHour};
+  const std::array stalled = {nodes[0].windows->subscribe(history), nodes[0].windows->subscribe(history)};
+  world->run_for(3s);
+  subscribe(0, {.views = {small.def}, .finals_only = true, .from = kHour});
+  expect_finals(small);
+}
+
+}  // namespace
+}  // namespace millrace::window
