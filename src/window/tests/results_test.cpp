@@ -169,7 +169,7 @@ TEST_F(Results, ASubscriptionStartsWithTheNewestFinalThatHasRecords) {
       (*std::ranges::find_if(told[view.def->id].events, is_window))->json.view(),
       R"({"type":"window","view":"v0","window_start":"2025-12-31T21:00:00Z","window_end":"2025-12-31T21:00:10Z",)"
       R"("status":"final","revision":1,"rows":[{"c0":1,"c1":null,"c2":null}],"removed":[],"missing_feeds":[],)"
-      R"("more":false,"cursor":"2.1767214810000000.0"})"
+      R"("more":false,"cursor":"2.1767214810000000.0_1"})"
       "\n");
   EXPECT_EQ(
       told[view.def->id].events.back()->json.view(),
