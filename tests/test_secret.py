@@ -3,6 +3,7 @@
 import os
 import ssl
 import socket
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -98,3 +99,37 @@ def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:
         secured.sql("DROP USER admin")
     with pytest.raises(psycopg.OperationalError):
         secured.cluster[0].sql("SELECT 1")
+
+
+def connect(secured: Secured, user: str, password: str) -> psycopg.Connection[Any]:
+    return secured.cluster[2].connect(user=user, password=password, sslmode="verify-full",
+                                      sslrootcert=str(secured.authority))
+
+
+def test_no_route_outlasts_a_revoke(secured: Secured) -> None:
+    secured.sql("""CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 2);
+                   CREATE USER ann PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
+                   CREATE USER eve PASSWORD 'e' SUPERUSER; GRANT SELECT ON t TO ann""")
+    with (connect(secured, "ann", "a") as ann, connect(secured, "bob", "b") as bob,
+          connect(secured, "eve", "e") as eve):
+        ann.execute("CREATE VIEW hers AS TABLE t")
+        ann.execute("DECLARE c CURSOR WITH HOLD FOR TABLE t")
+        eve.execute("BEGIN; GRANT admin TO eve")
+        secured.sql("GRANT SELECT ON hers TO bob; REVOKE SELECT ON t FROM ann; REVOKE admin FROM eve")
+        secured.sql("INSERT INTO t VALUES (now())")
+        for session, statement in (ann, "FETCH ALL c"), (eve, "TABLE t"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                session.execute(statement)
+        secured.sql("DROP USER ann")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            bob.execute("TABLE hers")
+        eve.execute("ROLLBACK")
+
+
+def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> None:
+    eventually(lambda: secured.cluster[2].http("/health").status == 200)
+    for node in secured.cluster.nodes[:2]:
+        node.pause()
+    time.sleep(2)  # The node's lease.
+    with pytest.raises(psycopg.OperationalError, match="cannot confirm the user's password"):
+        connect(secured, "admin", secured.password)

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "catalog/login.h"
 #include "catalog/placement.h"
 #include "catalog/rollups.h"
+#include "catalog/room.h"
 #include "catalog/shards.h"
 
 namespace millrace::catalog {
@@ -78,6 +80,11 @@ std::vector<NodeDef>::iterator existing_node(State& state, const Address& addres
   return found;
 }
 
+bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
+bool depends_on(const PlainView& view, uint32_t relation) {
+  return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
+}
+
 void apply_change(State& state, CreateTable create) {
   invariant(!create.table.partitions.empty(), "a table is placed before it is logged");
   // A node may have been removed in between.
@@ -95,12 +102,27 @@ void apply_change(State& state, CreateTable create) {
 void apply_change(State& state, AlterTable alter) {
   TableDef table = existing_table(state.tables, alter.table.id);
   check_unchanged(table, alter.table);
+  const auto check_view = [&](const auto& named) {
+    if (!depends_on(*named.second, table.id) || alter.views_checked->contains(fingerprint(*named.second)))
+      return;
+    throw Error(sqlstate::kChangedMeanwhile, "view \"{}\" was defined by another statement", named.first);
+  };
+  if (alter.views_checked) {
+    std::ranges::for_each(state.views, check_view);
+    std::ranges::for_each(state.plain_views, check_view);
+  }
   table.schema = std::move(alter.table.schema);
   table.options = alter.table.options;
   if (table.rollup && alter.table.rollup) table.rollup->retention = alter.table.rollup->retention;
   ++table.version;
   put(state.tables, std::move(table));
   follow_rollups(state);
+}
+
+void apply_change(State& state, const ExpectOpenFields& expected) {
+  const TableDef table = existing_table(state.tables, expected.table);
+  if (ExpectOpenFields::of(table) == expected) return;
+  throw Error(sqlstate::kChangedMeanwhile, "table \"{}\" was altered by another statement", table.name);
 }
 
 void apply_change(State& state, CreateReferenceTable create) {
@@ -111,11 +133,6 @@ void apply_change(State& state, ReplaceReferenceTable replace) {
   check_unchanged(existing_table(state.reference_tables, replace.table.id), replace.table);
   ++replace.table.version;
   put(state.reference_tables, std::move(replace.table));
-}
-
-bool depends_on(const auto& def, uint32_t relation) { return def.table == relation; }
-bool depends_on(const PlainView& view, uint32_t relation) {
-  return std::ranges::count(view.sources, relation, &PlainView::Source::id) > 0;
 }
 
 // Drops all that reads or feeds a relation which is gone. `dropped` is what the statement named.
@@ -182,6 +199,15 @@ void apply_change(State& state, ReplaceView replace) {
   }
   check_columns_kept(*old, view, std::equal_to());
   view.replacement = state.next_id++;
+  put(state.views, std::move(view));
+}
+
+void apply_change(State& state, const ResetRetention& reset) {
+  const auto found = find(state.views, reset.view);
+  if (!found) throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
+  if (const partition::TablePtr saved = saved_windows_of(state, reset.view)) state.tables.erase(saved->name);
+  ViewDef view = *found;
+  view.retention_was_reset = true;
   put(state.views, std::move(view));
 }
 
@@ -375,7 +401,31 @@ void apply_change(State& state, const Release& release) {
               });
 }
 
+// A relation that has been dropped fails the steps that need it.
+void check_authority(const State& state, const Together& together) {
+  const auto& [actor, rights] = *together.authority;
+  if (!state.requires_login()) return;
+  const auto user = find(state.users, actor.user);
+  if (!user || user->incarnation != actor.incarnation)
+    throw Error(sqlstate::kRefusedClient, "role \"{}\" does not exist", actor.user);
+  for (const auto& [relation, right] : rights) {
+    if (state.allows(actor.user, right, relation)) continue;
+    if (relation == kEveryRelation) throw no_administrator(actor.user);
+    if (const std::optional<std::string> name = state.name_of(relation)) throw permission_denied(*name);
+  }
+  for (const Step& step : together.steps) {
+    const auto* drop = std::get_if<DropView>(&step);
+    const auto view = drop ? find(state.views, drop->id) : nullptr;
+    if (view && saved_windows_of(state, view->id) && !state.allows(actor.user, Right::kAdmin, view->table)) {
+      throw Error(sqlstate::kNotAllowed,
+                  "permission denied: deleting the saved windows of \"{}\" needs admin on \"{}\"", view->name,
+                  *state.name_of(view->table));
+    }
+  }
+}
+
 void apply_change(State& state, Together together) {
+  if (together.authority) check_authority(state, together);
   // A draft's state hands out draft ids itself.
   const uint32_t first_id = std::min(state.next_id, kFirstDraftId);
   for (Step& step : together.steps) {
@@ -384,7 +434,30 @@ void apply_change(State& state, Together together) {
   }
 }
 
+// A view must not pass for an administrator's because its owner is gone, or was left out of a restore.
+void remember_lost_owners(const State& before, const Change& change, State& after) {
+  const auto remember = [&](const User& owner) {
+    const auto user = find(after.users, owner.name);
+    for (const auto& [relation, rights] : owner.rights) {
+      if (!owner.owns(relation) || (user && user->owns(relation))) continue;
+      const auto found = find(after.plain_views, relation);
+      const Author author{owner.name, owner.incarnation};
+      if (!found || std::ranges::count(found->authors, author) > 0) continue;
+      PlainView view = *found;
+      view.authors.push_back(author);
+      put(after.plain_views, std::move(view));
+    }
+  };
+  for (const DropUser* drop : steps_of_kind<DropUser>(change)) {
+    if (const auto user = find(before.users, drop->name)) remember(*user);
+  }
+  if (const auto* add = std::get_if<AddUsers>(&change)) std::ranges::for_each(add->users, remember);
+}
+
 }  // namespace
+
+std::string fingerprint(const ViewDef& view) { return sha256(view.plan.view()); }
+std::string fingerprint(const PlainView& view) { return sha256(view.sql); }
 
 Grant Grant::decode(Reader& in) {
   return {millrace::decode<std::string>(in),
@@ -406,6 +479,8 @@ void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit) {
   if (auto* drop = std::get_if<DropView>(&step)) visit(drop->id);
   if (auto* create = std::get_if<CreateSource>(&step)) visit(create->source.table);
   if (auto* grant = std::get_if<Grant>(&step)) std::ranges::for_each(grant->relations, visit);
+  if (auto* expected = std::get_if<ExpectOpenFields>(&step)) visit(expected->table);
+  if (auto* reset = std::get_if<ResetRetention>(&step)) visit(reset->view);
   if (auto* rename = std::get_if<RenameView>(&step)) visit(rename->id);
   if (auto* given = std::get_if<PutPlainView>(&step)) {
     visit(given->view.id);
@@ -425,12 +500,16 @@ Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, C
   return {};
 }
 
-Result<State> changed(State state, const Change& change) {
+Result<State> changed(State state, const Change& change, uint32_t layout) {
   try {
+    const State before = state;
     ++state.version;
     std::visit([&](const auto& held) { apply_change(state, held); }, change);
     if (!steps_of_kind<DropTable>(change).empty() || !steps_of_kind<DropView>(change).empty())
       forget_grants_on_dropped(state);
+    if (layout < 3) return state;
+    remember_lost_owners(before, change, state);
+    if (const auto* together = std::get_if<Together>(&change)) check_room(before, together->sizes, state);
     return state;
   } catch (const Error& error) {
     return std::unexpected(error);

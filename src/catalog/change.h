@@ -27,6 +27,27 @@ struct CreateTable {
 // `table` is an edited copy of the current definition, with its version untouched.
 struct AlterTable {
   partition::TableDef table;
+  Since<3> since_3;
+  // If it takes fields from the open column: the fingerprint() of each view that was found not to read them.
+  // It fails if the table has any other.
+  std::optional<std::set<std::string>> views_checked;
+};
+
+// Each stands for a view's query, whatever its name and id.
+std::string fingerprint(const ViewDef& view);
+std::string fingerprint(const PlainView& view);
+
+// Changes nothing. It goes with a view that reads a table's open column, and fails unless that still takes
+// the fields that it took when the view was defined.
+struct ExpectOpenFields {
+  partition::TableId table = 0;
+  uint32_t columns = 0;
+  std::optional<uint32_t> open_column;
+
+  static ExpectOpenFields of(const partition::TableDef& table) {
+    return {table.id, static_cast<uint32_t>(table.schema.size()), table.options.open_column};
+  }
+  bool operator==(const ExpectOpenFields&) const = default;
 };
 
 struct CreateReferenceTable {
@@ -59,6 +80,11 @@ struct ReplaceView {
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.
 struct PutPlainView {
   PlainView view;
+};
+
+// Drops the view's saved windows, if it has any.
+struct ResetRetention {
+  uint32_t view = 0;
 };
 
 // Of either kind.
@@ -164,7 +190,7 @@ struct AddUsers {
 // What a transaction can do. Stored by position: add new kinds at the end.
 using Step = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                           CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
-                          Grant, PutPlainView, RenameView, ReplaceView>;
+                          Grant, PutPlainView, RenameView, ReplaceView, ExpectOpenFields, ResetRetention>;
 
 // A transaction cannot know the ids that it will be given. So its steps call the first thing that they create
 // by this number, the second by the next, and so on.
@@ -177,9 +203,18 @@ inline uint32_t next_draft_id(const State& state) { return std::max(state.next_i
 // Visits the ids by which a step refers to relations.
 void for_each_id(Step& step, const std::function<void(uint32_t&)>& visit);
 
-// All of the steps, in order and as one version, or none.
+// The rights that a user has relied on, by the id of a relation or kEveryRelation.
+struct Authority {
+  Author actor;
+  std::set<std::pair<uint32_t, Right>> rights;
+};
+
+// All of the steps, in order and as one version, or none. They must keep the catalog within its limits.
 struct Together {
   std::vector<Step> steps;
+  Since<3> since_3;
+  std::optional<Authority> authority;  // Which must hold before the first step.
+  std::map<uint32_t, uint64_t> sizes;  // For the reference tables that have no `bytes`.
 };
 
 // Stored by position: add new kinds at the end.
@@ -204,7 +239,7 @@ std::vector<const Kind*> steps_of_kind(const Change& change) {
 // Places the tables that `change` creates on some of `nodes`. `next_id` is the state's.
 Result<> place_new_tables(const std::vector<NodeDef>& nodes, uint32_t next_id, Change& change);
 
-// The state after `change`. Deterministic.
-Result<State> changed(State state, const Change& change);
+// The state after `change`, by the rules of the release that logged it in `layout`. Deterministic.
+Result<State> changed(State state, const Change& change, uint32_t layout = kLayout);
 
 }  // namespace millrace::catalog

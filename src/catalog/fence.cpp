@@ -16,6 +16,10 @@ using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
 
+bool logs_in_alike(const User& before, const User& after) {
+  return before.incarnation == after.incarnation && before.verifier == after.verifier;
+}
+
 // The relations on which a user loses a right. A new password takes them all from whoever has the old one, or
 // a token.
 std::set<uint32_t> rights_taken(const State& before, const State& after) {
@@ -24,7 +28,7 @@ std::set<uint32_t> rights_taken(const State& before, const State& after) {
   for (const auto& [name, old] : before.users) {
     const auto user = find(after.users, name);
     if (user == old) continue;
-    const bool is_same = user && user->incarnation == old->incarnation && user->verifier == old->verifier;
+    const bool is_same = user && logs_in_alike(*old, *user);
     for (const auto& [relation, rights] : old->rights) {
       if (!is_same || (rights & ~user->granted(relation)) != 0) relations.insert(relation);
     }
@@ -50,9 +54,13 @@ bool repeats_alteration(const Change& change, const TableDef& before, const Tabl
          !steps_of_kind<AlterTable>(change).empty();
 }
 
-Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {
+Error unfinished(const Error& cause) {
   return {sqlstate::kUnavailable, "the change is made, and takes full effect once they are back: {}",
-          unreachable(table, partitions).message()};
+          cause.message()};
+}
+
+Error unfinished(const TableDef& table, std::span<const PartitionId> partitions) {
+  return unfinished(unreachable(table, partitions));
 }
 
 // A statement that is repeated changes no option, yet may have to wait as its first try did.
@@ -94,8 +102,20 @@ Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
   if (!co_await ended) throw unfinished(*table, left);
 }
 
-void raise_epochs(const State& before, const Change& change, State& after) {
-  const std::set<uint32_t> rights = rights_to_fence(before, change, after);
+// Those with a view whose name no longer stands for the same query.
+std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
+  std::set<uint32_t> tables;
+  if (before.views == after.views) return tables;
+  for (const auto& [name, old] : before.views) {
+    const auto view = find(after.views, name);
+    if (!view || view->plan_id() != old->plan_id()) tables.insert(old->table);
+  }
+  return tables;
+}
+
+void raise_epochs(const State& before, const Change& change, uint32_t layout, State& after) {
+  std::set<uint32_t> rights = rights_to_fence(before, change, after);
+  if (layout >= 3) rights.merge(tables_of_changed_views(before, after));
   for (auto& [name, table] : after.tables) {
     // Only saved windows are ever renamed.
     const partition::TablePtr old =
@@ -118,11 +138,11 @@ void raise_epochs(const State& before, const Change& change, State& after) {
 Result<State> replayed(const State& before, Bytes logged_change) {
   Reader in = stored_reader(std::move(logged_change));
   const auto change = decode<Change>(in);
-  Result<State> after = changed(before, change);
+  Result<State> after = changed(before, change, in.layout());
   // Some nodes applied a change of layout 1 when there were no epochs or shards, and all must come to the
   // same state.
   if (!after || in.layout() == 1) return after;
-  raise_epochs(before, change, *after);
+  raise_epochs(before, change, in.layout(), *after);
   if (after->views != before.views) add_first_shards(*after);
   return after;
 }
@@ -132,8 +152,13 @@ bool may_take_a_right(const State& before, const State& after) {
     const partition::TablePtr old = find(before.tables, named.first);
     return old && old->epoch < named.second->epoch;
   };
+  const auto loses_login = [&](const auto& named) {
+    const auto user = find(after.users, named.first);
+    return !user || !logs_in_alike(*named.second, *user);
+  };
   return before.users != after.users &&
-         (!rights_taken(before, after).empty() || std::ranges::any_of(after.tables, is_fenced_anew));
+         (!rights_taken(before, after).empty() || std::ranges::any_of(before.users, loses_login) ||
+          std::ranges::any_of(after.tables, is_fenced_anew));
 }
 
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
@@ -146,13 +171,18 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
       fences.push_back(await_epoch(router, old, table));
     }
   }
-  try {
-    co_await when_all(router.runtime(), std::move(fences));
-  } catch (const Error& error) {
-    // A table that is dropped meanwhile has a fence of its own.
-    if (!error.is(sqlstate::kUndefinedTable)) co_return std::unexpected(error);
-  }
-  co_return {};
+  Result<> outcome;
+  const auto see_through = [&](size_t fence) -> Task<> {
+    try {
+      co_await fences[fence];
+    } catch (const Error& error) {
+      // A table that is dropped meanwhile has a fence of its own.
+      if (error.is(sqlstate::kUndefinedTable) || !outcome) co_return;
+      outcome = std::unexpected(error.is(sqlstate::kUnavailable) ? error : unfinished(error));
+    }
+  };
+  co_await for_each_index(router.runtime(), fences.size(), fences.size(), see_through);
+  co_return outcome;
 }
 
 }  // namespace millrace::catalog

@@ -17,6 +17,11 @@ uint32_t scope_of(const State& state, uint32_t relation) {
   return find(state.tables, relation) ? relation : kEveryRelation;
 }
 
+Result<> unconfirmed(std::string_view what) {
+  return fail(sqlstate::kUnavailable,
+              "this node cannot confirm the user's {}: it reaches no majority of the catalog", what);
+}
+
 }  // namespace
 
 void Lease::renew(Instant asked_at) {
@@ -24,28 +29,65 @@ void Lease::renew(Instant asked_at) {
   answered_.notify();
 }
 
-bool Lease::covers(uint32_t scope) const {
+Lease::Scopes Lease::scopes_of(std::span<const uint32_t> relations) const {
+  Scopes scopes;
+  for (const uint32_t relation : relations) scopes.insert(scope_of(*catalog_.state(), relation));
+  return scopes;
+}
+
+bool Lease::covers(uint32_t scope, std::optional<Instant> until) const {
   const auto end = ends_.find(scope);
-  return end != ends_.end() && router_.runtime().now() < end->second;
+  return end != ends_.end() && until.value_or(router_.runtime().now()) <= end->second;
+}
+
+Task<bool> Lease::await_cover(const Scopes& scopes, size_t needed, std::optional<Instant> until) {
+  const Instant deadline = router_.runtime().now() + kPatience;
+  const auto is_covered = [&](uint32_t scope) { return covers(scope, until); };
+  const auto ask = [&](uint32_t scope) {
+    if (!is_covered(scope) && asking_.insert(scope).second) tasks_.spawn(ask_about(scope));
+  };
+  while (!is_covered(kEveryRelation) && std::cmp_less(std::ranges::count_if(scopes, is_covered), needed)) {
+    ask(kEveryRelation);
+    std::ranges::for_each(scopes, ask);
+    if (!co_await answered_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
 }
 
 Task<Result<>> Lease::hold(std::span<const uint32_t> relations) {
   if (covers(kEveryRelation) || !catalog_.state()->requires_login()) co_return {};
-  const Instant deadline = router_.runtime().now() + kPatience;
-  std::set<uint32_t> scopes;
-  for (const uint32_t relation : relations) scopes.insert(scope_of(*catalog_.state(), relation));
-  const auto ask = [&](uint32_t scope) {
-    if (!covers(scope) && asking_.insert(scope).second) tasks_.spawn(ask_about(scope));
-  };
-  while (!covers(kEveryRelation) && !std::ranges::all_of(scopes, std::bind_front(&Lease::covers, this))) {
-    ask(kEveryRelation);
-    std::ranges::for_each(scopes, ask);
-    if (!co_await answered_.wait_until(deadline)) {
-      co_return fail(sqlstate::kUnavailable,
-                     "this node cannot confirm the user's rights: it reaches no majority of the catalog");
+  const Scopes scopes = scopes_of(relations);
+  if (co_await await_cover(scopes, scopes.size())) co_return {};
+  co_return unconfirmed("rights");
+}
+
+// A new password raises the epoch of every table on which its user has a right, so any of them can tell.
+Task<Result<>> Lease::hold_for_login(std::string user) {
+  if (covers(kEveryRelation)) co_return {};
+  const std::shared_ptr<const State> state = catalog_.state();
+  Scopes scopes;
+  if (const auto known = find(state->users, user)) {
+    for (const auto& [relation, rights] : known->rights) scopes.insert(scope_of(*state, relation));
+    for (const auto& [name, table] : state->tables) {
+      if (known->granted(kEveryRelation) != 0) scopes.insert(table->id);
     }
   }
-  co_return {};
+  if (co_await await_cover(scopes, 1)) co_return {};
+  co_return unconfirmed("password");
+}
+
+Task<Result<>> Lease::take_anew(std::span<const uint32_t> relations) {
+  Scopes scopes = scopes_of(relations);
+  scopes.erase(kEveryRelation);
+  const Instant until = router_.runtime().now() + kLength;
+  if (co_await await_cover(scopes, scopes.size(), until)) co_return {};
+  for (const uint32_t scope : scopes) {
+    const partition::TablePtr table = find(catalog_.state()->tables, scope);
+    if (!table || covers(scope, until)) continue;
+    co_return fail(sqlstate::kUnavailable, "{}",
+                   partition::unreachable(*table, table->partition_ids()).message());
+  }
+  co_return unconfirmed("tables");
 }
 
 Task<> Lease::ask_about(uint32_t scope) {

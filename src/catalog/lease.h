@@ -23,15 +23,23 @@ class Lease {
 
   // The catalog's leader has confirmed the copy, in answer to a question sent at `asked_at`.
   void renew(Instant asked_at);
-  // As Service::confirm_rights().
+  // As Service::confirm_rights(), confirm_login() and confirm_definitions().
   Task<Result<>> hold(std::span<const uint32_t> relations);
+  Task<Result<>> hold_for_login(std::string user);
+  Task<Result<>> take_anew(std::span<const uint32_t> relations);
 
   // Returns once no node goes by rights that are older than those of `state`.
   Task<> outlast_others(std::shared_ptr<const State> state);
 
  private:
-  // Both take a table, or kEveryRelation for the whole catalog.
-  bool covers(uint32_t scope) const;
+  // A scope is a table, or kEveryRelation for the whole catalog.
+  using Scopes = std::set<uint32_t>;
+
+  Scopes scopes_of(std::span<const uint32_t> relations) const;
+  // By default, now.
+  bool covers(uint32_t scope, std::optional<Instant> until = {}) const;
+  // Asks about the catalog and the scopes until the first is covered, or `needed` of the others.
+  Task<bool> await_cover(const Scopes& scopes, size_t needed, std::optional<Instant> until = {});
   Task<> ask_about(uint32_t scope);
   Task<bool> is_confirmed_by_partition(partition::TablePtr table);
 

@@ -24,24 +24,42 @@ struct Login {
 // The names of relations, by id.
 using Relations = std::map<uint32_t, std::string>;
 
-// A subscription outlasts the grants that it started under, so it checks them before each delivery.
+// A query can outlast the grants that it started under, so it checks them before each delivery.
 class ReadRights {
  public:
-  ReadRights(Runtime& runtime, Service& catalog, Login login, Relations relations);
+  // What a query reads, as it was defined when the query was bound.
+  struct Reads {
+    Reads() = default;
+    // A subscription `follows` the views that replace its own, and the reference tables that take the names
+    // of its own.
+    Reads(const State& bound, Relations named, bool follows);
 
-  // Throws unless the user may read all the relations. If one has been dropped, that goes for what has
-  // taken its name.
+    Relations named;
+    bool follows = false;
+    std::map<uint32_t, std::shared_ptr<const ViewDef>> views;  // Among them, and under them.
+    std::map<uint32_t, std::shared_ptr<const PlainView>> plain_views;
+    Relations reference_tables;
+  };
+
+  ReadRights(Runtime& runtime, Service& catalog, Login login, Reads reads);
+  // For a subscription to these views.
+  ReadRights(Runtime& runtime, Service& catalog, Login login, Relations views);
+
+  // Throws unless the user may still read it all.
   Task<> check();
 
  private:
+  class Judge;
+
   Runtime& runtime_;
   Service& catalog_;
   Login login_;
-  Relations relations_;
+  Reads reads_;
   std::vector<uint32_t> ids_;
   std::optional<uint64_t> checked_version_;
 };
 
 Error permission_denied(std::string_view relation);
+Error no_administrator(std::string_view user);
 
 }  // namespace millrace::catalog

@@ -36,6 +36,10 @@ class ReplicatedService final : public Service {
   Task<Result<>> confirm_rights(std::span<const uint32_t> relations) override {
     return lease_.hold(relations);
   }
+  Task<Result<>> confirm_login(std::string user) override { return lease_.hold_for_login(std::move(user)); }
+  Task<Result<>> confirm_definitions(std::span<const uint32_t> relations) override {
+    return lease_.take_anew(relations);
+  }
 
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);

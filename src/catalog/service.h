@@ -28,6 +28,11 @@ class Service {
   // Returns once state() gives no right on these relations that a finished change has taken away. That is
   // usually known already; see lease.h. Fails with kUnavailable.
   virtual Task<Result<>> confirm_rights(std::span<const uint32_t> /*relations*/) { co_return {}; }
+  // The same for the user's password.
+  virtual Task<Result<>> confirm_login(std::string /*user*/) { co_return {}; }
+  // Needs no majority of the catalog. Returns once state() defines these stream tables and materialized views
+  // as every change that had finished before this call has left them. Fails with kUnavailable.
+  virtual Task<Result<>> confirm_definitions(std::span<const uint32_t> /*relations*/) { co_return {}; }
 };
 
 // A catalog that lives in memory and belongs to one process, for testing the layers that use one. Several

@@ -18,7 +18,7 @@ class Readers {
 
   bool may_read(const User& user, uint32_t relation) {
     const auto view = find(state_.plain_views, relation);
-    if (!view) return has_directly(state_, user, Right::kRead, relation);
+    if (!view) return may_read_stored(user, relation);
     if (const auto known = known_.find({&user, relation}); known != known_.end()) return known->second;
     const bool may =
         may_read_sources(user, *view) || (user.has(Right::kRead, relation) && owners_may_read(*view));
@@ -26,6 +26,22 @@ class Readers {
   }
 
  private:
+  bool may_read_stored(const User& user, uint32_t relation) const {
+    const auto view = find(state_.views, relation);
+    if (!view) return user.has(Right::kRead, relation);
+    const auto may_read_table = [&](const User& other) { return other.has(Right::kRead, view->table); };
+    return may_read_table(user) || (user.has(Right::kRead, relation) && all(view->authors, may_read_table));
+  }
+
+  // Whether they all still exist, and pass the test.
+  template <class Test>
+  bool all(const std::vector<Author>& authors, Test test) const {
+    return std::ranges::all_of(authors, [&](const Author& author) {
+      const auto user = find(state_.users, author.user);
+      return user && user->incarnation == author.incarnation && test(*user);
+    });
+  }
+
   bool may_read_sources(const User& user, const PlainView& view) {
     return std::ranges::all_of(view.sources,
                                [&](const PlainView::Source& source) { return may_read(user, source.id); });
@@ -37,10 +53,12 @@ class Readers {
     views.insert(view.id);
     for (const uint32_t id : views) {
       const auto each = find(state_.plain_views, id);
+      if (!each) continue;
+      const auto suffices = [&](const User& user) { return may_read_sources(user, *each); };
       const auto falls_short = [&](const auto& user) {
-        return (user.second->granted(id) & bit(Right::kOwn)) != 0 && !may_read_sources(*user.second, *each);
+        return user.second->owns(id) && !suffices(*user.second);
       };
-      if (each && std::ranges::any_of(state_.users, falls_short)) return false;
+      if (std::ranges::any_of(state_.users, falls_short) || !all(each->authors, suffices)) return false;
     }
     return true;
   }

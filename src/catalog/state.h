@@ -35,6 +35,15 @@ struct NodeDef {
   bool operator==(const NodeDef&) const = default;
 };
 
+// Someone whose rights bound what a grant on a view passes on, though they do not own it: they have replaced
+// its query, or owned it until they were dropped.
+struct Author {
+  std::string user;
+  uint64_t incarnation = 0;
+
+  bool operator==(const Author&) const = default;
+};
+
 struct ViewDef {
   // What is computed for a view goes by this. Its rights, cursors and dependents go by `id`.
   uint32_t plan_id() const { return replacement != 0 ? replacement : id; }
@@ -47,6 +56,9 @@ struct ViewDef {
   Bytes plan;  // An encoded window::ViewPlan.
   Since<2> since_2;
   uint32_t replacement = 0;  // The id that was drawn when it was last replaced, if ever.
+  Since<3> since_3;
+  std::vector<Author> authors;
+  bool retention_was_reset = false;  // So `sql` may name a retention that it rightly lacks.
 };
 
 // A query with a name, which runs whenever it is read.
@@ -65,6 +77,8 @@ struct PlainView {
   std::vector<Source> sources;
   std::string zone;
   std::string date_style;
+  Since<3> since_3;
+  std::vector<Author> authors;
 };
 
 // A small table without event time, held whole by every node.
@@ -75,6 +89,9 @@ struct ReferenceTable {
   std::vector<uint32_t> key;
   Batch rows;
   uint64_t version = 0;  // Raised by every change.
+  Since<3> since_3;
+  // What counts against the limit. The memory of `rows` would not do: it depends on how a node came by them.
+  std::optional<uint64_t> bytes;
 };
 
 // A Kafka subscription. See docs/formats/catalog.md for its options.

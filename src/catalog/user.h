@@ -56,6 +56,7 @@ struct User {
 
   // On that very relation.
   uint8_t granted(uint32_t relation) const;
+  bool owns(uint32_t view) const { return (granted(view) & bit(Right::kOwn)) != 0; }
   // For a view, pass its `table` too.
   bool has(Right right, uint32_t relation, uint32_t table = kEveryRelation) const;
 };

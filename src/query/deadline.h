@@ -8,23 +8,33 @@ namespace millrace::query {
 namespace deadline_detail {
 
 template <class T>
-Task<> run(Task<T> task, task_detail::Outcome<T>& outcome, Future<bool> ended) {
+Task<> run(Task<T> task, task_detail::Outcome<T>& outcome, bool& has_ended, Signal& ended) {
   co_await task_detail::capture(std::move(task), outcome);
-  ended.set(true);
+  has_ended = true;
+  ended.notify();
 }
 
 }  // namespace deadline_detail
 
-// Cancels `task` at the deadline, if there is one, and throws kCancelled.
+// Cancels `task` at the deadline, if there is one, or as soon after it as `may_cancel` allows, and throws
+// kCancelled.
 template <class T>
-Task<T> within(Runtime& runtime, std::optional<Instant> deadline, Task<T> task) {
+Task<T> within(
+    Runtime& runtime, std::optional<Instant> deadline, Task<T> task,
+    std::function<bool()> may_cancel = [] { return true; }) {
+  constexpr Duration kDeferral = 20ms;
   if (!deadline) co_return co_await task;
   task_detail::Outcome<T> outcome;
-  const Future<bool> ended(runtime);
-  const Timer timer = runtime.after(*deadline - runtime.now(), [ended] { ended.set(false); });
+  bool has_ended = false;
+  Signal ended(runtime);
   TaskScope scope;
-  if (runtime.now() < *deadline) scope.spawn(deadline_detail::run(std::move(task), outcome, ended));
-  if (!co_await ended) throw Error(sqlstate::kCancelled, "canceling statement due to statement timeout");
+  if (runtime.now() < *deadline)
+    scope.spawn(deadline_detail::run(std::move(task), outcome, has_ended, ended));
+  if (!has_ended) co_await ended.wait_until(*deadline);
+  while (!has_ended) {
+    if (may_cancel()) throw Error(sqlstate::kCancelled, "canceling statement due to statement timeout");
+    co_await ended.wait_for(kDeferral);
+  }
   co_return outcome.take();
 }
 

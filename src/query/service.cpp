@@ -2,6 +2,7 @@
 
 #include "query/activity.h"
 #include "query/bind/binder.h"
+#include "query/command/retention.h"
 #include "query/engine.h"
 #include "query/errors.h"
 #include "query/exec/delivery.h"
@@ -77,6 +78,7 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
   add_system_views(*engine_);
   serve_activity(*engine_);
   engine_->tasks.spawn(close_spill_files(rpc.runtime(), engine_->pool->spill));
+  engine_->tasks.spawn(log_lost_retentions(*engine_));
 }
 
 Service::~Service() = default;

@@ -1,6 +1,8 @@
 #include "query/session.h"
 
 #include "expr/evaluator.h"
+#include "query/command/contention.h"
+#include "query/command/retention.h"
 #include "query/command/rowset.h"
 #include "query/deadline.h"
 #include "query/errors.h"
@@ -10,8 +12,6 @@ namespace {
 
 // Longer statements, and those that an array or a view may make so, are bound on a worker.
 constexpr size_t kShortStatementBytes = 8192;
-// How often a statement that commits by itself is run again, after another changed the same thing.
-constexpr int kRetriesMax = 50;
 constexpr size_t kPreparedMax = 10'000;
 
 using ParameterTypes = std::vector<std::optional<Type>>;
@@ -52,13 +52,18 @@ Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment giv
   co_return bound;
 }
 
-// Writes are fenced by their partitions instead.
-Task<bool> has_current_rights(SessionState& session, const Bound& bound) {
+// Whether the partitions of what it reads vouch for this node's copy. Writes are fenced by theirs instead.
+Task<Result<>> confirm_reads(SessionState& session, const Bound& bound) {
   const Environment& environment = bound.binder.environment;
   const auto ids = std::views::keys(environment.relations_used);
   const std::vector<uint32_t> relations(ids.begin(), ids.end());
-  const bool confirmed = (co_await session.engine.catalog.confirm_rights(relations)).has_value();
-  co_return confirmed&& environment.catalog == co_await session.draft.catalog();
+  std::vector<uint32_t> needed = relations;
+  // Such a query may do without all of a table's partitions.
+  if (session.settings.allows_incomplete())
+    std::erase_if(needed,
+                  [&](uint32_t id) { return catalog::find(environment.catalog->tables, id) != nullptr; });
+  const Result<> defined = co_await session.engine.catalog.confirm_definitions(needed);
+  co_return defined ? co_await session.engine.catalog.confirm_rights(relations) : defined;
 }
 
 // While the catalog is out of reach, records are read and written by this node's copy of it. That may be old,
@@ -67,9 +72,18 @@ Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment
   if (!co_await session.engine.try_to_confirm_catalog()) {
     std::string doubt = "which this statement needs";
     try {
-      const std::shared_ptr<Bound> bound = co_await bind_by_copy(session, environment, statement);
-      if (!bound->binder.needs_confirmed_catalog && co_await has_current_rights(session, *bound))
-        co_return bound;
+      // Asking can bring a newer copy.
+      while (true) {
+        const std::shared_ptr<Bound> bound = co_await bind_by_copy(session, environment, statement);
+        if (bound->binder.needs_confirmed_catalog) break;
+        if (const Result<> confirmed = co_await confirm_reads(session, *bound); !confirmed) {
+          doubt = fmt::format("and {}", confirmed.error().message());
+          break;
+        }
+        if (bound->binder.environment.catalog == co_await session.draft.catalog()) co_return bound;
+        if (co_await session.engine.confirm_catalog())
+          co_return co_await bind_by_copy(session, environment, statement);
+      }
     } catch (const Error& refusal) {
       doubt = fmt::format("to confirm this refusal: {}", refusal.message());
     }
@@ -177,6 +191,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   if (prepared.columns && !same_types(*prepared.columns, bound->command.columns.value_or(Schema()))) {
     throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
   }
+  warn_of_lost_retentions(session, bound->binder.environment);
   co_return co_await bound->command.run(session);
 }
 
@@ -189,11 +204,14 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
     co_return co_await run_prepare(session, prepared.statement);
   if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT))
     co_return co_await run_execute(session, *node.execute_stmt);
-  for (int retries = 0;; ++retries) {
+  for (Contention contention(session.engine.runtime());; co_await contention.pause()) {
+    const CatalogPtr before = session.engine.catalog.state();
     try {
       co_return co_await bind_and_run(session, prepared, sets);
     } catch (const Error& error) {
-      if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() || retries == kRetriesMax) throw;
+      if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() ||
+          session.engine.catalog.state() == before || contention.is_over())
+        throw;
     }
   }
 }
@@ -202,7 +220,8 @@ Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets
   Runtime& runtime = session.engine.runtime();
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
-  return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)));
+  return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)),
+                [&session, commits = session.commits] { return session.commits == commits; });
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ struct Prepared {
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure
-// is a thrown Error. To cancel a call, destroy its task.
+// is a thrown Error. To cancel a call, destroy its task, but see commits().
 class Session {
  public:
   // The protocol's status letters.
@@ -64,6 +64,13 @@ class Session {
   Task<> commit_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
+
+  // Rises when a commit begins, and falls again if that is known to have made nothing. While it is higher
+  // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for
+  // it.
+  uint64_t commits() const;
+  // Rises with each COMMIT or ROLLBACK of a block.
+  uint64_t blocks_ended() const;
 
   // Statements by name: the extended protocol's share this map with PREPARE, DEALLOCATE and DISCARD.
   std::map<std::string, Prepared>& prepared_statements();

@@ -15,9 +15,9 @@ RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
 Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
   const auto key = std::tuple(caller.address, request.view, request.id);
   const auto user = catalog::find(services_.catalog.state()->users, caller.user);
-  catalog::ReadRights rights(services_.runtime, services_.catalog,
-                             user ? catalog::Login::of(*user) : catalog::Login(),
-                             {{request.view, services_.catalog.state()->name_of(request.view).value_or("")}});
+  catalog::ReadRights rights(
+      services_.runtime, services_.catalog, user ? catalog::Login::of(*user) : catalog::Login(),
+      catalog::Relations{{request.view, services_.catalog.state()->name_of(request.view).value_or("")}});
   std::unique_ptr<window::Subscription> subscription;
   if (const auto resting = resting_.extract(key)) {
     subscription = std::move(resting.mapped().subscription);
@@ -45,6 +45,7 @@ Task<window::Verification> RemoteViews::verify(VerifyRequest request) {
 Task<window::ViewPtr> RemoteViews::find_view(uint32_t id) {
   require_ready(services_);
   if (!catalog::find(services_.catalog.state()->views, id)) or_throw(co_await services_.catalog.sync());
+  or_throw(co_await services_.catalog.confirm_definitions({&id, 1}));  // It may have been replaced.
   window::ViewPtr view = catalog::find(services_.catalog.state()->views, id);
   if (!view) throw Error(sqlstate::kUndefinedTable, "the view has been dropped");
   co_return view;

@@ -38,10 +38,9 @@ void Environment::set_parameters(const std::vector<Column>& given) {
 
 void Environment::require(Right right, uint32_t relation, std::string_view name) const {
   if (right == Right::kRead || right == Right::kAdmin) relations_used.emplace(relation, name);
+  rights_used.emplace(relation, right);
   if (catalog->allows(user, right, relation)) return;
-  if (name.empty())
-    throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" is no administrator", user);
-  throw catalog::permission_denied(name);
+  throw name.empty() ? catalog::no_administrator(user) : catalog::permission_denied(name);
 }
 
 std::optional<Expr> Binder::constant(const Node& node, Type type, std::string_view clause) {
@@ -148,7 +147,19 @@ std::string relation_name(std::string_view schema, std::string name) {
 }
 
 std::string relation_name(const PgQuery__RangeVar& relation) {
+  check_database(relation.catalogname);
   return relation_name(relation.schemaname, relation.relname);
+}
+
+void check_database(std::string_view name) {
+  if (!name.empty() && name != "millrace")
+    unsupported(fmt::format("a reference to another database, \"{}\",", name));
+}
+
+std::string schema_in(const std::vector<std::string>& parts) {
+  if (parts.size() > 3) throw Error(code::kSyntax, "improper qualified name (too many dotted names)");
+  if (parts.size() == 3) check_database(parts.front());
+  return parts.size() > 1 ? parts[parts.size() - 2] : "";
 }
 
 Error undefined_relation(std::string_view name) {

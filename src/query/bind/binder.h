@@ -32,6 +32,8 @@ struct Environment {
   ArrayParameters array_parameters;
   // The relations that require() has let the user read or administer.
   mutable catalog::Relations relations_used;
+  // All that it was asked about.
+  mutable std::set<std::pair<uint32_t, Right>> rights_used;
 
   auto whole_catalog() const { return catalog_outside_view ? catalog_outside_view : catalog; }
   // Each has one row.
@@ -90,6 +92,10 @@ Expr bind_row_filter(Binder& binder, const Statement& filter, const catalog::Vie
 // The name of a table or view that a user has made, without "public".
 std::string relation_name(std::string_view schema, std::string name);
 std::string relation_name(const PgQuery__RangeVar& relation);
+// Throws unless it is empty, or names the only database.
+void check_database(std::string_view name);
+// The schema, or "", of a name that has these parts.
+std::string schema_in(const std::vector<std::string>& parts);
 Error undefined_relation(std::string_view name);
 
 // The positions in `table` of the columns that an INSERT or COPY lists; all of them if it lists none.

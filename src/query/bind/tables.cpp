@@ -167,8 +167,7 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
   Binder& binder = level.binder;
   const std::vector<const Node*> args = window_arguments(binder, call, hops);
   const std::vector<std::string> table = name_argument(binder, *args[0]);
-  Relation rows =
-      find_relation(level, table.size() > 1 ? table[table.size() - 2] : "", table.back(), nullptr);
+  Relation rows = find_relation(level, schema_in(table), table.back(), nullptr);
   const std::string column = name_argument(binder, *args[1]).back();
   const Scope::Name* time = rows.scope.find("", column);
   if (!time) throw Error(code::kUndefinedColumn, "column \"{}\" does not exist", column);
@@ -199,7 +198,10 @@ Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, co
 
 Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const PgQuery__Alias* alias) {
   const std::vector<const Node*> args = arrange(call, "subscribe", {"view", "emit", "after", "since"}, 1);
-  const std::string name = name_argument(binder, *args[0]).back();
+  const std::vector<std::string> parts = name_argument(binder, *args[0]);
+  const std::string& name = parts.back();
+  if (const std::string schema = schema_in(parts); !schema.empty() && schema != "public")
+    throw undefined_relation(fmt::format("{}.{}", schema, name));
   const auto view = catalog::find(binder.environment.catalog->views, name);
   if (!view) throw Error(sqlstate::kUndefinedTable, "materialized view \"{}\" does not exist", name);
   binder.environment.require(Right::kRead, view->id, name);
@@ -226,6 +228,7 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
 }  // namespace
 
 Relation bind_table(Level& level, const PgQuery__RangeVar& table) {
+  check_database(table.catalogname);
   return find_relation(level, table.schemaname, table.relname, table.alias);
 }
 

@@ -31,9 +31,11 @@ struct Session::State {
       Settings settings_at_commit;
       uint64_t writes = 0;
       Health health = Health::kSound;
+      uint64_t cursors_declared = 0;
     };
 
     Timestamp began;
+    uint64_t cursors_declared = 0;  // Before it.
     uint64_t writes = 0;
     Health health = Health::kSound;
     std::vector<Savepoint> savepoints;
@@ -52,18 +54,21 @@ struct Session::State {
   std::optional<Instant> deadline() const;
 
   void check_login() const { login.check(*engine.catalog.state(), engine.runtime().wall_time()); }
+  catalog::Author author() const { return {login.user, login.incarnation.value_or(0)}; }
   // Throws if the block is aborted, unless `statement` may end that.
   void check_not_aborted(const Node& statement) const;
   // Both throw in a read-only transaction. The second is for changes to the catalog and to reference tables.
   void check_writable() const;
   void check_may_change() const;
-  // Records have been saved. From here on, ROLLBACK fails.
+  // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
   bool in_transaction() const { return block || grouping; }
   // Call before a transaction changes a setting.
   SettingsAfter& save_settings();
   // The draft is gone afterwards, whether or not it could be saved.
   Task<> commit();
+  // Saves the draft's definition of a table. See Draft::save_definition().
+  Task<partition::TablePtr> commit_definition(partition::TablePtr table);
   Task<> commit_unless_in_transaction();
   Draft take_draft() { return std::exchange(draft, Draft(engine)); }
 
@@ -77,6 +82,9 @@ struct Session::State {
   std::optional<SettingsAfter> settings_after;
   std::map<std::string, Prepared> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
+  uint64_t cursors_declared = 0;
+  uint64_t commits = 0;  // See Session::commits().
+  uint64_t blocks_ended = 0;
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};

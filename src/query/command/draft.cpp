@@ -1,9 +1,13 @@
 #include "query/command/draft.h"
 
+#include "catalog/login.h"
+#include "catalog/room.h"
 #include "column/builder.h"
+#include "query/command/contention.h"
 #include "query/command/open_fields.h"
 #include "query/command/reference_table.h"
 #include "query/errors.h"
+#include "query/overloaded.h"
 #include "window/demands.h"
 
 namespace millrace::query {
@@ -13,9 +17,6 @@ using catalog::is_draft_id;
 using catalog::kFirstDraftId;
 using catalog::ReplaceReferenceTable;
 
-// How often saving is tried again after other transactions came first.
-constexpr int kRetriesMax = 50;
-
 Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
   state.next_id = catalog::next_draft_id(state);
   if (const Result<> placed = catalog::place_new_tables(state.nodes, 0, change); !placed)
@@ -23,9 +24,41 @@ Result<catalog::State> drafted(catalog::State state, catalog::Change change) {
   return catalog::changed(std::move(state), change);
 }
 
+// Running the transaction again would not help.
+bool is_no_conflict(const Error& cause) {
+  return cause.is(sqlstate::kNotAllowed) || cause.is(sqlstate::kRefusedClient) ||
+         cause.is(sqlstate::kLimitExceeded);
+}
+
 Error conflict(const Error& cause) {
+  if (is_no_conflict(cause)) return cause;
   return {sqlstate::kChangedMeanwhile, "could not serialize access due to a concurrent change: {}",
           cause.message()};
+}
+
+Error dropped_meanwhile(std::string_view name) {
+  return conflict(Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", name));
+}
+
+const catalog::AlterTable* alteration_of(partition::TableId table, const catalog::Step& step) {
+  const auto* alter = std::get_if<catalog::AlterTable>(&step);
+  return alter && alter->table.id == table ? alter : nullptr;
+}
+
+// The stream table or materialized view that a step gives a view or a retention to, or changes. Zero if none.
+uint32_t subject_of(const catalog::Step& step) {
+  return std::visit(Overloaded{
+                        [](const catalog::CreateTable& create) {
+                          return create.table.rollup ? create.table.rollup->view : 0;
+                        },
+                        [](const catalog::AlterTable& alter) { return alter.table.id; },
+                        [](const catalog::CreateView& create) { return create.view.table; },
+                        [](const catalog::ReplaceView& replace) { return replace.view.id; },
+                        [](const catalog::RenameView& rename) { return rename.id; },
+                        [](const catalog::ResetRetention& reset) { return reset.view; },
+                        [](const auto&) { return uint32_t{0}; },
+                    },
+                    step);
 }
 
 const catalog::ReferenceTable* replacement_in(const catalog::Step& step) {
@@ -35,20 +68,12 @@ const catalog::ReferenceTable* replacement_in(const catalog::Step& step) {
 
 }  // namespace
 
-// A new table brings its views, so that they are there for its first records.
-bool Draft::Edit::defines(partition::TableId table) const {
-  if (const auto* alter = std::get_if<catalog::AlterTable>(&step)) return alter->table.id == table;
-  if (const auto* create = std::get_if<catalog::CreateView>(&step))
-    return create->view.table == table && is_draft_id(table);
-  return created == table;
-}
-
 Task<CatalogPtr> Draft::catalog() {
   const CatalogPtr committed = engine_->catalog.state();
   if (empty()) co_return committed;
   if (base_ != committed) {
     co_await move_added_rows_to(*committed);
-    Result<catalog::State> result = drafted(*committed, change());
+    Result<catalog::State> result = drafted(*committed, change(*committed));
     if (!result) throw conflict(result.error());
     base_ = committed;
     result_ = std::make_shared<catalog::State>(std::move(*result));
@@ -56,21 +81,20 @@ Task<CatalogPtr> Draft::catalog() {
   co_return result_;
 }
 
-void Draft::add(const CatalogPtr& seen, std::vector<catalog::Step> steps) {
+void Draft::add(const CatalogPtr& seen, std::vector<catalog::Step> steps, catalog::Authority authority) {
   std::vector<Edit> edits;
   edits.reserve(steps.size());
   for (catalog::Step& step : steps) edits.push_back({std::move(step)});
-  record(seen, std::move(edits));
+  record(seen, std::move(edits), std::move(authority));
 }
 
-Task<> Draft::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows) {
-  Edit edit =
-      co_await with_rows(*seen, *catalog::find(seen->reference_tables, reference_table), std::move(rows));
-  record(seen, {std::move(edit)});
+Task<> Draft::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows, catalog::Author actor) {
+  Edit edit = co_await with_rows(*catalog::find(seen->reference_tables, reference_table), std::move(rows));
+  record(seen, {std::move(edit)}, {std::move(actor), {{reference_table, Right::kWrite}}});
 }
 
-void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits) {
-  catalog::Together together;
+void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits, catalog::Authority authority) {
+  catalog::Together together{.authority = authority, .sizes = catalog::unrecorded_sizes(*seen)};
   for (const Edit& edit : edits) together.steps.push_back(edit.step);
   catalog::State state = or_throw(drafted(*seen, std::move(together)));
   uint32_t next_id = catalog::next_draft_id(*seen);
@@ -86,6 +110,9 @@ void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits) {
       edit.holding->set(table->rows.memory_bytes());
     }
   }
+  if (edits.empty()) return;
+  authority_.actor = std::move(authority.actor);
+  authority_.rights.merge(authority.rights);
   if (empty()) base_ = seen;
   result_ = std::make_shared<catalog::State>(std::move(state));
   for (Edit& edit : edits) keep(std::move(edit));
@@ -107,13 +134,12 @@ void Draft::keep(Edit edit) {
   edits_.push_back(std::make_shared<Edit>(std::move(edit)));
 }
 
-Task<Draft::Edit> Draft::with_rows(const catalog::State& state, catalog::ReferenceTable table,
-                                   Batch added) const {
+Task<Draft::Edit> Draft::with_rows(catalog::ReferenceTable table, Batch added) const {
   const size_t rows_before = table.rows.rows;
   BatchBuilder rows(types_of(table.columns));
   rows.append(table.rows);
   rows.append(added);
-  co_return Edit{.step = co_await replacing_rows(engine_->runtime(), state, std::move(table), rows.view()),
+  co_return Edit{.step = co_await replacing_rows(engine_->runtime(), std::move(table), rows.view()),
                  .rows_before = rows_before};
 }
 
@@ -126,14 +152,14 @@ Task<> Draft::move_added_rows_to(const catalog::State& state) {
     Batch added = mine.rows.slice(*edit->rows_before, mine.rows.rows);
     for (const Field& column : newer->columns | std::views::drop(mine.columns.size()))
       added.columns.push_back(Column::all_null(column.type, added.rows));
-    Edit moved = co_await with_rows(state, *newer, std::move(added));
+    Edit moved = co_await with_rows(*newer, std::move(added));
     moved.holding = edit->holding;
     edit = std::make_shared<Edit>(std::move(moved));
   }
 }
 
-catalog::Together Draft::change() const {
-  catalog::Together together;
+catalog::Together Draft::change(const catalog::State& state) const {
+  catalog::Together together{.authority = authority_, .sizes = catalog::unrecorded_sizes(state)};
   for (const auto& edit : edits_) together.steps.push_back(edit->step);
   return together;
 }
@@ -149,28 +175,105 @@ Task<> Draft::announce_views() const {
     if (!table->rollup || !is_draft_id(table->id)) continue;
     if (const auto view = catalog::find(saved->views, table->rollup->view)) tables.insert(view->table);
   }
-  for (const partition::TableId table : tables)
-    co_await window::announce_views(engine_->router(), *saved, table);
+  for (const partition::TableId table : tables) {
+    try {
+      co_await window::announce_views(engine_->router(), *saved, table);
+    } catch (const Error&) {
+      continue;  // The views are committed, and the table may be gone. Its clock also reads the catalog by
+                 // itself.
+    }
+  }
 }
 
-Task<> Draft::save() && {
-  if (empty()) co_return;
+Task<> Draft::propose() {
   catalog::Service& service = engine_->catalog;
-  for (int retries = 0;; ++retries) {
+  for (Contention contention(engine_->runtime());; co_await contention.pause()) {
     co_await catalog();
-    const Result<> saved = co_await service.change(change());
+    const Result<> saved = co_await service.change(change(*base_));
     if (saved) break;
     if (saved.error().is(sqlstate::kUnavailable) || service.state() == base_) throw Error(saved.error());
-    if (retries == kRetriesMax) throw conflict(saved.error());
+    if (contention.is_over()) throw conflict(saved.error());
   }
   co_await announce_views();
 }
 
+Task<> Draft::save() && {
+  if (empty()) co_return;
+  const auto see_through = [](Draft draft, Future<std::exception_ptr> ended) -> Task<> {
+    try {
+      co_await draft.propose();
+      ended.set(nullptr);
+    } catch (...) {
+      ended.set(std::current_exception());
+    }
+  };
+  Engine& engine = *engine_;
+  const Future<std::exception_ptr> ended(engine.runtime());
+  engine.tasks.spawn(see_through(std::move(*this), ended));
+  if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
+}
+
 bool Draft::defines(partition::TableId table) const {
-  return std::ranges::any_of(edits_, [&](const auto& edit) { return edit->defines(table); });
+  return std::ranges::any_of(edits_, [&](const auto& edit) {
+    return edit->created == table || (alteration_of(table, edit->step) && !edit->only_shortens_retention);
+  });
 }
 
 Task<partition::TablePtr> Draft::save_definition(partition::TablePtr table) {
+  return is_draft_id(table->id) ? save_new_table(std::move(table)) : save_alteration(std::move(table));
+}
+
+Task<> Draft::save_part(Draft part, const std::string& table) const {
+  part.authority_ = authority_;
+  const CatalogPtr committed = engine_->catalog.state();
+  if (const auto alone = drafted(*committed, part.change(*committed)); !alone) {
+    if (alone.error().is(sqlstate::kChangedMeanwhile) || is_no_conflict(alone.error()))
+      throw conflict(alone.error());
+    throw Error(
+        sqlstate::kUnsupported,
+        "a write to \"{}\" is saved at once, and so is the table, but its definition depends on other "
+        "changes of this transaction ({}); COMMIT them first",
+        table, alone.error().message());
+  }
+  co_await std::move(part).save();
+}
+
+Task<partition::TablePtr> Draft::save_alteration(partition::TablePtr table) {
+  const CatalogPtr committed = engine_->catalog.state();
+  const partition::TablePtr before = catalog::find(committed->tables, table->id);
+  if (!before) throw dropped_meanwhile(table->name);
+  const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
+  catalog::AlterTable alter{*table};
+  alter.table.version =
+      alteration_of(table->id, (*std::ranges::find_if(edits_, alters))->step)->table.version;
+  const std::optional<Duration> retention = table->options.retention;
+  const bool shortens = retention && (!before->options.retention || retention < before->options.retention);
+  if (shortens) alter.table.options.retention = before->options.retention;
+  // The views that the transaction drops are still there.
+  alter.views_checked = co_await check_open_fields(*engine_, committed, before, table);
+  Draft first(*engine_);
+  first.keep({std::move(alter)});
+  co_await save_part(std::move(first), table->name);
+
+  const partition::TablePtr saved = catalog::find(engine_->catalog.state()->tables, table->id);
+  if (!saved) throw dropped_meanwhile(table->name);
+  std::erase_if(edits_, alters);
+  // The transaction's own views have been checked against its alterations.
+  for (std::shared_ptr<const Edit>& edit : edits_) {
+    const auto* expected = std::get_if<catalog::ExpectOpenFields>(&edit->step);
+    if (expected && expected->table == table->id)
+      edit = std::make_shared<Edit>(catalog::ExpectOpenFields::of(*table));
+  }
+  if (shortens) {
+    catalog::AlterTable shorten{*saved};
+    shorten.table.options.retention = retention;
+    keep({.step = std::move(shorten), .only_shortens_retention = true});
+  }
+  base_ = nullptr;
+  co_return saved;
+}
+
+Task<partition::TablePtr> Draft::save_new_table(partition::TablePtr table) {
   // Each part counts its draft ids from the first.
   struct Part {
     Draft draft;
@@ -187,36 +290,24 @@ Task<partition::TablePtr> Draft::save_definition(partition::TablePtr table) {
   };
 
   Part first{Draft(*engine_)};
+  Edits others;
   for (const auto& edit : edits_) {
-    if (edit->defines(table->id)) move_to(first, *edit);
+    if (edit->created == table->id || new_ids.contains(subject_of(edit->step))) {
+      move_to(first, *edit);
+    } else {
+      others.push_back(edit);
+    }
   }
-  if (const auto alone = drafted(*engine_->catalog.state(), first.draft.change()); !alone) {
-    throw Error(
-        sqlstate::kUnsupported,
-        "a write to \"{}\" is saved at once, and so is the table, but its definition depends on other "
-        "changes of this transaction ({}); COMMIT them first",
-        table->name, alone.error().message());
-  }
-  // The views that the transaction drops are still there.
-  if (const partition::TablePtr before = catalog::find(engine_->catalog.state()->tables, table->id))
-    check_open_fields(*engine_->catalog.state(), *before, *table);
-  co_await std::move(first.draft).save();
+  co_await save_part(first.draft, table->name);
 
   const CatalogPtr committed = engine_->catalog.state();
   const partition::TablePtr saved = catalog::find(committed->tables, table->name);
+  if (!saved) throw dropped_meanwhile(table->name);
+  // One change draws its ids in a row, and this one began with the table's.
+  for (auto& [draft_id, id] : new_ids) id = id - kFirstDraftId + saved->id;
   Part rest{Draft(*engine_)};
-  for (const auto& edit : edits_) {
-    if (!edit->defines(table->id)) {
-      move_to(rest, *edit);
-    } else if (edit->created != 0) {
-      const auto* view = std::get_if<catalog::CreateView>(&edit->step);
-      const std::string& name = view ? view->view.name : table->name;
-      const std::optional<uint32_t> id = committed->id_of(name);
-      if (!id) throw conflict(Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", name));
-      new_ids[edit->created] = *id;
-    }
-  }
-  if (!saved) throw conflict(Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", table->name));
+  for (const auto& edit : others) move_to(rest, *edit);
+  rest.draft.authority_ = authority_;
   *this = std::move(rest.draft);
   co_return saved;
 }

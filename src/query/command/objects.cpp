@@ -49,7 +49,7 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
   std::map<std::pair<size_t, uint32_t>, std::string, std::greater<>> listed;
   for (const Node* object : MILLRACE_LIST(drop, objects)) {
     const std::vector<std::string> parts = strings_of(items_of(*object));
-    const std::string name = relation_name(parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back());
+    const std::string name = relation_name(schema_in(parts), parts.back());
     if (const auto id = owned_relation(session, binder.environment, name, drop.remove_type, drop.missing_ok))
       listed[{state.relations_under(*id).size(), *id}] = name;
   }

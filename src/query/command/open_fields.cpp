@@ -2,16 +2,14 @@
 
 #include <fmt/ranges.h>
 
-#include "catalog/change.h"
+#include "catalog/rollups.h"
 #include "expr/types.h"
 #include "format/array.h"
 #include "format/readers/field_names.h"
-#include "window/plan.h"
+#include "query/bind/stored_query.h"
 
 namespace millrace::query {
 namespace {
-
-using expr::Expr;
 
 // The key that `value` picks from its first argument, or the first of a path, if that is all that it uses.
 std::optional<std::string> picked_key(const Expr& value) {
@@ -25,56 +23,183 @@ std::optional<std::string> picked_key(const Expr& value) {
 }
 
 // The fields that no longer go to a table's open column.
-struct Loss {
-  bool is_read_by(const Expr& value) const {
+class Loss {
+ public:
+  // Without new columns, all of them.
+  Loss(const partition::TableDef& table, std::optional<Schema> new_columns)
+      : table_(table.id), open_column_(*table.options.open_column), new_columns_(std::move(new_columns)) {}
+
+  bool is_read_by(const window::ViewPlan& view) const {
+    const auto reads = [&](const Expr& value) { return is_read_by(value, {open_column_}); };
+    const auto state_reads = [&](const expr::State& state) {
+      return std::ranges::any_of(state.inputs, reads) || (state.filter && reads(*state.filter));
+    };
+    return open_column_ < view.table_columns &&
+           ((view.filter && reads(*view.filter)) || std::ranges::any_of(view.keys, reads) ||
+            std::ranges::any_of(view.states, state_reads));
+  }
+
+  bool is_read_by(Plan plan) const {
+    Trace trace;
+    return !follow(plan, trace).empty() || trace.reads;
+  }
+
+ private:
+  // The columns of some rows that hold the open column as it is.
+  using Places = std::set<uint32_t>;
+
+  struct Trace {
+    bool reads = false;
+    std::map<uint32_t, Places> shared;
+  };
+
+  bool is_read_by(const Expr& value, const Places& places) const {
     const auto is_open_column = [&](const Expr& other) {
-      return other.is_column() && other.index == open_column;
+      return other.is_column() && places.contains(other.index);
     };
     if (is_open_column(value)) return true;
     const std::optional<std::string> key = picked_key(value);
     if (key && is_open_column(value.args[0]))
-      return of_all || format::FieldNames(new_columns).column_of(*key);
-    return is_read_by(value.args);
+      return !new_columns_ || format::FieldNames(*new_columns_).column_of(*key);
+    return std::ranges::any_of(value.args, [&](const Expr& arg) { return is_read_by(arg, places); });
   }
 
-  bool is_read_by(std::span<const Expr> values) const {
-    return std::ranges::any_of(values, [&](const Expr& value) { return is_read_by(value); });
+  Places follow_source(Source& source, Trace& trace) const {
+    Places places;
+    if (const auto* scan = std::get_if<TableScan>(&source); scan && scan->table->id == table_) {
+      const Schema columns = scan->aside ? partition::aside_schema(*scan->table) : scan->table->schema;
+      for (uint32_t place = 0; place < scan->columns.size() && open_column_ < scan->table->schema.size();
+           ++place) {
+        if (columns[scan->columns[place]].name == scan->table->schema[open_column_].name)
+          places.insert(place);
+      }
+    } else if (auto* append = std::get_if<Append>(&source)) {
+      for (const Subplan& input : append->inputs) places.merge(follow(*input, trace));
+    } else if (const auto* shared = std::get_if<Shared>(&source)) {
+      if (!trace.shared.contains(shared->number)) {
+        Plan copy = *shared->plan;
+        trace.shared.emplace(shared->number, follow(copy, trace));
+      }
+      places = trace.shared.at(shared->number);
+    }
+    return places;
   }
 
-  bool is_read_by(const window::ViewPlan& view) const {
-    const auto reads = [&](const expr::State& state) {
-      return is_read_by(state.inputs) || (state.filter && is_read_by(*state.filter));
-    };
-    return open_column < view.table_columns &&
-           ((view.filter && is_read_by(*view.filter)) || is_read_by(view.keys) ||
-            std::ranges::any_of(view.states, reads));
+  Places follow(Plan& plan, Trace& trace) const {
+    for (const Plan::Scalar& scalar : plan.scalars) trace.reads |= !follow(*scalar.plan, trace).empty();
+    Places places = follow_source(plan.source, trace);
+    std::vector<Type> types = types_of(plan.source_columns);
+    const auto look_at = [&](const Expr& value) { trace.reads |= is_read_by(value, places); };
+    for (Op& op : plan.ops) {
+      Places made;
+      if (const auto* project = std::get_if<Project>(&op)) {
+        for (uint32_t place = 0; place < project->values.size(); ++place) {
+          const Expr& value = project->values[place];
+          if (!value.is_column()) look_at(value);
+          if (value.is_column() && places.contains(value.index)) made.insert(place);
+        }
+      } else if (const auto* join = std::get_if<Join>(&op)) {
+        const Places right = follow(*join->right, trace);
+        for (const Expr& key : std::exchange(std::get<Join>(op).right_keys, {}))
+          trace.reads |= is_read_by(key, right);
+        const Places left = places;
+        for (const uint32_t place : right) places.insert(types.size() + place);
+        for_each_expr(op, look_at);
+        if (join->adds_mark()) places = left;
+      } else {
+        for_each_expr(op, look_at);
+      }
+      if (makes_new_columns(op)) places = std::move(made);
+      types = types_after(op, std::move(types));
+    }
+    return places;
   }
 
-  uint32_t open_column;
-  bool of_all;
-  Schema new_columns;
+  partition::TableId table_;
+  uint32_t open_column_;
+  std::optional<Schema> new_columns_;
 };
+
+std::set<std::string> check_views(const Environment& environment, const partition::TableDef& table,
+                                  const Loss& loss, std::string_view lost) {
+  const catalog::State& state = *environment.catalog;
+  std::set<std::string> checked;
+  std::vector<std::string_view> readers;
+  std::vector<std::string_view> rollups;
+  for (const auto& [name, view] : state.views) {
+    if (view->table != table.id) continue;
+    checked.insert(catalog::fingerprint(*view));
+    if (const auto plan = window::try_parse_plan(view->plan); plan && loss.is_read_by(*plan))
+      (catalog::saved_windows_of(state, view->id) ? rollups : readers).push_back(name);
+  }
+  // A view on another can read no more than that one shows.
+  for (const auto& [name, view] : state.plain_views) {
+    if (std::ranges::count(view->sources, table.id, &catalog::PlainView::Source::id) == 0) continue;
+    checked.insert(catalog::fingerprint(*view));
+    try {
+      Binder binder{environment};
+      if (loss.is_read_by(bind_plain_view(binder, *view))) readers.push_back(name);
+    } catch (const Error&) {
+      continue;  // One that cannot run reads nothing.
+    }
+  }
+  if (readers.empty() && rollups.empty()) return checked;
+  const std::string cause =
+      fmt::format("new records would no longer put {} in column \"{}\", which is read by", lost,
+                  table.schema[*table.options.open_column].name);
+  if (!rollups.empty()) {
+    throw Error(
+        sqlstate::kHasDependents,
+        "{} roll-up {}; leave what it reads in that column, since its query cannot change and DROP would "
+        "delete its saved windows",
+        cause, fmt::join(rollups, ", "));
+  }
+  const bool are_materialized = state.views.contains(readers.back());
+  throw Error(sqlstate::kHasDependents,
+              "{} {}view {}; drop the view, alter the table and create the view again, in one transaction",
+              cause, are_materialized ? "materialized " : "", fmt::join(readers, ", "));
+}
+
+// No other transaction can alter a table that is not yet committed.
+bool can_lose_fields(const partition::TablePtr& table) {
+  return table && table->options.open_column && !catalog::is_draft_id(table->id);
+}
 
 }  // namespace
 
-void check_open_fields(const catalog::State& state, const partition::TableDef& before,
-                       const partition::TableDef& after) {
-  if (!before.options.open_column) return;
-  const Loss loss{*before.options.open_column, after.options.open_column != before.options.open_column,
-                  Schema(after.schema.begin() + before.schema.size(), after.schema.end())};
-  if (!loss.of_all && loss.new_columns.empty()) return;
-  std::vector<std::string_view> readers;
-  for (const auto& [name, view] : state.views) {
-    const auto plan = view->table == before.id ? window::try_parse_plan(view->plan) : std::nullopt;
-    if (plan && loss.is_read_by(*plan)) readers.push_back(name);
+Task<std::optional<std::set<std::string>>> check_open_fields(Engine& engine, CatalogPtr state,
+                                                             partition::TablePtr before,
+                                                             partition::TablePtr after) {
+  if (!before->options.open_column ||
+      catalog::ExpectOpenFields::of(*before) == catalog::ExpectOpenFields::of(*after))
+    co_return std::nullopt;
+  std::optional<Schema> new_columns;
+  if (after->options.open_column == before->options.open_column)
+    new_columns.emplace(after->schema.begin() + std::min(before->schema.size(), after->schema.size()),
+                        after->schema.end());
+  Environment environment{.catalog = std::move(state), .virtual_tables = &engine.virtual_tables};
+  environment.context.now = engine.runtime().wall_time();
+  environment.parameters.emplace();
+  const auto check = [environment, before, new_columns] {
+    return check_views(environment, *before, Loss(*before, new_columns),
+                       new_columns ? "that field" : "their fields");
+  };
+  co_return co_await offload(engine.runtime(), Priority::kIntake, check);
+}
+
+void expect_open_fields(const catalog::State& state, const catalog::ViewDef& view,
+                        std::vector<catalog::Step>& steps) {
+  const partition::TablePtr table = catalog::find(state.tables, view.table);
+  if (can_lose_fields(table) && Loss(*table, std::nullopt).is_read_by(window::parse_plan(view.plan)))
+    steps.emplace_back(catalog::ExpectOpenFields::of(*table));
+}
+
+void expect_open_fields(const catalog::State& state, const catalog::PlainView& view,
+                        std::vector<catalog::Step>& steps) {
+  for (const catalog::PlainView::Source& source : view.sources) {
+    const partition::TablePtr table = catalog::find(state.tables, source.id);
+    if (can_lose_fields(table)) steps.emplace_back(catalog::ExpectOpenFields::of(*table));
   }
-  if (readers.empty()) return;
-  throw Error(
-      sqlstate::kHasDependents,
-      "new records would no longer put {} in column \"{}\", which is read by materialized view {}; drop the "
-      "view, alter the table and create the view again, in one transaction",
-      loss.of_all ? "their fields" : "that field", before.schema[loss.open_column].name,
-      fmt::join(readers, ", "));
 }
 
 }  // namespace millrace::query

@@ -160,8 +160,9 @@ Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declar
               throw Error(sqlstate::kLimitExceeded, "a session can have at most {} cursors", kCursorsMax);
             }
             const bool held = (declare.options & kHeldCursor) || !session.block;
-            session.cursors[declare.portalname] =
-                std::make_shared<Cursor>(session, std::move(query), traits, held);
+            const auto cursor = std::make_shared<Cursor>(session, std::move(query), traits, held);
+            cursor->number = session.cursors_declared++;
+            session.cursors[declare.portalname] = cursor;
             return at_once(completed("DECLARE CURSOR"));
           }};
 }

@@ -7,22 +7,9 @@ namespace millrace::query {
 namespace {
 
 constexpr size_t kReferenceBytesMax = size_t{32} << 20;
-// The whole catalog has to fit one message, for a node that joins and for a backup.
-constexpr size_t kAllReferenceBytesMax = Network::kMessageBytesMax / 2;
-
-void check_room(const catalog::State& state, const catalog::ReferenceTable& table, size_t new_bytes) {
-  if (new_bytes <= table.rows.memory_bytes()) return;
-  for (const auto& [name, other] : state.reference_tables)
-    new_bytes += other->id == table.id ? 0 : other->rows.memory_bytes();
-  if (new_bytes <= kAllReferenceBytesMax) return;
-  throw Error(sqlstate::kLimitExceeded,
-              "reference tables would together exceed {} MiB; a large table needs an event_time",
-              kAllReferenceBytesMax >> 20);
-}
 
 void check_constraints(const catalog::ReferenceTable& table) {
   const Batch& rows = table.rows;
-  check_size(table.name, rows.memory_bytes());
   for (size_t i = 0; i < table.columns.size(); ++i) {
     if (!table.columns[i].not_null || !rows.columns[i].nulls.view().contains('\1')) continue;
     throw Error(code::kNotNullViolation,
@@ -52,9 +39,9 @@ void check_size(const std::string& table, size_t bytes) {
               kReferenceBytesMax >> 20);
 }
 
-Task<catalog::Step> replacing_rows(Runtime& runtime, const catalog::State& state,
-                                   catalog::ReferenceTable table, Batch rows) {
-  check_room(state, table, rows.memory_bytes());
+Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable table, Batch rows) {
+  // One that is too large already may lose rows.
+  if (rows.rows >= table.rows.rows) check_size(table.name, rows.memory_bytes());
   table.rows = std::move(rows);
   co_await offload(runtime, Priority::kScan, [table] { check_constraints(table); });
   co_return catalog::ReplaceReferenceTable{std::move(table)};

@@ -9,8 +9,7 @@ namespace millrace::query {
 // Throws if no reference table may be so large.
 void check_size(const std::string& table, size_t bytes);
 
-// The step that gives one of the tables of `state` other rows. Throws if it cannot have them.
-Task<catalog::Step> replacing_rows(Runtime& runtime, const catalog::State& state,
-                                   catalog::ReferenceTable table, Batch rows);
+// The step that gives a table other rows. Throws if it cannot have them.
+Task<catalog::Step> replacing_rows(Runtime& runtime, catalog::ReferenceTable table, Batch rows);
 
 }  // namespace millrace::query

@@ -1,5 +1,8 @@
 #include "query/command/retention.h"
 
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
 #include "catalog/rollups.h"
 #include "format/parse.h"
 #include "query/errors.h"
@@ -11,6 +14,7 @@ namespace {
 // Saved windows take the cluster's disks, and hold back the table's retention.
 partition::TablePtr administered_table(const Environment& environment, const catalog::ViewDef& view) {
   partition::TablePtr table = catalog::find(environment.catalog->tables, view.table);
+  environment.rights_used.emplace(table->id, Right::kAdmin);
   if (environment.catalog->allows(environment.user, Right::kAdmin, table->id)) return table;
   throw Error(sqlstate::kNotAllowed, "permission denied: a view's retention needs admin on \"{}\"",
               table->name);
@@ -67,9 +71,8 @@ Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuer
     administered_table(environment, *view);
     if (option.value) {
       co_await change_catalog(session, environment, {give_retention(environment, *view, option)});
-    } else if (const partition::TablePtr saved = catalog::saved_windows_of(state, view->id)) {
-      co_await change_catalog(session, environment,
-                              {catalog::DropTable{.name = saved->name, .id = saved->id}});
+    } else {
+      co_await change_catalog(session, environment, {catalog::ResetRetention{view->id}});
     }
   } else if (state.has_relation(name)) {
     throw Error(code::kWrongObjectType, "\"{}\" is not a materialized view", name);
@@ -79,6 +82,40 @@ Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuer
     throw undefined_relation(name);
   }
   co_return alter.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? "ALTER VIEW" : "ALTER MATERIALIZED VIEW";
+}
+
+std::optional<Error> lost_retention(const catalog::State& state, const catalog::ViewDef& view) {
+  if (view.retention_was_reset || catalog::saved_windows_of(state, view.id) ||
+      !absl::AsciiStrToLower(view.sql).contains("retention"))
+    return std::nullopt;
+  const Statement create = Statement::parse(view.sql).at(0);
+  for (const Option& option : options_of(MILLRACE_LIST(*create.tree().create_table_as_stmt->into, options))) {
+    if (option.name != "retention") continue;
+    return Error(
+        code::kWarning,
+        "view \"{0}\" was declared with a retention but has none, so its windows go with the table's "
+        "records; "
+        "run ALTER MATERIALIZED VIEW \"{0}\" SET (retention = '{1}'), or RESET (retention) if that is meant",
+        view.name, option.value.value_or(""));
+  }
+  return std::nullopt;
+}
+
+void warn_of_lost_retentions(SessionState& session, const Environment& environment) {
+  const catalog::State& state = *environment.catalog;
+  for (const auto& [id, name] : environment.relations_used) {
+    const auto view = catalog::find(state.views, name);
+    if (std::optional<Error> loss = view ? lost_retention(state, *view) : std::nullopt)
+      session.warn(std::move(*loss));
+  }
+}
+
+Task<> log_lost_retentions(Engine& engine) {
+  while (engine.catalog.state()->cluster == 0) co_await engine.catalog.changes().wait();
+  const CatalogPtr state = engine.catalog.state();
+  for (const auto& [name, view] : state->views) {
+    if (const std::optional<Error> loss = lost_retention(*state, *view)) spdlog::warn("{}", loss->message());
+  }
 }
 
 }  // namespace millrace::query

@@ -104,7 +104,7 @@ Task<> Execution::finish() { co_return; }
 Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
     : run_{.engine = session.engine,
            .rights = catalog::ReadRights{session.engine.runtime(), session.engine.catalog, session.login,
-                                         traits.relations},
+                                         traits.reads},
            .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
            .allow_incomplete = session.settings.allows_incomplete(),
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
@@ -124,7 +124,17 @@ Task<std::optional<Batch>> Rowset::next() {
   interrupted_ = true;
   std::shared_ptr<void> turn;
   if (traits_.heavy) turn = co_await run_.engine.admission.enter();
-  std::optional<Batch> batch = co_await rows->next();
+  std::optional<Batch> batch;
+  std::exception_ptr failure;
+  try {
+    batch = co_await rows->next();
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  turn.reset();
+  // Only now is it known that nothing was read after a REVOKE. An error can quote a row too.
+  if (!traits_.endless) co_await run_.rights->check();
+  if (failure) std::rethrow_exception(failure);
   interrupted_ = false;
   if (batch) rows_ = std::move(rows);
   co_return batch;

@@ -10,12 +10,12 @@ struct PlanTraits {
   explicit PlanTraits(const Binder& binder)
       : endless(binder.subscribes),
         heavy(binder.reads_records && !endless),
-        relations(endless ? binder.environment.relations_used : catalog::Relations()) {}
+        reads(*binder.environment.catalog, binder.environment.relations_used, endless) {}
   PlanTraits() = default;
 
   bool endless = false;
-  bool heavy = false;            // It waits for its turn.
-  catalog::Relations relations;  // Those that it reads, if it is endless.
+  bool heavy = false;  // It waits for its turn.
+  catalog::ReadRights::Reads reads;
 };
 
 // Must not outlive its session.
@@ -51,6 +51,7 @@ struct Cursor {
   Rowset rows;
   Batch unread;
   bool outlasts_block;
+  uint64_t number = 0;  // Counts the session's cursors.
   // A FETCH is under way. If it fails, its client drops the rows that it has given.
   bool is_fetching = false;
   bool has_failed = false;

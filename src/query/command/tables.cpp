@@ -3,6 +3,7 @@
 #include "format/parse.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
+#include "query/command/reference_table.h"
 #include "query/command/retention.h"
 #include "query/errors.h"
 
@@ -199,9 +200,9 @@ bool add_column(SessionState& session, Schema& schema, const PgQuery__AlterTable
   unsupported("ALTER TABLE other than ADD COLUMN, and SET or RESET on a stream table,");
 }
 
-catalog::Step altered(SessionState& session, const catalog::State& state, const TableDef& before,
-                      Nodes commands) {
-  TableDef table = before;
+Task<catalog::Step> altered(SessionState& session, CatalogPtr state, partition::TablePtr before,
+                            Nodes commands) {
+  TableDef table = *before;
   for (const Node* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
@@ -214,8 +215,10 @@ catalog::Step altered(SessionState& session, const catalog::State& state, const 
       refuse_alteration();
     }
   }
-  check_open_fields(state, before, table);
-  return catalog::AlterTable{std::move(table)};
+  catalog::AlterTable alter{table};
+  alter.views_checked =
+      co_await check_open_fields(session.engine, state, before, std::make_shared<TableDef>(std::move(table)));
+  co_return alter;
 }
 
 catalog::Step altered(SessionState& session, catalog::ReferenceTable table, Nodes commands) {
@@ -223,6 +226,7 @@ catalog::Step altered(SessionState& session, catalog::ReferenceTable table, Node
     if (node->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) refuse_alteration();
     if (!add_column(session, table.columns, *node->alter_table_cmd)) continue;
     table.rows.columns.push_back(Column::all_null(table.columns.back().type, table.rows.rows));
+    check_size(table.name, table.rows.memory_bytes());
   }
   return catalog::ReplaceReferenceTable{std::move(table)};
 }
@@ -274,8 +278,8 @@ Task<std::string> alter_table(SessionState& session, Binder& binder, const PgQue
   } else {
     const partition::TablePtr table = stream_table(*environment.catalog, name);
     environment.require(Right::kAdmin, table->id, name);
-    co_await change_catalog(session, environment,
-                            {altered(session, *environment.catalog, *table, MILLRACE_LIST(alter, cmds))});
+    catalog::Step step = co_await altered(session, environment.catalog, table, MILLRACE_LIST(alter, cmds));
+    co_await change_catalog(session, environment, {std::move(step)});
   }
   co_return "ALTER TABLE";
 }

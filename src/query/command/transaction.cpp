@@ -25,7 +25,7 @@ void begin(SessionState& session, Nodes characteristics) {
   session.settings = std::move(inside);
   if (session.block)
     return session.warn(Error(code::kActiveTransaction, "there is already a transaction in progress"));
-  session.block = {session.engine.runtime().wall_time()};
+  session.block = {session.engine.runtime().wall_time(), session.cursors_declared};
 }
 
 std::optional<Block> leave_block(SessionState& session) {
@@ -34,8 +34,14 @@ std::optional<Block> leave_block(SessionState& session) {
     session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
     return std::nullopt;
   }
+  ++session.blocks_ended;
   std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_block; });
   return block;
+}
+
+// They may hold rows that are being undone.
+void close_cursors_since(SessionState& session, uint64_t declared) {
+  std::erase_if(session.cursors, [&](const auto& named) { return named.second->number >= declared; });
 }
 
 // Returns the settings that a commit would have left.
@@ -57,14 +63,20 @@ std::string roll_back(SessionState& session) {
   const std::optional<Block> block = leave_block(session);
   roll_back_settings(session);
   session.take_draft();
+  if (block) close_cursors_since(session, block->cursors_declared);
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
 }
 
 Task<std::string> commit(SessionState& session) {
   if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
-  leave_block(session);
-  co_await commit_with_settings(session);
+  const std::optional<Block> block = leave_block(session);
+  try {
+    co_await commit_with_settings(session);
+  } catch (const Error&) {
+    if (block) close_cursors_since(session, block->cursors_declared);
+    throw;
+  }
   co_return "COMMIT";
 }
 
@@ -75,8 +87,8 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
-    block.savepoints.push_back(
-        {name, session.draft, session.settings, session.settings_after->commit, block.writes, block.health});
+    block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
+                                block.writes, block.health, session.cursors_declared});
     return "SAVEPOINT";
   }
   const auto found =
@@ -88,6 +100,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     return "RELEASE";
   }
   if (found->writes != block.writes) throw cannot_undo();
+  close_cursors_since(session, found->cursors_declared);
   session.draft = found->draft;
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
@@ -158,13 +171,41 @@ SessionState::SettingsAfter& SessionState::save_settings() {
 
 Task<> SessionState::commit() {
   Draft taken = take_draft();
-  if (!taken.empty()) check_login();
-  co_await std::move(taken).save();
+  if (taken.empty()) co_return;
+  check_login();
+  ++commits;
+  try {
+    co_await std::move(taken).save();
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) --commits;
+    throw;
+  }
+}
+
+// The statement goes on afterwards, and can be cancelled again.
+Task<partition::TablePtr> SessionState::commit_definition(partition::TablePtr table) {
+  ++commits;
+  try {
+    table = co_await draft.save_definition(table);
+  } catch (const Error& error) {
+    if (error.is(sqlstate::kUnavailable)) {
+      note_write();
+    } else {
+      --commits;
+    }
+    throw;
+  }
+  --commits;
+  note_write();
+  co_return table;
 }
 
 Task<> SessionState::commit_unless_in_transaction() {
   if (!in_transaction()) co_await commit();
 }
+
+uint64_t Session::commits() const { return state_->commits; }
+uint64_t Session::blocks_ended() const { return state_->blocks_ended; }
 
 void Session::group_statements() { state_->grouping = true; }
 
@@ -197,7 +238,7 @@ Task<> change_catalog(SessionState& session, const Environment& environment, std
                       std::string_view tolerated) {
   session.check_may_change();
   try {
-    session.draft.add(environment.catalog, std::move(steps));
+    session.draft.add(environment.catalog, std::move(steps), {session.author(), environment.rights_used});
   } catch (const Error& error) {
     if (!error.is(tolerated)) throw;
     session.notice_skipping(error);

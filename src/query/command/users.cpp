@@ -13,6 +13,7 @@ using catalog::bit;
 struct UserOptions {
   std::optional<std::string> password;
   std::optional<bool> administrator;
+  bool logs_in = false;
 };
 
 UserOptions user_options(Nodes definitions) {
@@ -22,7 +23,9 @@ UserOptions user_options(Nodes definitions) {
       options.password = value.value_or("");
     } else if (name == "superuser") {
       options.administrator = value == "true";
-    } else if (name != "canlogin" || value != "true") {
+    } else if (name == "canlogin" && value == "true") {
+      options.logs_in = true;
+    } else {
       unsupported(fmt::format("user option \"{}\"", name));
     }
   }
@@ -73,6 +76,8 @@ std::string user_name(const SessionState& session, const PgQuery__RoleSpec& role
 Task<std::string> create_user(SessionState& session, Binder& binder, const PgQuery__CreateRoleStmt& create) {
   binder.environment.require(Right::kAdmin);
   const UserOptions options = user_options(MILLRACE_LIST(create, options));
+  refuse_if(create.stmt_type != PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER && !options.logs_in,
+            "a role without LOGIN");
   catalog::User user{create.role, co_await verifier_of(session, options.password.value_or(""))};
   user.incarnation = session.engine.runtime().random();
   if (options.administrator.value_or(false)) user.rights[kEveryRelation] = bit(Right::kAdmin);

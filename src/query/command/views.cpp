@@ -1,7 +1,9 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
 #include "catalog/rollups.h"
+#include "expr/rewrite.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
+#include "query/command/open_fields.h"
 #include "query/command/retention.h"
 #include "query/errors.h"
 
@@ -40,11 +42,36 @@ uint32_t id_to_replace(const Environment& environment, const auto& views, const 
   return old->id;
 }
 
+// Whoever replaces a view that is not theirs answers for what its new query reads.
+std::vector<catalog::Author> authors_of_replacement(const Environment& environment, uint32_t view) {
+  const auto user = catalog::find(environment.catalog->users, environment.user);
+  if (!user || user->owns(view) || user->has(Right::kAdmin, kEveryRelation)) return {};
+  return {{user->name, user->incarnation}};
+}
+
+// As this release would store it, for a table that has come to have so many columns.
+Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
+  window::ViewPlan plan = window::parse_plan(view.plan);
+  const auto widen = [&](Expr& value) {
+    value = expr::remap_columns(value, [&](uint32_t column) {
+      return column < plan.table_columns ? column : column - plan.table_columns + table_columns;
+    });
+  };
+  if (plan.filter) widen(*plan.filter);
+  std::ranges::for_each(plan.keys, widen);
+  for (expr::State& state : plan.states) for_each_expr(state, widen);
+  plan.table_columns = table_columns;
+  plan.format = kLayout;
+  return to_bytes(plan);
+}
+
 // A roll-up cannot be replaced, but the script that made it may be run again.
 bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
   const auto old = catalog::find(state.views, view.id);
-  return catalog::saved_windows_of(state, view.id) && old->table == view.table && old->plan == view.plan &&
-         old->columns == view.columns;
+  const uint32_t table_columns = window::parse_plan(view.plan).table_columns;
+  return catalog::saved_windows_of(state, view.id) && old->table == view.table &&
+         old->columns == view.columns &&
+         widened_plan(*old, table_columns) == widened_plan(view, table_columns);
 }
 
 }  // namespace
@@ -63,6 +90,10 @@ catalog::ViewDef define_view(Binder& binder, const PgQuery__CreateTableAsStmt& c
   }
   catalog::ViewDef view =
       bind_view(binder, *create.query, MILLRACE_LIST(*create.into, col_names), revise_every);
+  // Whoever may read a plain view need have no right on its table.
+  for (const auto& [id, name] : binder.environment.relations_used)
+    refuse_if(binder.environment.catalog->plain_views.contains(name),
+              "a materialized view over a plain view");
   view.name = relation_name(*create.into->rel);
   return view;
 }
@@ -83,7 +114,13 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   if (view.id == 0) {
     steps = with_owner(environment, catalog::CreateView{view});
   } else if (!repeats_rollup(*environment.catalog, view)) {
+    view.authors = authors_of_replacement(environment, view.id);
     steps.emplace_back(catalog::ReplaceView{view});
+  }
+  if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
+  if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {
+    if (std::optional<Error> loss = lost_retention(*environment.catalog, *old))
+      session.warn(std::move(*loss));
   }
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "retention") steps.push_back(give_retention(environment, view, option));
@@ -100,8 +137,10 @@ Command create_plain_view_command(Binder& binder, const Statement& statement) {
   if (view.sources.empty()) environment.require(Right::kAdmin);
   if (statement.tree().view_stmt->replace)
     view.id = id_to_replace(environment, environment.catalog->plain_views, view.name, "view");
+  if (view.id != 0) view.authors = authors_of_replacement(environment, view.id);
   std::vector<catalog::Step> steps{catalog::PutPlainView{view}};
   if (view.id == 0) steps = with_owner(environment, steps.front());
+  expect_open_fields(*environment.catalog, view, steps);
   return changing(environment, std::move(steps), "CREATE VIEW");
 }
 

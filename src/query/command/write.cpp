@@ -97,8 +97,8 @@ Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environ
   if (deletes) rows = rows.take(expr::Evaluator(expr::call("not", {chosen})).filter(rows));
   rows.columns.pop_back();
   if (count > 0) {
-    catalog::Step step = co_await replacing_rows(session.engine.runtime(), *target.catalog, *target.reference,
-                                                 std::move(rows));
+    catalog::Step step =
+        co_await replacing_rows(session.engine.runtime(), *target.reference, std::move(rows));
     co_await change_catalog(session, environment, {std::move(step)});
   }
   co_return completed(fmt::format("{} {}", deletes ? "DELETE" : "UPDATE", count));
@@ -170,8 +170,16 @@ Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr tab
     throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
   }
   table = co_await ready_for_records(session, table);
-  co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
-  session.note_write();
+  bool is_refused = false;
+  const auto noting = on_release([&] {
+    if (!is_refused) session.note_write();
+  });
+  try {
+    co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
+  } catch (const Error& error) {
+    is_refused = !error.is(sqlstate::kUnavailable);
+    throw;
+  }
   co_return completed("CALL");
 }
 

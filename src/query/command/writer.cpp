@@ -22,6 +22,11 @@ class StreamWriter : public Writer {
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
+  // A write that is given up may be saved all the same.
+  ~StreamWriter() override {
+    if (writes_.size() > 0) session_.note_write();
+  }
+
   Task<> write(Batch rows) override { return start(request_.write(std::move(rows), kPatience)); }
 
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
@@ -61,6 +66,7 @@ class StreamWriter : public Writer {
         session_.note_write();
     } catch (...) {
       failure_ = std::current_exception();
+      session_.note_write();
     }
     ended_one_.notify();
   }
@@ -102,7 +108,8 @@ class ReferenceWriter : public Writer {
   }
 
   Task<uint64_t> finish() override {
-    co_await session_.draft.add_rows(target_.catalog, target_.reference->id, added_.view());
+    co_await session_.draft.add_rows(target_.catalog, target_.reference->id, added_.view(),
+                                     session_.author());
     co_await session_.commit_unless_in_transaction();
     co_return added_.size();
   }
@@ -127,9 +134,7 @@ Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
 Task<partition::TablePtr> ready_for_records(SessionState& session, partition::TablePtr table) {
   session.check_writable();
   if (!session.draft.defines(table->id)) co_return table;
-  table = co_await session.draft.save_definition(table);
-  session.note_write();
-  co_return table;
+  co_return co_await session.commit_definition(table);
 }
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {

@@ -20,7 +20,7 @@ struct Run {
   };
 
   Engine& engine;
-  std::optional<catalog::ReadRights> rights;  // For a subscription to check.
+  std::optional<catalog::ReadRights> rights;  // A subscription checks them by itself.
   MemoryPtr memory;
   bool allow_incomplete = false;
   std::function<void(Error)> warn;

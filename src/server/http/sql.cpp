@@ -80,12 +80,13 @@ class SqlCall {
     co_await write_result(*execution);
   }
 
-  // Gives up on `task` if the client does, or it is cancelled.
+  // Gives up on `task` if the client does, or it is cancelled before it commits.
   template <class T>
   Task<T> watched(Task<T> task) {
+    const uint64_t commits = session_.commits();
     Running running(std::move(task), wake_);
     while (!running.done()) {
-      if (cancelled_) throw query::cancelled_by_user();
+      if (cancelled_ && session_.commits() == commits) throw query::cancelled_by_user();
       if (!co_await wake_.wait_for(1s) && call_.connection.socket().hung_up()) throw Disconnected();
     }
     co_return running.take();

@@ -38,7 +38,13 @@ Task<window::SubscribeRequest> subscription_of(const Call& call) {
     wanted.after.clear();
     for (const auto& [view, cursor] : newest) wanted.after.push_back(cursor);
   }
-  std::ignore = co_await call.services.catalog.sync();  // A view may have been made anew.
+  // A view may have been replaced, or made anew.
+  if (catalog::Service& catalog = call.services.catalog; !co_await catalog.sync()) {
+    std::vector<uint32_t> known;
+    for (const std::string& name : request.parameter_list("view"))
+      known.push_back(catalog.state()->id_of(name).value_or(kEveryRelation));
+    or_throw(co_await catalog.confirm_definitions(known));
+  }
   for (const std::string& name : request.parameter_list("view")) {
     window::ViewPtr view = catalog::find((co_await call.catalog_for(Right::kRead, name))->views, name);
     if (!view) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);

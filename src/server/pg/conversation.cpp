@@ -85,6 +85,8 @@ Task<> Conversation::converse() {
     std::optional<Error> error = co_await failure_of(handle(message));
     if (error && !inserts_.empty()) error = (co_await failure_of(inserts_.run())).value_or(*error);
     if (error && wire_.broken()) throw Error(*error);
+    // A portal lasts no longer than its transaction.
+    if (std::exchange(blocks_ended_, session_.blocks_ended()) != session_.blocks_ended()) portals_.clear();
     runner_.send_warnings();
     if (error) {
       session_.note_failure();
@@ -123,7 +125,7 @@ Task<> Conversation::handle(Message message) {
     case kClose:
       co_return close(message);
     case kSync:
-      co_return co_await runner_.guarded(session_.commit_group());
+      co_return co_await runner_.commit_group();
     case kFunctionCall:
       throw Error(sqlstate::kUnsupported, "fast-path function calls are not supported");
     default:
@@ -138,7 +140,7 @@ Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view
 Task<> Conversation::run_simple(std::string_view sql) {
   if (auto inserted = co_await runner_.guarded(try_plain_insert(runtime_, session_, sql))) {
     Portal portal{.execution = std::move(inserted)};
-    co_await runner_.guarded(session_.commit_group());
+    co_await runner_.commit_group();
     co_return co_await runner_.run(portal, 0);
   }
   const std::vector<query::Statement> statements = co_await statements_of(sql);
@@ -148,13 +150,13 @@ Task<> Conversation::run_simple(std::string_view sql) {
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
     // A client takes the last tag for success.
     if (&statement == &statements.back() && portal.execution->kind() == query::Execution::Kind::kCommand)
-      co_await runner_.guarded(session_.commit_group());
+      co_await runner_.commit_group();
     if (portal.execution->kind() == query::Execution::Kind::kRows) {
       write_row_description(wire_.out(), portal.execution->columns(), {});
     }
     co_await runner_.run(portal, 0);
   }
-  co_await runner_.guarded(session_.commit_group());
+  co_await runner_.commit_group();
 }
 
 Task<> Conversation::parse(Message message) {

@@ -46,6 +46,7 @@ class Conversation {
   InsertBatch inserts_{wire_, session_, runner_};
   std::optional<query::Prepared> unnamed_;
   std::map<std::string, Portal> portals_;
+  uint64_t blocks_ended_ = 0;
 };
 
 }  // namespace millrace::server::pg

@@ -31,20 +31,28 @@ class Runner {
   Task<> run(Portal& portal, size_t rows_max);
 
   // Awaits a call into the session. If that takes a while, the client gets what is ready meanwhile, as a
-  // subscriber must. Throws if the statement is cancelled or the client hangs up.
+  // subscriber must. Throws if the statement is cancelled before it commits, or the client hangs up.
   template <class T>
   Task<T> guarded(Task<T> task) {
     throw_if_cancelled();
+    const uint64_t commits = session_.commits();
     Running running(std::move(task), wake_);
     while (!running.done()) {
       const bool woken = co_await wake_.wait_for(wire_.out().empty() ? 1s : kHoldTime);
       if (running.done()) break;
-      throw_if_cancelled();
+      if (session_.commits() == commits) throw_if_cancelled();
       if (woken) continue;
       if (wire_.out().empty() && wire_.socket().hung_up()) throw Disconnected();
       co_await wire_.flush();
     }
     co_return running.take();
+  }
+
+  // Ends the statements so far, for which it is too late to cancel.
+  Task<> commit_group() {
+    const bool was_cancelled = std::exchange(cancelled_, false);
+    co_await guarded(session_.commit_group());
+    cancelled_ |= was_cancelled;
   }
 
   void cancel();

@@ -1,0 +1,8 @@
+# Statements were taken with another meaning than PostgreSQL's
+
+- **Found by** a model's review of the code.
+- **How it showed.** DROP TABLE otherdb.public.u dropped u. A role without LOGIN could log in. Cursors and portals outlived the rollback that undid their rows.
+- **Cause.** The database in a name, and the kind of CREATE ROLE, were never looked at. Nothing tied a cursor to a savepoint.
+- **Fix.** The first two are refused with 0A000. A rollback closes the cursors declared since, and the end of a block its portals.
+- **Cost.** None.
+- **Test.** DefinitionTest.AnotherDatabaseAndARoleWithoutLoginAreRefused, and CommitTest.ARollbackClosesTheCursorsThatWereDeclaredSince.

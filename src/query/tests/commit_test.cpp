@@ -1,0 +1,134 @@
+// A reply tells what became of its commit, and a commit makes no half of anything.
+#include "catalog/rollups.h"
+#include "query/tests/statement_test.h"
+
+namespace millrace::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kStream =
+    "CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 2, "
+    "retention = '30 days')";
+constexpr const char* kQuery = " AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 hour') GROUP BY 1";
+constexpr const char* kWrite = "INSERT INTO t VALUES (1, now())";
+
+class CommitTest : public StatementTest {
+ protected:
+  using StatementTest::StatementTest;
+
+  std::optional<Duration> retention_of_table() {
+    return cluster[1].catalog.state()->tables.at("t")->options.retention;
+  }
+
+  std::optional<Duration> retention_of_view(std::string_view name) {
+    EXPECT_TRUE(cluster.world.run(cluster[1].catalog.sync()));
+    const auto state = cluster[1].catalog.state();
+    const partition::TablePtr saved = catalog::saved_windows_of(*state, state->id_of(name).value());
+    return saved ? saved->rollup->retention : std::nullopt;
+  }
+};
+
+TEST_F(CommitTest, AWriteSavesANewTablesRollupsWhole) {
+  run({"BEGIN", "CREATE TABLE other (a int)", kStream,
+       std::string("CREATE MATERIALIZED VIEW a WITH (retention = '100 days')") + kQuery,
+       std::string("CREATE MATERIALIZED VIEW b") + kQuery,
+       "ALTER MATERIALIZED VIEW b SET (retention = '50 days')", "ALTER MATERIALIZED VIEW b RENAME TO c",
+       "ALTER MATERIALIZED VIEW c SET (retention = '200 days')",
+       "CREATE VIEW plain AS SELECT * FROM c, other", kWrite});
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM plain"), ElementsAre("0"));
+  EXPECT_EQ(code_of("ROLLBACK"), "0A000");
+  EXPECT_EQ(retention_of_view("a"), Duration(100 * 24h));
+  EXPECT_EQ(retention_of_view("c"), Duration(200 * 24h));
+  EXPECT_EQ(code_of("TABLE other"), "42P01");
+}
+
+TEST_F(CommitTest, AShorterRetentionWaitsForTheCommitThatMakesItSafe) {
+  run({kStream, std::string("CREATE MATERIALIZED VIEW v") + kQuery, "BEGIN",
+       "ALTER MATERIALIZED VIEW v SET (retention = '100 days')", "ALTER TABLE t SET (retention = '1 hour')",
+       kWrite, "INSERT INTO t VALUES (2, now())", "ALTER TABLE t ADD COLUMN kw int",
+       "INSERT INTO t VALUES (3, now(), 7)"});
+  EXPECT_EQ(retention_of_view("v"), std::nullopt);
+  EXPECT_EQ(retention_of_table(), Duration(30 * 24h));
+  run({"COMMIT"});
+  EXPECT_EQ(retention_of_view("v"), Duration(100 * 24h));
+  EXPECT_EQ(retention_of_table(), Duration(1h));
+  EXPECT_THAT(cluster.sql("SELECT count(*), sum(kw) FROM t"), ElementsAre("3 | 7"));
+}
+
+TEST_F(CommitTest, ARollupThatWasSavedWithoutItsRetentionIsReported) {
+  run({kStream, std::string("CREATE MATERIALIZED VIEW v WITH (retention = '100 days')") + kQuery});
+  ASSERT_TRUE(
+      cluster.world.run(cluster[0].catalog.change(catalog::DropTable{catalog::name_of_saved_windows("v")})));
+  const auto warning = HasSubstr("SET (retention = '100 days')");
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM v"), ElementsAre("0", warning));
+  EXPECT_THAT(cluster.sql(std::string("CREATE MATERIALIZED VIEW IF NOT EXISTS v") + kQuery),
+              testing::Contains(warning));
+  run({"ALTER MATERIALIZED VIEW v RESET (retention)"});
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM v"), ElementsAre("0"));
+}
+
+TEST_F(CommitTest, ATimeoutWaitsForACommitThatHasBegun) {
+  run({"CREATE USER root PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'", "CREATE TABLE n (n int)",
+       "INSERT INTO n VALUES (0)", "SET statement_timeout = 100"});
+  for (const char* change : {"UPDATE n SET n = 1", "CREATE TABLE m (n int)", "GRANT SELECT ON n TO ann",
+                             "REVOKE SELECT ON n FROM ann"}) {
+    run({"BEGIN", change});
+    for (const size_t node : {1, 2}) cluster.machine(node).pause();
+    cluster.world.schedule(400ms, [&] {
+      for (const size_t node : {1, 2}) cluster.machine(node).resume();
+    });
+    EXPECT_EQ(code_of("COMMIT"), "ok") << change;
+    cluster.world.run_for(5s);
+  }
+  EXPECT_THAT(cluster.sql("TABLE n"), ElementsAre("1"));
+}
+
+TEST_F(CommitTest, ARollbackOwnsUpToWritesThatWereCutShort) {
+  run({kStream, "BEGIN"});
+  EXPECT_EQ(code_of("INSERT INTO t SELECT i + 0 / (20000 - i), now() FROM generate_series(1, 30000) i"),
+            "22012");
+  EXPECT_EQ(code_of("ROLLBACK"), "0A000");
+}
+
+TEST_F(CommitTest, LoneStatementsOutlastAnyNumberOfConflicts) {
+  constexpr size_t kSessions = 120;
+  run({"CREATE TABLE n (n int)", "INSERT INTO n VALUES (0)"});
+  std::deque<Session> sessions;
+  std::vector<Lines> outcomes(kSessions);
+  for (size_t i = 0; i < kSessions; ++i)
+    begin(sessions.emplace_back(cluster[i % 3].queries, "tester"), "UPDATE n SET n = n + 1", outcomes[i]);
+  cluster.world.run_until([&] { return running.size() == 0; });
+  EXPECT_THAT(outcomes, testing::Each(ElementsAre("UPDATE 1")));
+  EXPECT_THAT(cluster.sql("TABLE n"), ElementsAre("120"));
+}
+
+TEST_F(CommitTest, ARollbackClosesTheCursorsThatWereDeclaredSince) {
+  run({"CREATE TABLE n (n int)", "BEGIN", "DECLARE early CURSOR WITH HOLD FOR SELECT 1", "SAVEPOINT s",
+       "INSERT INTO n VALUES (1)", "DECLARE late CURSOR FOR TABLE n", "ROLLBACK TO s", "FETCH early"});
+  EXPECT_EQ(code_of("FETCH late"), "34000");
+  run({"ROLLBACK"});
+  EXPECT_EQ(code_of("FETCH early"), "34000");
+}
+
+class FenceTest : public CommitTest {
+ protected:
+  FenceTest() : CommitTest(6) {}
+};
+
+TEST_F(FenceTest, ATableThatIsDroppedLeavesTheOtherFencesRunning) {
+  const std::string a = create_stream_elsewhere("a");
+  const std::string b = create_stream_elsewhere("b");
+  run({"BEGIN", "ALTER TABLE " + a + " ADD COLUMN y int", "ALTER TABLE " + b + " ADD COLUMN y int"});
+  for (const size_t node : {4, 5}) cluster.machine(node).pause();
+  Lines commit;
+  begin(cluster[0].session, "COMMIT", commit);
+  cluster.world.run_for(2s);
+  cluster.sql("DROP TABLE " + a, 1);
+  cluster.world.run_until([&] { return !commit.empty(); });
+  EXPECT_EQ(code_in(commit), "57P03");
+}
+
+}  // namespace
+}  // namespace millrace::query

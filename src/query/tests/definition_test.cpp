@@ -1,0 +1,155 @@
+// What must hold of the catalog holds whatever else is committed meanwhile, and on every node.
+#include "query/tests/statement_test.h"
+
+namespace millrace::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kVolts =
+    " v AS SELECT window_end, sum((extra->>'volts')::int) FROM TUMBLE(t, ts, '1 hour') GROUP BY 1";
+constexpr const char* kAddVolts = "ALTER TABLE t ADD COLUMN volts int";
+
+class DefinitionTest : public StatementTest {
+ protected:
+  DefinitionTest() {
+    run(
+        {"CREATE TABLE t (id int, ts timestamptz, extra jsonb, PRIMARY KEY (id, ts)) WITH (event_time = ts, "
+         "open_column = extra, partitions = 2)"});
+  }
+
+  static std::string create_empty(std::string_view table) {
+    return fmt::format("CREATE TABLE {} (a text)", table);
+  }
+  // Of 30 MB.
+  static std::string fill(std::string_view table) {
+    return fmt::format("INSERT INTO {} SELECT rpad(i::text, 100000, 'x') FROM generate_series(1, 300) i",
+                       table);
+  }
+
+  Session& other = cluster[1].session;
+};
+
+TEST_F(DefinitionTest, AViewAndAColumnThatTakesItsFieldNeverBothCommit) {
+  for (const std::string kind : {"CREATE MATERIALIZED VIEW", "CREATE VIEW"}) {
+    run({"BEGIN", kAddVolts});
+    run(other, {kind + kVolts});
+    EXPECT_EQ(code_of("COMMIT"), "40001") << kind;
+    EXPECT_EQ(code_of(kAddVolts), "2BP01") << kind;
+    run({"DROP VIEW v"});
+  }
+  Session third(cluster[2].queries, "tester");
+  run({"BEGIN", std::string("CREATE MATERIALIZED VIEW") + kVolts});
+  run(third, {"BEGIN", std::string("CREATE VIEW") + kVolts});
+  run(other, {kAddVolts});
+  EXPECT_EQ(code_of("COMMIT"), "40001");
+  EXPECT_EQ(code_of(third, "COMMIT"), "40001");
+}
+
+TEST_F(DefinitionTest, ATransactionsOwnColumnDoesNotFailItsView) {
+  run({"BEGIN", std::string("CREATE MATERIALIZED VIEW") + kVolts, "ALTER TABLE t ADD COLUMN amps int",
+       "INSERT INTO t VALUES (1, now())", "COMMIT"});
+}
+
+TEST_F(DefinitionTest, APlainViewHoldsJustTheFieldsThatItReads) {
+  run({"CREATE TABLE r (id int, extra jsonb)"});
+  for (const auto& [query, code] : std::map<std::string, std::string>{
+           {"SELECT id FROM (TABLE t) s", "ok"},
+           {"SELECT r.extra->'volts' AS a, t.extra->'amps' AS b FROM r JOIN t USING (id)", "ok"},
+           {"SELECT t.extra->'volts' FROM r JOIN t USING (id)", "2BP01"},
+           {"SELECT id FROM r WHERE EXISTS (SELECT FROM t WHERE t.extra->>'volts' = r.id::text)", "2BP01"},
+           {"WITH w AS (TABLE t) SELECT a.id FROM w a, w b WHERE b.extra ? 'volts'", "2BP01"},
+           {"SELECT extra FROM r UNION ALL SELECT extra FROM t", "2BP01"},
+           {"TABLE t", "2BP01"}}) {
+    run({"BEGIN", "CREATE VIEW v AS " + query});
+    EXPECT_EQ(code_of(kAddVolts), code) << query;
+    run({"ROLLBACK"});
+  }
+}
+
+TEST_F(DefinitionTest, NoAdviceDeletesARollup) {
+  run({std::string("CREATE MATERIALIZED VIEW") + kVolts,
+       "ALTER MATERIALIZED VIEW v SET (retention = '1 year')"});
+  EXPECT_THAT(cluster.sql(kAddVolts),
+              ElementsAre(AllOf(HasSubstr("delete its saved windows"), Not(HasSubstr("drop the view")))));
+}
+
+TEST_F(DefinitionTest, ARollupsStatementCanBeRunAgainAfterANewColumn) {
+  const auto create = [](int id) {
+    return fmt::format(
+        "CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year') AS SELECT window_end, count(*) "
+        "FROM "
+        "TUMBLE(t, ts, '1 hour') WHERE ts > window_start AND id = {} GROUP BY 1",
+        id);
+  };
+  run({create(1), kAddVolts, create(1)});
+  EXPECT_EQ(code_of(create(2)), "42P16");
+}
+
+TEST_F(DefinitionTest, ANodeThatWasCutOffDoesNotAnswerByAReplacedQuery) {
+  const auto create = [](int count) {
+    return fmt::format(
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) FROM TUMBLE(t, ts, '1 hour') WHERE id <= "
+        "{} GROUP BY "
+        "window_end",
+        count);
+  };
+  run({create(1), "INSERT INTO t SELECT i, now() - interval '1 day' FROM generate_series(1, 20) i",
+       "CALL seal('t', now())"});
+  for (const int count : {10, 20}) {
+    cluster.world.run_for(10s);
+    cluster.world.isolate(SqlCluster::address(2));
+    if (count == 20) run({"DROP VIEW v"});
+    run({create(count)});
+    cluster.world.schedule(3s, [&] { cluster.world.heal(); });
+    EXPECT_THAT(cluster.sql("SELECT count FROM v", 2), ElementsAre(std::to_string(count)));
+  }
+}
+
+TEST_F(DefinitionTest, TransactionsTogetherStayWithinTheLimitOfReferenceTables) {
+  for (const char* table : {"a", "b", "c", "d", "e"}) run({create_empty(table)});
+  run({fill("a"), fill("b"), fill("c"), "BEGIN", fill("d")});
+  run(other, {fill("e")});
+  EXPECT_EQ(code_of("COMMIT"), "54000");
+
+  // As a restore may.
+  catalog::ReferenceTable copy = *cluster[0].catalog.state()->reference_tables.at("a");
+  for (const char* name : {"f", "g"}) {
+    copy.name = name;
+    copy.bytes.reset();
+    ASSERT_TRUE(cluster.world.run(cluster[0].catalog.change(catalog::CreateReferenceTable{copy})));
+  }
+  run({"TRUNCATE f"});
+  EXPECT_EQ(code_of("INSERT INTO d VALUES ('x')"), "54000");
+  run({"TRUNCATE g", "INSERT INTO d VALUES ('x')"});
+}
+
+TEST_F(DefinitionTest, ANewColumnCountsAgainstAReferenceTablesLimit) {
+  run({"CREATE TABLE r (a bigint)", "INSERT INTO r SELECT generate_series FROM generate_series(1, 1000000)"});
+  EXPECT_EQ(code_of("ALTER TABLE r ADD b numeric(30, 2), ADD c numeric(30, 2)"), "54000");
+}
+
+TEST_F(DefinitionTest, ReadersViewsLeaveRoomForAnAdministrators) {
+  run({"CREATE USER root PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'", "GRANT SELECT ON t TO ann"});
+  Session ann(cluster[0].queries, cluster.login("ann"));
+  const auto create = [](int number) {
+    return fmt::format("CREATE VIEW v{} AS SELECT /* {} */ id FROM t", number, std::string(250'000, 'x'));
+  };
+  run(ann, {"BEGIN"});
+  for (int number = 0; number < 134; ++number) run(ann, {create(number)});
+  run(ann, {"COMMIT"});
+  EXPECT_EQ(code_of(ann, create(134)), "54000");
+  run({create(134)});
+}
+
+TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
+  for (const char* sql :
+       {"DROP TABLE other.public.t", "TABLE other.public.t", "ALTER TABLE other.public.t ADD a int",
+        "SELECT FROM TUMBLE(other.public.t, ts, '1 s')", "CREATE ROLE r PASSWORD 'a'"})
+    EXPECT_EQ(code_of(sql), "0A000") << sql;
+  run({"DROP TABLE millrace.public.t", "CREATE ROLE r LOGIN PASSWORD 'a'"});
+}
+
+}  // namespace
+}  // namespace millrace::query

@@ -1,0 +1,125 @@
+// Once a right is gone, nothing new is read or changed by it.
+#include "query/tests/statement_test.h"
+
+namespace millrace::query {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kCounts = " AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 minute') GROUP BY 1";
+
+class RevocationTest : public StatementTest {
+ protected:
+  explicit RevocationTest(size_t nodes = 3) : StatementTest(nodes) {
+    run({"CREATE USER root PASSWORD 'a'", "CREATE USER ann PASSWORD 'b'", "CREATE USER bob PASSWORD 'c'",
+         "CREATE TABLE pay (amount int)", "INSERT INTO pay VALUES (1)",
+         "CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)"});
+    ann.emplace(cluster[1].queries, cluster.login("ann"));
+    bob.emplace(cluster[2].queries, cluster.login("bob"));
+  }
+
+  std::optional<Session> ann;
+  std::optional<Session> bob;
+};
+
+TEST_F(RevocationTest, AViewWhoseOwnerIsDroppedPassesNothingOnUntilItIsReplaced) {
+  run({"GRANT SELECT ON pay TO ann"});
+  run(*ann, {"CREATE VIEW hers AS TABLE pay"});
+  run({"GRANT SELECT ON hers TO bob", "DROP USER ann", "CREATE USER ann PASSWORD 'b' SUPERUSER"});
+  EXPECT_EQ(code_of(*bob, "TABLE hers"), "42501");
+  run({"CREATE OR REPLACE VIEW hers AS TABLE pay"});
+  EXPECT_EQ(code_of(*bob, "TABLE hers"), "ok");
+}
+
+TEST_F(RevocationTest, ARestoredViewKeepsAnOwnerWhoExistedAlready) {
+  run({"CREATE VIEW hers AS TABLE pay", "GRANT SELECT ON hers TO bob"});
+  const auto state = cluster[0].catalog.state();
+  catalog::User restored = *state->users.at("ann");
+  restored.rights[*state->id_of("hers")] = catalog::bit(Right::kOwn);
+  ASSERT_TRUE(cluster.world.run(cluster[0].catalog.change(catalog::AddUsers{{restored}})));
+  EXPECT_EQ(code_of(*bob, "TABLE hers"), "42501");
+  run({"GRANT SELECT ON pay TO ann"});
+  EXPECT_EQ(code_of(*bob, "TABLE hers"), "ok");
+}
+
+TEST_F(RevocationTest, WhoeverReplacesAViewMustGoOnBeingAbleToReadItsTable) {
+  run({"CREATE VIEW plain AS SELECT 1 AS amount", std::string("CREATE MATERIALIZED VIEW m") + kCounts,
+       "GRANT admin ON plain, m TO ann", "GRANT SELECT ON pay, t TO ann"});
+  run(*ann, {"CREATE OR REPLACE VIEW plain AS TABLE pay",
+             std::string("CREATE OR REPLACE MATERIALIZED VIEW m") + kCounts});
+  run({"REVOKE ALL ON pay, t FROM ann"});
+  for (const char* sql : {"TABLE plain", "TABLE m"}) EXPECT_EQ(code_of(*ann, sql), "42501") << sql;
+}
+
+TEST_F(RevocationTest, ACursorReadsNothingAfterARevoke) {
+  run({"GRANT SELECT ON t, pay TO ann"});
+  run(*ann,
+      {"DECLARE direct CURSOR FOR TABLE t", "CREATE VIEW hers AS TABLE t",
+       "DECLARE replaced CURSOR FOR TABLE hers", "CREATE OR REPLACE VIEW hers AS SELECT now() AS ts FROM pay",
+       "BEGIN", "CREATE VIEW draft AS TABLE t", "DECLARE drafted CURSOR WITH HOLD FOR TABLE draft", "COMMIT",
+       "DECLARE kept CURSOR FOR TABLE pay"});
+  run({"REVOKE SELECT ON t FROM ann", "INSERT INTO t VALUES (now())"});
+  EXPECT_EQ(code_of(*ann, "FETCH direct"), "42501");
+  EXPECT_EQ(code_of(*ann, "FETCH replaced"), "40001");
+  EXPECT_EQ(code_of(*ann, "FETCH drafted"), "42P01");
+  EXPECT_THAT(cluster.sql(*ann, "FETCH kept"), ElementsAre("1"));
+}
+
+TEST_F(RevocationTest, AViewThatTakesADroppedOnesNameGivesNoRightToIt) {
+  run({std::string("CREATE MATERIALIZED VIEW m") + kCounts, "CREATE VIEW shown AS TABLE pay",
+       "GRANT SELECT ON m, shown TO ann"});
+  run(*ann,
+      {"DECLARE c CURSOR FOR SELECT amount FROM subscribe('m', since => '2020-01-01') CROSS JOIN shown"});
+  run({"DROP VIEW shown", "INSERT INTO t VALUES (now() - interval '1 hour')", "CALL seal('t', now())"});
+  run(*ann, {"CREATE VIEW shown AS TABLE m"});
+  EXPECT_EQ(code_of(*ann, "FETCH c"), "42P01");
+}
+
+TEST_F(RevocationTest, APlainViewIsNoWayToAMaterializedOne) {
+  run({std::string("CREATE VIEW counts") + kCounts, "GRANT SELECT ON counts TO ann"});
+  EXPECT_EQ(code_of(*ann, "CREATE MATERIALIZED VIEW mine AS TABLE counts"), "0A000");
+}
+
+TEST_F(RevocationTest, ATransactionNeedsTheRightsThatItUsedUntilItCommits) {
+  run({"GRANT admin TO ann", "GRANT INSERT ON pay TO bob"});
+  run(*ann, {"BEGIN", "GRANT admin TO ann"});
+  run(*bob, {"BEGIN", "INSERT INTO pay VALUES (2)"});
+  run({"REVOKE admin FROM ann", "REVOKE INSERT ON pay FROM bob"});
+  EXPECT_EQ(code_of(*ann, "TABLE pay"), "42501");
+  EXPECT_EQ(code_of(*bob, "COMMIT"), "42501");
+  EXPECT_THAT(cluster.sql("TABLE pay"), ElementsAre("1"));
+}
+
+TEST_F(RevocationTest, AReaderCannotDropTheirViewOnceItIsARollup) {
+  run({"GRANT SELECT ON t TO ann"});
+  run(*ann, {std::string("CREATE MATERIALIZED VIEW mine") + kCounts, "BEGIN", "DROP VIEW mine"});
+  run({"ALTER MATERIALIZED VIEW mine SET (retention = '1 year')"});
+  EXPECT_EQ(code_of(*ann, "COMMIT"), "42501");
+  EXPECT_EQ(code_of(*ann, "DROP VIEW mine"), "42501");
+}
+
+TEST_F(RevocationTest, ANodeThatIsCutOffConfirmsNoPassword) {
+  catalog::Service& cut_off = cluster[2].catalog;
+  ASSERT_TRUE(cluster.world.run(cut_off.sync()));
+  cluster.world.isolate(SqlCluster::address(2));
+  run({"ALTER USER bob PASSWORD 'new'"});
+  EXPECT_FALSE(cluster.world.run(cut_off.confirm_login("bob")));
+}
+
+class LoginWithoutCatalog : public RevocationTest {
+ protected:
+  LoginWithoutCatalog() : RevocationTest(6) {}
+};
+
+TEST_F(LoginWithoutCatalog, APartitionOfAnyOfTheUsersTablesVouchesForIt) {
+  run({"GRANT SELECT ON pay, t, " + create_stream_elsewhere("u") + " TO ann"});
+  cluster.world.run_for(2s);
+  for (const size_t node : {0, 1, 2}) cluster.machine(node).pause();
+  cluster.world.run_for(10s);
+  for (const char* user : {"ann", "root"})
+    EXPECT_TRUE(cluster.world.run(cluster[5].catalog.confirm_login(user)));
+  EXPECT_FALSE(cluster.world.run(cluster[5].catalog.confirm_login("bob")));
+}
+
+}  // namespace
+}  // namespace millrace::query

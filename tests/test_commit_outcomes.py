@@ -1,0 +1,43 @@
+"""What a client is told of a commit is what became of it."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+
+from cluster import Cluster
+
+
+def test_a_cancel_request_never_disowns_a_commit(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)")
+    stop = threading.Event()
+
+    def cancel_until_stopped(cancel: Callable[[], object]) -> None:
+        while not stop.wait(0.001):
+            cancel()
+
+    update = "UPDATE counter SET n = n + 1"
+    cancel_all = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'UPDATE%'"
+    outcomes = {"made": 0, "cancelled": 0}
+    with ThreadPoolExecutor() as pool, node.connect() as client, node.connect() as other:
+        cancels = [pool.submit(cancel_until_stopped, cancel)
+                   for cancel in (client.cancel, lambda: other.execute(cancel_all))]
+        try:
+            for turn in range(300):
+                if turn % 3 == 0:
+                    reply = node.http("/v1/sql", update)
+                    assert reply.status == 200 or reply.json()["error"]["code"] == "57014"
+                    outcomes["made" if reply.status == 200 else "cancelled"] += 1
+                    continue
+                try:
+                    client.execute(update, prepare=turn % 3 == 1)
+                    outcomes["made"] += 1
+                except psycopg.errors.QueryCanceled:
+                    outcomes["cancelled"] += 1
+        finally:
+            stop.set()
+        for cancel in cancels:
+            cancel.result()
+    assert node.sql("TABLE counter") == [(outcomes["made"],)], outcomes
