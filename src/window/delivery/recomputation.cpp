@@ -198,8 +198,10 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::Marks& marks) 
                              missing_.empty() ? marks.seal() : kBeginningOfTime,
                              missing_.empty() ? Status::kProvisional : Status::kIncomplete};
   co_return co_await offload(context_.runtime, Priority::kScan,
-                             [workspace = workspace_, panes = panes_, request] {
-                               return workspace->sweeper.sweep(*panes, request);
+                             [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
+                               Chunk chunk = workspace->sweeper.sweep(*panes, request);
+                               if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
+                               return chunk;
                              });
 }
 

@@ -21,6 +21,8 @@ class Recomputation {
     bool allow_incomplete = false;
     // Scans each window's records for it alone, which is slow, and so makes a good check.
     bool each_alone = false;
+    // With that, and no top: is given each part of a result on a worker, to make it smaller.
+    void (*condense)(WindowResult&) = nullptr;
   };
 
   Recomputation(const Context& context, SharedView view, Options options);

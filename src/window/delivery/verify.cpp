@@ -1,6 +1,7 @@
 #include "window/delivery/verify.h"
 
-#include "column/kernels.h"
+#include "expr/columns.h"
+#include "expr/value_hash.h"
 #include "window/marks.h"
 
 namespace millrace::window {
@@ -8,15 +9,48 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
-// Finals have their rows in the order of their keys.
-bool agree(const WindowResult& a, const WindowResult& b) {
+// Leaves just a hash of each row, so that a window need not fit in memory.
+void condense(WindowResult& result) {
+  if (result.rows.rows == 0) return;
+  std::vector<uint64_t> hashes(result.rows.rows);
+  for (const Column& column : result.rows.columns) expr::mix_value_hashes(column, hashes);
+  const Column column{
+      expr::kBigint,
+      expr::generate<uint64_t>(hashes.size(), [all = hashes.data()](size_t row) { return all[row]; })};
+  result.rows = result.keys = {{column}, hashes.size()};
+}
+
+// Both are condensed, unless they are of a top, whose order is part of the result.
+bool agree(const View& view, WindowResult a, WindowResult b) {
   if (a.error.has_value() != b.error.has_value() || a.rows.rows != b.rows.rows) return false;
-  for (size_t row = 0; row < a.rows.rows; ++row) {
-    for (size_t column = 0; column < a.rows.columns.size(); ++column) {
-      if (compare_values(a.rows.columns[column], row, b.rows.columns[column], row) != 0) return false;
+  if (a.rows.rows == 0) return true;
+  for (WindowResult* result : {&a, &b}) {
+    if (view.ranking) {
+      condense(*result);
+    } else {
+      result->rows = result->rows.take(order_of(result->rows));
     }
   }
-  return true;
+  return std::ranges::equal(a.rows.columns[0].as<int64_t>(), b.rows.columns[0].as<int64_t>());
+}
+
+Task<std::optional<WindowResult>> next_published(const Context& context, SharedView view,
+                                                 WindowReader& reader) {
+  if (view->ranking) co_return co_await reader.next_whole();
+  const SharedEdition edition = co_await reader.next_edition();
+  if (!edition) co_return std::nullopt;
+  std::vector<WindowResult> parts;
+  PageReader pages(context, view, edition);
+  do {
+    WindowResult part = edition->result;
+    if (edition->is_paged()) part = co_await pages.next();
+    parts.push_back(co_await offload(context.runtime, Priority::kScan, [part]() mutable {
+      condense(part);
+      return part;
+    }));
+  } while (edition->is_paged() && pages.has_more());
+  co_return co_await offload(context.runtime, Priority::kScan,
+                             [parts = std::move(parts)] { return united(parts); });
 }
 
 // Takes each window that it has compared off the end of `ends`. Throws kClockMoved if it must be called
@@ -27,9 +61,11 @@ Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t
   const Timestamp retained = view->windows.first_starting_from(std::max(marks.cutoff, kUsableTime.begin)).end;
   ends = intersection(ends, {retained, marks.seal() + 1us});
 
-  Recomputation recomputation(context, view, {.descending = true, .each_alone = true});
+  Recomputation recomputation(
+      context, view,
+      {.descending = true, .each_alone = true, .condense = view->ranking ? nullptr : condense});
   WindowReader reader(context, view, {view->def, ends, true});
-  std::optional<WindowResult> published = co_await reader.next_whole();
+  std::optional<WindowResult> published = co_await next_published(context, view, reader);
   std::optional<WindowResult> recomputed;
   for (TimeRange rest = ends; verification.windows < windows_max;) {
     while (!recomputed && !is_empty(rest)) {
@@ -48,9 +84,13 @@ Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t
     };
     const bool was_published = published && published->window == window;
     const WindowResult expected = taken(recomputed);
+    const WindowResult found = taken(published);
+    // That says nothing of the window's rows.
+    for (const std::optional<Error>& error : {found.error, expected.error}) {
+      if (error && error->is(sqlstate::kOutOfMemory)) throw Error(*error);
+    }
     const bool is_right =
-        co_await offload(context.runtime, Priority::kScan,
-                         [found = taken(published), expected] { return agree(found, expected); });
+        co_await offload(context.runtime, Priority::kScan, [=] { return agree(*view, found, expected); });
     if (!is_right) {
       const partition::Marks later = (co_await latest_clock_reading(context, view->table())).marks;
       if (later.cutoff > window.begin || later.restatements_issued() != marks.restatements_done())
@@ -60,7 +100,8 @@ Task<> compare(const Context& context, SharedView view, TimeRange& ends, int64_t
     ends.end = window.end;
     ++verification.windows;
     verification.rows += expected.rows.rows;
-    if (was_published && verification.windows < windows_max) published = co_await reader.next_whole();
+    if (was_published && verification.windows < windows_max)
+      published = co_await next_published(context, view, reader);
   }
 }
 

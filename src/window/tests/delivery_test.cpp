@@ -209,6 +209,17 @@ TEST_F(Deliveries, APagedWindowEndsAsFailedWhereTheFilterFails) {
   EXPECT_EQ(told[view.def->id].windows[kHour + 10s].status, Status::kFailed);
 }
 
+TEST_F(Deliveries, AWindowIsVerifiedThoughItsRowsDoNotFitInMemoryAtOnce) {
+  const TestView& view = form_with_large_view();
+  std::vector<Record> more(280'000, {.time = kHour});
+  for (int64_t meter = 120'000; Record& record : more) record.meter = meter++;
+  write(more, kHour + 10s);
+  world->run_for(5s);
+  const Verification found = world->run(nodes[0].windows->verify(view.def, {}, 10));
+  EXPECT_THAT(found.wrong, testing::IsEmpty());
+  EXPECT_EQ(found.rows, 400'000);
+}
+
 TEST_F(Deliveries, LookupsInALargeOpenWindowLeaveRoomForItsFinal) {
   const TestView& view = form_with_large_view();
   for (int lookup = 1; lookup <= 40; ++lookup) {
