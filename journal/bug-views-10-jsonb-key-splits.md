@@ -5,5 +5,6 @@
 - **Cause.** `mix_hashes` goes by a jsonb value's spelling. It chose a group's shard, a sketch's hash, and the part in `Aggregation::split`.
 - **Fix.** Those use `mix_value_hashes`, as spilling queries did already. `mix_hashes` stays as it is, since it places stored records. Sketches are stored only
   in panes, whose format is 5, so none under the old hash is read.
+  A look for the same mistake found it in `PARTITION BY` and `DISTINCT ON`, which sorted by spelling. They sort by `grouping_order`.
 - **Cost.** Cached panes are computed again once. Windows that a roll-up has saved stay as they are.
-- **Test.** `test_equal_json_values_are_one_group_on_every_shard`.
+- **Test.** `test_equal_json_values_are_one_group_on_every_shard`, `test_equal_json_values_are_one_partition`.

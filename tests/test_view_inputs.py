@@ -92,3 +92,15 @@ def test_a_machines_zone_files_change_no_answer(make_cluster: Callable[..., Clus
         cluster[0].sql(f"""CREATE MATERIALIZED VIEW v{number} AS SELECT window_end, count(*)
                            FROM TUMBLE(t, ts, '1 day', zone => '{zone}') GROUP BY 1""")
         assert cluster[0].sql(f"SELECT extract(hour FROM window_end) FROM v{number}") == [(midnight,)]
+
+
+def test_equal_json_values_are_one_partition(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    create_table(node, "ranked", "doc jsonb")
+    query = """SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY window_end, doc ORDER BY id) AS k
+               FROM TUMBLE(ranked, ts, '1 minute') GROUP BY window_end, doc, id) s WHERE k <= 2"""
+    node.sql(f"CREATE MATERIALIZED VIEW firsts AS {query}")
+    for number, doc in enumerate(["230.0", "230", "230.00", "231"]):
+        node.sql(f"INSERT INTO ranked VALUES ({number}, '{TEN}', '{doc}')")
+    assert sorted(node.sql(query)) == sorted(node.sql("SELECT id FROM firsts")) == [(0,), (1,), (3,)]
+    assert node.sql("SELECT count(*) FROM (SELECT DISTINCT ON (doc) id FROM ranked) s") == [(2,)]

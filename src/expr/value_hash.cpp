@@ -2,7 +2,6 @@
 
 #include "column/builder.h"
 #include "column/kernels.h"
-#include "expr/expr.h"
 #include "expr/json.h"
 
 namespace millrace::expr {
@@ -13,6 +12,10 @@ void mix_value_hashes(const Column& column, std::span<uint64_t> hashes) {
   for (size_t row = 0; row < column.size(); ++row)
     column.is_null(row) ? texts.add_null() : texts.add_string(json::comparable(column.string(row)));
   mix_hashes(texts.view(), hashes);
+}
+
+Expr grouping_order(Expr value) {
+  return value.type == kJsonb ? call("jsonb by value", {std::move(value)}) : std::move(value);
 }
 
 }  // namespace millrace::expr

@@ -182,6 +182,7 @@ void add_jsonb(Registry& registry) {
   });
   define(registry, "-", without_element);
   define(registry, "jsonb_typeof", [](Json value) { return json::type_of(value.text); }).never_fails();
+  define(registry, "jsonb by value", [](Json value) { return json::comparable(value.text); }).never_fails();
   define(registry, "jsonb_array_length", array_length);
 }
 

@@ -1,5 +1,6 @@
 // SELECT, VALUES and set operations.
 #include "expr/rewrite.h"
+#include "expr/value_hash.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
 
@@ -222,7 +223,7 @@ class SelectBinder {
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
     }
-    for (const Expr& key : keys) sort.keys.push_back({key});
+    for (const Expr& key : keys) sort.keys.push_back({expr::grouping_order(key)});
   }
 
   void check_order_is_selected(const Sort& sort) const {

@@ -1,5 +1,6 @@
 // Calls with an OVER clause.
 #include "expr/evaluator.h"
+#include "expr/value_hash.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
 
@@ -38,7 +39,7 @@ Window bind_keys(Level& level, const PgQuery__WindowDef& definition) {
     }
   }
   for (const Node* key : MILLRACE_LIST(definition, partition_clause)) {
-    window.partition.push_back(typed(bind_expr(level, *key, kInsideWindow)));
+    window.partition.push_back(expr::grouping_order(typed(bind_expr(level, *key, kInsideWindow))));
   }
   for (const Node* key : MILLRACE_LIST(definition, order_clause)) {
     window.order.push_back(order_by(bind_expr(level, *key->sort_by->node, kInsideWindow), *key->sort_by));
