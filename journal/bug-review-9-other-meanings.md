@@ -4,5 +4,7 @@
 - **How it showed.** DROP TABLE otherdb.public.u dropped u. A role without LOGIN could log in. Cursors and portals outlived the rollback that undid their rows.
 - **Cause.** The database in a name, and the kind of CREATE ROLE, were never looked at. Nothing tied a cursor to a savepoint.
 - **Fix.** The first two are refused with 0A000. A rollback closes the cursors declared since, and the end of a block its portals.
+  `statement_timeout` also covers `COPY FROM`, which it left out.
 - **Cost.** None.
 - **Test.** DefinitionTest.AnotherDatabaseAndARoleWithoutLoginAreRefused, and CommitTest.ARollbackClosesTheCursorsThatWereDeclaredSince.
+  Also CommitTest.ATimeoutCoversACopy and test_a_portal_ends_with_its_transaction.

@@ -1,5 +1,7 @@
 """What a client is told of a commit is what became of it."""
 
+import socket
+import struct
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -41,3 +43,16 @@ def test_a_cancel_request_never_disowns_a_commit(shared_cluster: Cluster) -> Non
         for cancel in cancels:
             cancel.result()
     assert node.sql("TABLE counter") == [(outcomes["made"],)], outcomes
+
+
+def test_a_portal_ends_with_its_transaction(shared_cluster: Cluster) -> None:
+    node = shared_cluster[0]
+    node.sql("CREATE TABLE undone (n int)")
+    messages = [(b"Q", b"BEGIN\0"), (b"P", b"s\0INSERT INTO undone VALUES (1)\0\0\0"),
+                (b"B", b"p\0s\0" + bytes(6)), (b"S", b""), (b"Q", b"ROLLBACK; BEGIN\0"),
+                (b"E", b"p\0" + bytes(4)), (b"S", b""), (b"Q", b"COMMIT\0"), (b"X", b"")]
+    with socket.create_connection(("127.0.0.1", node.sql_port), timeout=60) as client:
+        client.sendall(struct.pack(">II", 16, 3 << 16) + b"user\0a\0\0")
+        client.sendall(b"".join(kind + struct.pack(">I", 4 + len(body)) + body for kind, body in messages))
+        assert b"C34000\0" in client.makefile("rb").read()
+    assert node.sql("TABLE undone") == []

@@ -3,6 +3,8 @@
 import json
 import os
 import subprocess
+import time
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -87,3 +89,16 @@ def test_a_token_does_not_become_a_lasting_login(cluster: Cluster, meters: Meter
     earlier = token(node, ANA)
     assert node.http("/v1/sql", "ALTER USER ana PASSWORD 'new'", basic(**ANA)).status == 200
     assert [each.http("/v1/views", headers=earlier).status for each in cluster.nodes] == [401] * 3
+
+
+@pytest.mark.xfail(reason="K28: a reader's view, as a table's first, makes others' records late", strict=False)
+def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
+    node.sql("CREATE USER boss PASSWORD 'b0ss'; CREATE USER ana PASSWORD 'hers'; GRANT SELECT ON t TO ana")
+    with suppress(psycopg.errors.InsufficientPrivilege):
+        node.sql("CREATE MATERIALIZED VIEW hers AS SELECT count(*) FROM TUMBLE(t, ts, '1 minute') "
+                 "GROUP BY window_end", **ANA)
+    node.sql("INSERT INTO t SELECT i, '2026-01-01Z' FROM generate_series(1, 20) i", **BOSS)
+    time.sleep(2)  # For a watermark to move, if the table has one.
+    node.sql("INSERT INTO t SELECT i, '2025-01-01Z' FROM generate_series(1, 20) i", **BOSS)

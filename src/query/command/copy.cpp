@@ -3,6 +3,7 @@
 #include "query/bind/level.h"
 #include "query/command/rowset.h"
 #include "query/command/writer.h"
+#include "query/deadline.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -60,8 +61,11 @@ CopyOptions copy_options(Nodes definitions) {
 
 class CopyIn : public Execution {
  public:
-  CopyIn(std::unique_ptr<Writer> writer, Schema table, std::vector<uint32_t> listed, CopyOptions options)
-      : table_(std::move(table)),
+  CopyIn(SessionState& session, std::unique_ptr<Writer> writer, Schema table, std::vector<uint32_t> listed,
+         CopyOptions options)
+      : session_(session),
+        deadline_(session.deadline()),
+        table_(std::move(table)),
         listed_(std::move(listed)),
         options_(std::move(options)),
         writer_(std::move(writer)) {
@@ -80,15 +84,23 @@ class CopyIn : public Execution {
       whole.columns.push_back(given == listed_.end() ? Column::all_null(table_[column].type, rows.rows)
                                                      : std::move(rows.columns[given - listed_.begin()]));
     }
-    return writer_->write(std::move(whole));
+    return in_time(writer_->write(std::move(whole)));
   }
 
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
-    return writer_->write_invalid(std::move(raw_rows));
+    return in_time(writer_->write_invalid(std::move(raw_rows)));
   }
-  Task<> finish() override { count_ = co_await writer_->finish(); }
+  Task<> finish() override { count_ = co_await in_time(writer_->finish()); }
 
  private:
+  template <class T>
+  Task<T> in_time(Task<T> task) {
+    return within(session_.engine.runtime(), deadline_, std::move(task),
+                  [this, commits = session_.commits] { return session_.commits == commits; });
+  }
+
+  SessionState& session_;
+  std::optional<Instant> deadline_;
   Schema table_;
   std::vector<uint32_t> listed_;
   Schema columns_;
@@ -104,7 +116,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     if (listed[field] == target.stream->event_time) options.event_time = field;
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
-  co_return std::make_unique<CopyIn>(std::move(writer), target.columns(), std::move(listed),
+  co_return std::make_unique<CopyIn>(session, std::move(writer), target.columns(), std::move(listed),
                                      std::move(options));
 }
 

@@ -1,5 +1,6 @@
 // A reply tells what became of its commit, and a commit makes no half of anything.
 #include "catalog/rollups.h"
+#include "expr/types.h"
 #include "query/tests/statement_test.h"
 
 namespace millrace::query {
@@ -83,6 +84,15 @@ TEST_F(CommitTest, ATimeoutWaitsForACommitThatHasBegun) {
     cluster.world.run_for(5s);
   }
   EXPECT_THAT(cluster.sql("TABLE n"), ElementsAre("1"));
+}
+
+TEST_F(CommitTest, ATimeoutCoversACopy) {
+  run({"CREATE TABLE n (n int)", "SET statement_timeout = 100"});
+  const auto copy = cluster.world.run(cluster[0].session.execute(parse_one("COPY n FROM STDIN")));
+  cluster.world.run(copy->write({{Column::all_null(expr::kInteger, 1)}, 1}));
+  cluster.world.run_for(1s);
+  EXPECT_THROW(cluster.world.run(copy->finish()), Error);
+  EXPECT_THAT(cluster.sql("SELECT count(*) FROM n"), ElementsAre("0"));
 }
 
 TEST_F(CommitTest, ARollbackOwnsUpToWritesThatWereCutShort) {
