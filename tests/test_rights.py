@@ -91,7 +91,7 @@ def test_a_token_does_not_become_a_lasting_login(cluster: Cluster, meters: Meter
     assert [each.http("/v1/views", headers=earlier).status for each in cluster.nodes] == [401] * 3
 
 
-@pytest.mark.xfail(reason="K28: a reader's view, as a table's first, makes others' records late", strict=False)
+@pytest.mark.xfail(reason="K28: a reader's view can make others' records late", strict=False)
 def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
