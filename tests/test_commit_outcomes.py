@@ -2,13 +2,17 @@
 
 import socket
 import struct
+import subprocess
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import psycopg
+import pytest
 
-from cluster import Cluster
+from cluster import PROGRAM, Cluster
 
 
 def test_a_cancel_request_never_disowns_a_commit(shared_cluster: Cluster) -> None:
@@ -56,3 +60,41 @@ def test_a_portal_ends_with_its_transaction(shared_cluster: Cluster) -> None:
         client.sendall(b"".join(kind + struct.pack(">I", 4 + len(body)) + body for kind, body in messages))
         assert b"C34000\0" in client.makefile("rb").read()
     assert node.sql("TABLE undone") == []
+
+
+@pytest.mark.xfail(reason="sql-7: a commit in doubt is made after a query has shown it unmade", strict=False)
+def test_what_a_query_shows_of_a_commit_in_doubt_stays_so(make_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    cluster = make_cluster()
+    cluster.slow_down_disks()
+    stall = tmp_path / "stall"
+    for node in cluster.nodes[1:]:
+        node.environment["STALL_FILE"] = str(stall)
+    cluster.form()
+    cluster[0].sql("CREATE TABLE ledger (n int)")
+    shown = []
+    with cluster[0].connect() as client:
+        client.execute("BEGIN; INSERT INTO ledger VALUES (1)")
+        stall.touch()
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            client.execute("COMMIT")
+        with suppress(psycopg.errors.CannotConnectNow):
+            shown.append(client.execute("TABLE ledger").fetchall())
+    stall.unlink()
+    cluster.await_health()
+    cluster[0].sql("CREATE TABLE later (n int)")
+    assert shown in ([], [cluster[0].sql("TABLE ledger")])
+
+
+@pytest.mark.xfail(reason="review-9: init succeeds though it cannot print the password that it made up")
+def test_init_fails_if_it_cannot_print_the_password(make_cluster: Callable[..., Cluster],
+                                                    tmp_path: Path) -> None:
+    secret = tmp_path / "secret"
+    secret.write_text("a secret that is long enough")
+    cluster = make_cluster(3, ["--secret-file", secret])
+    for node in cluster.nodes:
+        node.start()
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([PROGRAM, "init", cluster.addresses, "--secret-file", secret], stdout=full,
+                              cwd=tmp_path)
+    assert done.returncode != 0
