@@ -240,11 +240,15 @@ class Cluster:
         addresses = ",".join(node.address for node in self.nodes[:founders])
         return millrace("init", addresses, *arguments, cwd=self.directory).stdout
 
+    def compile_library(self, source: str) -> Path:
+        """Of a C file among the tests, for a node to preload."""
+        library = (self.directory / source).with_suffix(".so")
+        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", library, ROOT / "tests" / source], check=True)
+        return library
+
     def slow_down_disks(self) -> None:
         """From each node's next start."""
-        library = self.directory / "slow_disk.so"
-        source = Path(__file__).with_name("slow_disk.c")
-        subprocess.run(["clang-22", "-shared", "-fPIC", "-o", library, source], check=True)
+        library = self.compile_library("slow_disk.c")
         for node in self.nodes:
             node.environment["LD_PRELOAD"] = str(library)
 

@@ -83,6 +83,11 @@ Peers::Peers(Rpc& rpc, Listener listener)
         const auto peer = peers_.find(request.peer);
         co_return peer != peers_.end() && peer->second.silent;
       })),
+      going_between_(rpc.serve<Reaches>([this](Caller /*caller*/, Reaches request) -> Task<bool> {
+        // A detour does not go on by another.
+        co_return !rpc_.suspects(request.peer) &&
+            (co_await rpc_.call(request.peer, HasLost{}, Rpc::kSilenceMax)).has_value();
+      })),
       watching_links_(rpc.on_link_broken([this](const Address& peer) { lose(peer); })) {}
 
 Peers::Peer& Peers::watch(const Address& address) {

@@ -61,6 +61,7 @@ class Peers {
   Metrics::Value& envelopes_sent_;
   std::shared_ptr<void> listening_;
   std::shared_ptr<void> testifying_;
+  std::shared_ptr<void> going_between_;
   std::shared_ptr<void> watching_links_;
 };
 

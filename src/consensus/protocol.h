@@ -18,6 +18,15 @@ struct HasLost {
   Permission permission() const { return {}; }
 };
 
+// Whether the node gets an answer from `peer` now.
+struct Reaches {
+  static constexpr std::string_view kName = "consensus.reaches";
+  static constexpr Lane kLane = Lane::kUrgent;
+  using Reply = bool;
+
+  Address peer;
+};
+
 // Group::discard_if_diverged() and then, unless there are no `survivors`, Group::carry_on_with().
 struct AcceptLoss {
   static constexpr std::string_view kName = "consensus.accept_loss";

@@ -112,7 +112,8 @@ void Replica::carry_on_with(std::vector<Address> survivors) {
 }
 
 Fitness Replica::fitness() const {
-  if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough)
+  if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough ||
+      machine_.cannot_persist())
     return Fitness::kUnfit;
   return log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit ? Fitness::kBehind : Fitness::kFit;
 }

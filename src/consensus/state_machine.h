@@ -57,6 +57,9 @@ class StateMachine {
   // While true, it is asked to persist, and is given no more commands than it has stored.
   virtual bool short_of_memory() const { return false; }
 
+  // While true, the replica leads only if no other can.
+  virtual bool cannot_persist() const { return false; }
+
   // The state as of durable_index(). It must be cheap.
   virtual Snapshot snapshot() = 0;
 

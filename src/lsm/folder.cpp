@@ -34,7 +34,7 @@ std::string Folder::path_of(uint64_t file) const { return fmt::format("{}/{}", d
 
 void Folder::prepare_to_write() {
   if (closed_) throw Error(sqlstate::kCancelled, "{} is closed", directory_);
-  if (made_) return;
+  if (made_ && disk().exists(directory_)) return;
   disk().make_directory(directory_);
   made_ = true;
 }

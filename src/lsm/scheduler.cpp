@@ -89,6 +89,7 @@ void Scheduler::tick() {
   } catch (const Error& error) {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
+  if (has_room()) failures_without_room_ = 0;
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
   merge_pace_.let_pass(kTick);

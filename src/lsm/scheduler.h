@@ -31,6 +31,9 @@ class Scheduler {
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 
+  // True from when flushes fail while writes wait for their memory, until there is room again.
+  bool is_stuck() const { return failures_without_room_ > 1; }
+
   // Near the node's limit, unflushed rows give up as much of their share as all else has taken beyond its
   // own.
   void note_resident(size_t bytes);
@@ -77,6 +80,7 @@ class Scheduler {
   // Has the members asked again soon, rather than at the next tick.
   void poke();
   void account_memory(size_t bytes_before, size_t bytes_now);
+  void note_failure() { failures_without_room_ += has_room() ? 0 : 1; }
 
  private:
   bool short_of_memory() const;
@@ -100,6 +104,7 @@ class Scheduler {
   size_t routine_flushes_max_ = kRoutineFlushes;
   size_t flushes_running_ = 0;
   size_t merges_running_ = 0;
+  size_t failures_without_room_ = 0;
   Instant merges_paused_until_ = Instant::min();
   MergePace merge_pace_;
   bool behind_ = false;

@@ -304,6 +304,7 @@ Task<> Upkeep::run_guarded(Task<> work, Scheduler::Turn turn, bool& running) {
   } catch (const Error& error) {
     spdlog::warn("a flush or merge failed, and will be tried again: {}", error.message());
     ++runtime_.metrics()["lsm_failed_writes_total"];
+    scheduler_.note_failure();
   }
   turn = nullptr;
   co_await sleep(runtime_, kRetryDelay);

@@ -95,6 +95,34 @@ void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId p
     }
   }
   if (std::ranges::count(replicas, guess.leader) == 0 || rpc_.suspects(guess.leader)) guess.leader = next();
+  if (std::ranges::all_of(replicas, std::bind_front(&Rpc::suspects, &rpc_))) seek_detours(table, replicas);
+}
+
+// No replica can lead the way to the others, so a node of another partition is asked to.
+void Router::seek_detours(const TableDef& table, const Replicas& replicas) {
+  const auto is_wanted = [&](const Address& node) {
+    return !rpc_.can_reach(node) && !sought_.contains(node);
+  };
+  if (rpc_.self().empty() || std::ranges::none_of(replicas, is_wanted)) return;
+  std::vector<Address> others;
+  for (const PartitionId partition : table.partition_ids()) {
+    std::ranges::copy_if(table.replicas(partition), std::back_inserter(others), [&](const Address& node) {
+      return node != rpc_.self() && rpc_.can_reach(node) && std::ranges::count(replicas, node) == 0;
+    });
+  }
+  if (others.empty()) return;
+  for (const Address& node : replicas) {
+    if (!is_wanted(node)) continue;
+    sought_.insert(node);
+    inquiries_.spawn(seek_detour(node, others[runtime().random() % others.size()]));
+  }
+}
+
+Task<> Router::seek_detour(Address node, Address via) {
+  if ((co_await rpc_.call(via, consensus::Reaches{node}, 2 * Rpc::kSilenceMax)).value_or(false))
+    rpc_.detour(node, via);
+  co_await sleep(runtime(), kLookAgainEvery);
+  sought_.erase(node);
 }
 
 namespace {

@@ -67,6 +67,8 @@ class Router {
   Guess& guess(const TableDef& table, PartitionId partition);
   void try_next_replica(Guess& guess, const TableDef& table, PartitionId partition);
   Task<> inquire(Address node, Address witness);
+  void seek_detours(const TableDef& table, const Replicas& replicas);
+  Task<> seek_detour(Address node, Address via);
 
   Rpc& rpc_;
   Lookup lookup_;
@@ -74,6 +76,7 @@ class Router {
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
   std::set<Address> inquired_after_;
+  std::set<Address> sought_;  // Those to which a detour is being sought.
   TaskScope inquiries_;
 };
 

@@ -216,6 +216,28 @@ TEST_F(Faults, FinalsGetAroundACutBetweenTheMergerAndAnyOtherNode) {
   }
 }
 
+TEST_F(Faults, FinalsGetAroundACutBetweenOneNodeAndAllReplicasOfAGroup) {
+  form(6);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  const auto same_set = [&](const Node& a, const Node& b) {
+    return table->is_held_by(a.machine->address(), 0) == table->is_held_by(b.machine->address(), 0);
+  };
+  subscribe(0, all_views());
+  feed_for(20s);
+  for (const Node& node : nodes) {
+    SCOPED_TRACE(node.machine->address());
+    for (const Node& other : nodes) {
+      if (same_set(node, other)) continue;
+      world->cut(node.machine->address(), other.machine->address());
+      world->cut(other.machine->address(), node.machine->address());
+    }
+    feed_for(20s);
+    expect_finals(view);
+    world->heal();
+    feed_for(15s);
+  }
+}
+
 TEST_F(Faults, ANodeThatWasCutOffWithItsSubscribersDoesNotScanAWindowAgain) {
   form(6);
   const TestView& view = create({.window = {5min, 10s}, .keys = {"district"}});

@@ -18,9 +18,12 @@ class Restatements : public ClusterTest {
     return decoded(*compile(view, *table), *reply->answer->editions.at(0))->result.status;
   }
 
-  // Cuts a node off from the clock's replicas, and leaves it the rest of the cluster.
+  // Leaves a node only the shard's replicas. In time it would hear the clock through the merger.
   void cut_from_clock(const Address& node) {
-    for (const Address& replica : table->clock) world->cut(replica, node);
+    for (const Node& other : nodes) {
+      const Address& address = other.machine->address();
+      if (std::ranges::count(table->shards[0].replicas, address) == 0) world->cut(address, node);
+    }
   }
 };
 
@@ -50,7 +53,7 @@ TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) 
     });
     TaskScope restating;
     restating.spawn(partition::restate(*router, table->id, window));
-    world->run_for(4s);
+    world->run_for(1200ms);
     merger.pause();
     world->run_for(3s);
     for (const Address& replica : replicas)
