@@ -29,7 +29,8 @@ def test_failing_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., 
     cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
                       WITH (event_time = 'ts', partitions = 6)""")
     for second in range(0, 250, 10):
-        cluster[1].sql(f"""INSERT INTO t SELECT g, to_timestamp({second}), md5(g || ' {second}') || repeat('x', 200)
+        cluster[1].sql(f"""INSERT INTO t SELECT g, to_timestamp({second}),
+                                                md5(g || ' {second}') || repeat('x', 200)
                            FROM generate_series(1, 100000) g""", options="-c statement_timeout=60s")
     assert cluster[0].metric("millrace_lsm_failed_writes_total") > 0
     assert cluster[1].sql("SELECT count(*) FROM t") == [(2_500_000,)]
