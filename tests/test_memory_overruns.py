@@ -1,0 +1,185 @@
+"""Work whose size shows only once it is computed or decoded keeps a node within its --memory."""
+
+import json
+import re
+import subprocess
+import threading
+import time
+from base64 import b64encode
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import psycopg
+import pytest
+
+from cluster import PROGRAM, Cluster, Node, eventually
+
+LIMIT_MIB = 256
+MakeCluster = Callable[..., Cluster]
+
+
+def create_table(node: Node, columns: str, partitions: int = 1) -> None:
+    node.sql(f"""CREATE TABLE t (id int, ts timestamptz, {columns}, PRIMARY KEY (id, ts))
+                 WITH (event_time = 'ts', partitions = {partitions})""")
+
+
+def insert(node: Node, rows: int, values: str, second: int = 0) -> None:
+    node.sql(f"INSERT INTO t SELECT g, to_timestamp({second}), {values} FROM generate_series(1, {rows}) g")
+
+
+def peak_mib(node: Node) -> int:
+    """Without the pages of the program itself."""
+    assert node.process
+    kib = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{node.process.pid}/status").read_text()))
+    return (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10
+
+
+def assert_fits(nodes: Iterable[Node], work: Callable[[], object]) -> None:
+    """Fails as soon as a node is too large, so that the test's end stops it. The work may be refused."""
+    ended = threading.Event()
+
+    def attempt() -> None:
+        with suppress(psycopg.Error, OSError, AssertionError):
+            work()
+        ended.set()
+
+    threading.Thread(target=attempt, daemon=True).start()
+    while True:
+        is_last = ended.wait(0.005)
+        assert max(map(peak_mib, nodes)) <= LIMIT_MIB
+        if is_last:
+            return
+
+
+@pytest.fixture
+def small(make_cluster: MakeCluster) -> Cluster:
+    cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
+    cluster.form()
+    return cluster
+
+
+def total(cluster: Cluster, metric: str) -> int:
+    return sum(node.metric(f"millrace_{metric}") for node in cluster.nodes)
+
+
+@pytest.mark.xfail(reason="store-1: every distinct row is remembered, uncharged")
+def test_a_count_of_many_records_set_aside(small: Cluster) -> None:
+    create_table(small[0], "kw int")
+    small[0].sql("CALL seal('t', now())")
+    for second in range(7):
+        insert_late = f"INSERT INTO t SELECT g, to_timestamp({second}), 1 FROM generate_series(1, 1000000) g"
+        small[0].sql(insert_late, options="-c millrace.on_error=aside")
+    assert_fits(small.nodes, lambda: small[0].sql("SELECT count(*) FROM t_aside"))
+
+
+@pytest.mark.xfail(reason="store-3: a flush holds all its blocks, each with its own dictionary")
+def test_a_flush_of_repeated_long_texts(small: Cluster) -> None:
+    create_table(small[0], "note text")
+    rng = Random(1)
+    texts = [b64encode(rng.randbytes(22500)).decode() for _ in range(12)]
+    for first in range(0, 30000, 500):
+        rows = "".join(f"{row},2020-01-01T00:00Z,{rng.choice(texts)}\n" for row in range(first, first + 500))
+        assert small[0].http("/v1/tables/t/records", "id,ts,note\n" + rows).status == 200
+    small[0].sql("CALL seal('t', now())")
+    assert_fits(small.nodes, lambda: eventually(lambda: total(small, "lsm_flushed_bytes_total")))
+
+
+@pytest.mark.xfail(reason="store-9: a merge decodes a copy of the document for each row")
+def test_a_merge_of_repeated_documents(small: Cluster) -> None:
+    create_table(small[0], "document jsonb")
+    rng = Random(1)
+    documents = (json.dumps({"id": number, "settings": rng.randbytes(1000).hex()}) for number in range(100))
+    small[0].sql("CREATE TABLE documents (number int, document jsonb); INSERT INTO documents VALUES "
+                 + ", ".join(f"({number}, '{document}')" for number, document in enumerate(documents)))
+    small[0].sql("CALL pause_merges('10 minutes')")
+    for second in range(0, 250, 10):
+        flushed = total(small, "lsm_flushed_bytes_total")
+        small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp({second}), document
+                         FROM generate_series(1, 9000) g JOIN documents ON number = g % 100""")
+        small[0].sql(f"CALL seal('t', to_timestamp({second + 10}))")
+    eventually(lambda: total(small, "lsm_flushed_bytes_total") > flushed)
+    small[0].sql("CALL pause_merges('0')")
+    assert_fits(small.nodes, lambda: eventually(lambda: total(small, "lsm_merges_total")))
+
+
+@pytest.mark.xfail(reason="store-8: a new leader decodes its whole log before it flushes")
+def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
+    cluster[0].arguments[cluster[0].arguments.index("--memory") + 1] = "2GiB"
+    cluster.form()
+    create_table(cluster[0], "note text")
+    cluster[0].sql("CALL open_feed('t', 'slow')")
+    for second in range(0, 100, 10):
+        insert(cluster[0], 200000, f"md5(g || ' {second}') || repeat('x', 180)", second)
+    cluster[0].kill()
+    assert_fits(cluster.nodes[1:], lambda: cluster[1].sql("SELECT count(*) FROM t"))
+
+
+@pytest.mark.xfail(reason="record-3: panes are charged only once they are unpacked", strict=False)
+def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
+    load = "bench grid --seed 1 --meters 3000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
+    with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
+        try:
+            assert_fits(small.nodes, lambda: time.sleep(45))
+        finally:
+            bench.kill()
+
+
+@pytest.mark.xfail(reason="views-14: leaders keep each replaced pane set compiled, uncharged")
+def test_views_with_long_lists(small: Cluster) -> None:
+    create_table(small[0], "kw int", partitions=3)
+
+    def create_views() -> None:
+        for number in range(60):
+            meters = ", ".join(map(str, range(number * 5000, number * 5000 + 5000)))
+            small[0].sql(f"""CREATE MATERIALIZED VIEW area{number} AS SELECT window_end, sum(kw)
+                             FROM TUMBLE(t, ts, '10 seconds') WHERE id IN ({meters}) GROUP BY 1""")
+            insert(small[0], 1, "1", number * 10)
+            small[0].sql(f"CALL seal('t', to_timestamp({number * 10 + 10}))")
+            time.sleep(0.5)  # As an operator's script would.
+
+    assert_fits(small.nodes, create_views)
+
+
+@pytest.mark.xfail(reason="access-5: a view's computed keys are not charged")
+def test_a_view_with_long_computed_keys(small: Cluster) -> None:
+    create_table(small[0], "name text", partitions=4)
+    insert(small[0], 20000, "'meter-' || g")
+    keys = ", ".join(f"rpad(name, {30000 + number}, 'x')" for number in range(12))
+    assert_fits(small.nodes, lambda: (
+        small[0].sql(f"""CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*)
+                         FROM TUMBLE(t, ts, '1 minute') GROUP BY 1, {keys}"""),
+        small[0].sql("SELECT count(*) FROM v")))
+
+
+@pytest.mark.xfail(reason="access-9: batches are cut by rows, however wide")
+def test_an_insert_into_a_wide_table(small: Cluster) -> None:
+    create_table(small[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1598)), partitions=4)
+    assert_fits(small.nodes,
+                lambda: small[0].sql("INSERT INTO t (id, ts) SELECT g, now() FROM generate_series(1, 100000) g"))
+
+
+@pytest.mark.xfail(reason="sql-8: what is remembered of each outer value is not charged")
+def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
+    assert_fits(small.nodes, lambda: small[0].sql(
+        """SELECT count(CASE WHEN g % 100000 = 0 THEN
+                          (SELECT since FROM generate_series(1, 2) since WHERE since <= g ORDER BY 1 LIMIT 1) END)
+           FROM generate_series(1, 6000000) g"""))
+
+
+@pytest.mark.xfail(reason="sql-9: the text that is computed for a batch is not charged")
+def test_a_text_expression_over_wide_rows(small: Cluster) -> None:
+    assert_fits(small.nodes, lambda: small[0].sql(
+        """SELECT count(*) FROM generate_series(1, 60000) g
+           WHERE upper(g || repeat('some words ', 2700)) LIKE '%FUSE%'"""))
+
+
+@pytest.mark.xfail(reason="sql-16: copies of a plan are counted by its expressions alone")
+def test_with_queries_that_double_at_each_level(small: Cluster) -> None:
+    levels = ", ".join(f"c{level + 1} AS NOT MATERIALIZED (SELECT FROM c{level} UNION ALL SELECT FROM c{level})"
+                       for level in range(25))
+    assert_fits(small.nodes,
+                lambda: small[0].sql(f"WITH c0 AS NOT MATERIALIZED (SELECT), {levels} SELECT count(*) FROM c25"))
