@@ -158,15 +158,15 @@ def test_a_view_with_long_computed_keys(small: Cluster) -> None:
 @pytest.mark.xfail(reason="access-9: batches are cut by rows, however wide")
 def test_an_insert_into_a_wide_table(small: Cluster) -> None:
     create_table(small[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1598)), partitions=4)
-    assert_fits(small.nodes,
-                lambda: small[0].sql("INSERT INTO t (id, ts) SELECT g, now() FROM generate_series(1, 100000) g"))
+    assert_fits(small.nodes, lambda: small[0].sql(
+        "INSERT INTO t (id, ts) SELECT g, now() FROM generate_series(1, 100000) g"))
 
 
 @pytest.mark.xfail(reason="sql-8: what is remembered of each outer value is not charged")
 def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
     assert_fits(small.nodes, lambda: small[0].sql(
         """SELECT count(CASE WHEN g % 100000 = 0 THEN
-                          (SELECT since FROM generate_series(1, 2) since WHERE since <= g ORDER BY 1 LIMIT 1) END)
+                  (SELECT since FROM generate_series(1, 2) since WHERE since <= g ORDER BY 1 LIMIT 1) END)
            FROM generate_series(1, 6000000) g"""))
 
 
@@ -179,7 +179,7 @@ def test_a_text_expression_over_wide_rows(small: Cluster) -> None:
 
 @pytest.mark.xfail(reason="sql-16: copies of a plan are counted by its expressions alone")
 def test_with_queries_that_double_at_each_level(small: Cluster) -> None:
-    levels = ", ".join(f"c{level + 1} AS NOT MATERIALIZED (SELECT FROM c{level} UNION ALL SELECT FROM c{level})"
-                       for level in range(25))
-    assert_fits(small.nodes,
-                lambda: small[0].sql(f"WITH c0 AS NOT MATERIALIZED (SELECT), {levels} SELECT count(*) FROM c25"))
+    levels = ", ".join(f"c{n + 1} AS NOT MATERIALIZED (SELECT FROM c{n} UNION ALL SELECT FROM c{n})"
+                       for n in range(25))
+    assert_fits(small.nodes, lambda: small[0].sql(
+        f"WITH c0 AS NOT MATERIALIZED (SELECT), {levels} SELECT count(*) FROM c25"))
