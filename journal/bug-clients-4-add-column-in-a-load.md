@@ -6,7 +6,7 @@
 
 **Cause.** Rows read under the old columns had their open column printed and read again as NDJSON, with only the zone, date order and epoch.
 
-**Fix.** `read_moved_fields` hands the fields to the same `Cells` that read the load, with all its conventions. Each batch says whether it came from CSV, since one load may have files of both kinds.
+**Fix.** `MovedFields` reads the fields [by all of the load's conventions](bug-store-4-restated-record-lacks-column.md). Each batch says whether it came from CSV, since one load may have files of both kinds.
 
 **Cost.** None.
 

@@ -130,3 +130,10 @@ def test_a_column_added_during_a_load_is_read_by_its_conventions(shared_cluster:
                 write(part)
     saved = f"SELECT kwh, phases, hops, seen::text, extra FROM {meters.table} WHERE meter = 2"
     assert meters.node.sql(saved) == [(Decimal(1250), [1, 2], None, "2026-02-03 09:00:00+00", None)]
+
+
+@pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend", strict=True)
+def test_without_a_zone_the_repeated_hour_is_no_duplicate_across_requests(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    replies = [meters.post("meter,ts,kw\n7,2025-10-26 02:30,0.5\n", "text/csv") for _ in range(2)]
+    assert meters.count() == sum(reply.status == 200 for reply in replies)

@@ -11,6 +11,7 @@
 #include "catalog/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/tell.h"
 #include "cli/temporary_file.h"
 #include "partition/clock/client.h"
 #include "server/record_stream.h"
@@ -69,6 +70,15 @@ class Input {
       size += got;
     } while (size < bytes_max && std::chrono::steady_clock::now() < deadline && ::poll(&readable, 1, 5) > 0);
     return data.share().slice(0, size);
+  }
+
+  // Null for a pipe. Call it before the first read, and keep this for as long as the result.
+  format::ReadAgain read_again() const {
+    const off_t start = ::lseek(descriptor_, 0, SEEK_CUR);
+    if (start < 0) return nullptr;
+    return [descriptor = descriptor_, start](uint64_t offset, size_t size) {
+      return read_at(descriptor, start + offset, size);
+    };
   }
 
  private:
@@ -130,6 +140,8 @@ class Feeder {
 
   // A stream's requests end this often, so that its progress moves.
   static constexpr Duration kRequestTime = 500ms;
+  // A compressed pipe that keeps its reader waiting for longer is taken to have no end.
+  static constexpr Duration kChecksumPatience = 10s;
   static constexpr uint64_t kCausesMax = 10;
 
   // Waits for a majority, as records do.
@@ -173,7 +185,7 @@ class Feeder {
   [[noreturn]] void exit_interrupted() const {
     constexpr int kInterrupted = 130;
     print_summary();
-    fmt::print(stderr, "millrace: interrupted{}\n", feed_ == Feed::kUntouched ? "" : how_to_release());
+    tell(stderr, "millrace: interrupted{}\n", feed_ == Feed::kUntouched ? "" : how_to_release());
     std::_Exit(kInterrupted);
   }
 
@@ -197,27 +209,39 @@ class Feeder {
     reading.keep_invalid = options_.on_error == "aside";
     reading.values = options_.values;
     reading.conventions = options_.conventions;
+    reading.read_again = input->read_again();
+    reading.may_be_cut = !reading.read_again;
     reading.make_spool_file = [] { return std::make_unique<TemporaryFile>(); };
-    server::RecordStream stream(client_.runtime, std::move(reading), [&](size_t bytes) {
-      return read(input, bytes, endless, stream.holds_records());
-    });
+    server::RecordStream stream(client_.runtime, std::move(reading),
+                                [&](size_t bytes) { return read(input, bytes, endless, stream); });
     while (std::optional<format::Records> records = co_await stream.next()) {
       for (const format::InvalidRecord& invalid : records->invalid) {
         if (++causes_ <= kCausesMax)
-          fmt::print(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
+          tell(stderr, "{}{}: {}\n", erase_line(), input->name(), invalid.cause.message());
       }
       if (!upload_) begin_request();
       co_await upload_->add(std::move(*records), feed::Request::kForever);
     }
   }
 
-  Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless, bool holds_records) {
+  Task<Bytes> read(std::shared_ptr<const Input> input, size_t bytes, bool endless,
+                   server::RecordStream& stream) {
+    if (!stream.awaits_checksum()) awaited_checksum_ = {};
     while (true) {
       if (endless && client_.runtime.now() - request_began_ >= kRequestTime) co_await end_request();
-      if (holds_records && !upload_) begin_request();  // Or the feed would be taken for silent.
+      if (stream.holds_records() && !upload_) begin_request();  // Or the feed would be taken for silent.
+      if (awaited_checksum_ >= kChecksumPatience) {
+        tell(stderr,
+             "{}{}: its checksum is long in coming, so rows are saved unchecked; --hold waits for it\n",
+             erase_line(), input->name());
+        stream.stop_awaiting_checksums();
+        co_return Bytes();
+      }
       const auto read_input = [input, bytes] { return input->read(bytes); };
-      if (const std::optional<Bytes> data =
-              co_await offload(client_.runtime, Priority::kIntake, read_input)) {
+      const Instant began = client_.runtime.now();
+      const std::optional<Bytes> data = co_await offload(client_.runtime, Priority::kIntake, read_input);
+      if (endless && stream.awaits_checksum()) awaited_checksum_ += client_.runtime.now() - began;
+      if (data) {
         read_bytes_ += data->size();
         co_return *data;
       }
@@ -254,21 +278,19 @@ class Feeder {
         bar = fmt::format("[{:<{}}] {:3}%  ", std::string(done * kBarWidth / total, '#'), kBarWidth,
                           done * 100 / total);
       }
-      fmt::print(stderr, "{}{}{} records, {:.0f} a second", erase_line(), bar, handled(),
-                 handled() / seconds());
+      tell(stderr, "{}{}{} records, {:.0f} a second", erase_line(), bar, handled(), handled() / seconds());
     }
   }
 
   void print_summary() const {
-    fmt::print(stderr, "{}", erase_line());
-    fmt::print("{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
-               tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
+    tell(stderr, "{}", erase_line());
+    tell(stdout, "{} saved, {} duplicate, {} set aside, in {:.1f} s\n", tally_[Outcome::kSaved],
+         tally_[Outcome::kDuplicate], tally_.set_aside(), seconds());
     std::ignore = std::fflush(stdout);
     if (tally_.set_aside() == 0) return;
-    fmt::print(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table,
-               tally_[Outcome::kConflict] > 0
-                   ? format::advise_on_conflicts(options_.values, options_.conventions)
-                   : "");
+    tell(stderr, "{}; see {}_aside{}\n", tally_.describe_aside(), options_.table,
+         tally_[Outcome::kConflict] > 0 ? format::advise_on_conflicts(options_.values, options_.conventions)
+                                        : "");
   }
 
   const Options& options_;
@@ -280,6 +302,7 @@ class Feeder {
   std::optional<server::Upload> upload_;
   Instant began_ = client_.runtime.now();
   Instant request_began_;
+  Duration awaited_checksum_{};
   std::optional<uint64_t> total_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t causes_ = 0;

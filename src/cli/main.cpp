@@ -9,6 +9,7 @@
 
 #include "cli/allocator.h"
 #include "cli/command.h"
+#include "cli/tell.h"
 
 namespace {
 
@@ -52,7 +53,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : 2;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "millrace: {}\n", error.what());
+    millrace::cli::tell(stderr, "millrace: {}\n", error.what());
   }
   return EXIT_FAILURE;
 }

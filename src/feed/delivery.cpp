@@ -90,7 +90,8 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .gathered_for = write.gathered_for,
                       .epoch = write.epoch,
                       .event_time = event_time,
-                      .age = router.runtime().now() - began};
+                      .age = router.runtime().now() - began,
+                      .reading = write.reading};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();

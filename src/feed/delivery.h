@@ -17,6 +17,7 @@ struct Shipment {
   std::optional<partition::Outcome> aside_as;
   std::optional<partition::Epoch> epoch;
   Duration gathered_for{};
+  Bytes reading;
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }
 };

@@ -2,7 +2,7 @@
 // since.
 #pragma once
 
-#include "format/readers/record_reader.h"
+#include "format/readers/field_reading.h"
 #include "partition/table.h"
 
 namespace millrace::feed {
@@ -11,10 +11,9 @@ namespace millrace::feed {
 inline constexpr std::string_view kUnknownField = "42703";
 
 // The rows that reading the same input under `now` would have given: a column that has been added takes its
-// field out of the open column. Throws columns_changed() if only the input itself could tell. `options` has
-// only the syntax, values and conventions under which it was read.
+// field out of the open column. Throws columns_changed() if only the input itself could tell.
 Batch match_fields_again(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
-                         format::ReadOptions options);
+                         const format::FieldReading& reading);
 
 // Asks a sender to send its input again.
 Error columns_changed(const partition::TableDef& table);

@@ -8,7 +8,10 @@ namespace millrace::feed {
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
-  const Route route = write.aside_as ? Route::kDirect : Route::kCheapest;
+  // A relay merges the rows of many loads, so it cannot pass on how each is read.
+  const bool has_conventions =
+      terms_.named_fields && current_->options.open_column && !reading_of(origin).is_plain();
+  const Route route = write.aside_as || has_conventions ? Route::kDirect : Route::kCheapest;
   Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = delivery.outcomes;
   if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
@@ -24,17 +27,21 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
-  if (!terms_.named_fields || current_ == read_under_) return write;
+  if (!terms_.named_fields) return write;
+  if (current_->options.open_column && !write.unparsed()) write.reading = reading_of(origin).pack();
+  if (current_ == read_under_) return write;
   if (!write.unparsed()) {
-    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_,
-                                    {.syntax = origin.is_csv ? format::Syntax::kCsv : format::Syntax::kNdjson,
-                                     .values = *terms_.named_fields,
-                                     .conventions = terms_.conventions});
+    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_, reading_of(origin));
   } else if (origin.has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
                                            current_->options.open_column.has_value())) {
     throw columns_changed(*current_);
   }
   return write;
+}
+
+format::FieldReading Sender::reading_of(Origin origin) const {
+  return {origin.is_csv, terms_.conventions.decimal_comma, *terms_.named_fields,
+          terms_.conventions.null_words};
 }
 
 Task<bool> Sender::renew(partition::Epoch epoch, Instant deadline) {

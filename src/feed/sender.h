@@ -2,7 +2,7 @@
 #pragma once
 
 #include "feed/delivery.h"
-#include "format/readers/conventions.h"
+#include "format/readers/field_reading.h"
 
 namespace millrace::feed {
 
@@ -33,6 +33,7 @@ class Sender {
 
  private:
   Shipment as_of_now(Shipment write, Origin origin) const;
+  format::FieldReading reading_of(Origin origin) const;
   // False if this process cannot learn of `epoch` by the deadline.
   Task<bool> renew(partition::Epoch epoch, Instant deadline);
 

@@ -151,6 +151,11 @@ absl::TimeZone find_zone(std::string_view name) {
   throw Error(sqlstate::kInvalidParameter, "time zone \"{}\" not recognized", excerpt(name));
 }
 
+std::string zone_name(const absl::TimeZone& zone) {
+  if (zone == absl::UTCTimeZone()) return "UTC";
+  return loaded_name(zone).value_or(fixed_zone_name(zone.At(absl::UnixEpoch()).offset));
+}
+
 const Abbreviation* find_abbreviation(std::string_view word) {
   static const auto kAbbreviations = list_abbreviations();
   const auto found = kAbbreviations.find(lower(word));

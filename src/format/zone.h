@@ -13,6 +13,8 @@ namespace millrace::format {
 // forms "UTC+2" and "+02:00", which count westwards. Views store such names, so their meanings must not
 // change. Throws kInvalidParameter.
 absl::TimeZone find_zone(std::string_view name);
+// A name by which find_zone() finds it again.
+std::string zone_name(const absl::TimeZone& zone);
 // Nothing if it is no name. Throws only for a valid one that is not supported.
 std::optional<absl::TimeZone> try_find_zone(std::string_view name);
 // Whether the time zone database decides what it means.

@@ -49,6 +49,11 @@ std::optional<absl::TimeZone> load_zone(std::string_view name) {
   return std::nullopt;
 }
 
+std::optional<std::string> loaded_name(const absl::TimeZone& zone) {
+  const std::string name = zone.name();
+  return name.starts_with(kPrefix) ? std::optional(name.substr(kPrefix.size())) : std::nullopt;
+}
+
 uint64_t zone_rules_id() { return kRulesId | 1; }
 
 }  // namespace millrace::format

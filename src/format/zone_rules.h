@@ -11,6 +11,9 @@ namespace millrace::format {
 // `name` is in lower case. Nothing unless the database has it.
 std::optional<absl::TimeZone> load_zone(std::string_view name);
 
+// The name that load_zone() took, or nothing if the zone is not from there.
+std::optional<std::string> loaded_name(const absl::TimeZone& zone);
+
 // Differs between two programs that were built with different rules. Never zero.
 uint64_t zone_rules_id();
 

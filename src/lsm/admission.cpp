@@ -105,7 +105,8 @@ class Admission {
     for (const uint32_t column : shape_.key) {
       if (compare_values(suspect.columns[column], 0, held.columns[column], 0) != 0) return false;
     }
-    offered_.verdicts[row] = compare_records(shape_, suspect, 0, held, 0);
+    const Bytes& reading = offered_.offers[offered_.offer_of(row)].arrival->reading;
+    offered_.verdicts[row] = compare_records(shape_, suspect, 0, held, 0, reading.view());
     return true;
   }
 

@@ -22,6 +22,8 @@ class Arrival {
   std::span<const int64_t> times() const { return times_.as<int64_t>(); }
   std::span<const uint32_t> hashes() const { return hashes_.as<uint32_t>(); }
 
+  Bytes reading;  // For Shape::same_record.
+
  private:
   Bytes bytes_;
   std::vector<RowFrame> frames_;

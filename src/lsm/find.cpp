@@ -15,12 +15,14 @@ struct Sought {
   Rows places;  // In `records`.
   Batch keys;
   std::vector<Verdict>& verdicts;  // By place.
-  Bytes hashes;                    // Of `keys`, once a filter has needed them.
+  const ReadingOf& reading_of;
+  Bytes hashes;  // Of `keys`, once a filter has needed them.
 
   std::span<const int64_t> times() const { return keys.columns.back().as<int64_t>(); }
 
   void judge(uint32_t key, const Batch& stored, size_t row) const {
-    verdicts[places[key]] = compare_records(shape, records, places[key], stored, row);
+    verdicts[places[key]] =
+        compare_records(shape, records, places[key], stored, row, reading_of ? reading_of(places[key]) : "");
   }
 };
 
@@ -246,7 +248,7 @@ Rows keys_in_range(const Batch& keys, const ComponentInfo& info) {
 
 }  // namespace
 
-std::vector<Verdict> Snapshot::find(const Batch& batch) const {
+std::vector<Verdict> Snapshot::find(const Batch& batch, const ReadingOf& reading_of) const {
   std::vector<Verdict> verdicts(batch.rows, Verdict::kAbsent);
   if (state_->components->empty()) return verdicts;
   const std::vector<uint32_t> order = state_->shape.order();
@@ -256,7 +258,8 @@ std::vector<Verdict> Snapshot::find(const Batch& batch) const {
     if (!component->info.extent.overlaps(extent)) continue;
     if (!sought) {
       const Rows places = sorted_by(batch, order);
-      sought.emplace(Sought{state_->shape, batch, places, project(batch, order).take(places), verdicts});
+      sought.emplace(
+          Sought{state_->shape, batch, places, project(batch, order).take(places), verdicts, reading_of});
     }
     Search(component, order, *sought, keys_in_range(sought->keys, component->info)).run();
   }

@@ -69,10 +69,10 @@ inline bool equal_rows(const Batch& a, size_t a_row, const Batch& b, size_t b_ro
 }
 
 // For two rows with one key.
-inline Verdict compare_records(const Shape& shape, const Batch& a, size_t a_row, const Batch& b,
-                               size_t b_row) {
+inline Verdict compare_records(const Shape& shape, const Batch& a, size_t a_row, const Batch& b, size_t b_row,
+                               std::string_view reading) {
   const bool same =
-      equal_rows(a, a_row, b, b_row) || (shape.same_record && shape.same_record(a, a_row, b, b_row));
+      equal_rows(a, a_row, b, b_row) || (shape.same_record && shape.same_record(a, a_row, b, b_row, reading));
   return same ? Verdict::kSame : Verdict::kDifferent;
 }
 

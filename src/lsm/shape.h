@@ -13,8 +13,10 @@ namespace millrace::lsm {
 using Position = uint64_t;
 
 // Given a row of each of two batches, with one key but not the same values: are they one record all the same?
-// It is called on any thread.
-using SameRecord = std::function<bool(const Batch&, size_t, const Batch&, size_t)>;
+// The last argument is what came with the first row, to say how it was read. It is called on any thread.
+using SameRecord = std::function<bool(const Batch&, size_t, const Batch&, size_t, std::string_view)>;
+// That argument, for a row of a batch.
+using ReadingOf = std::function<std::string_view(size_t)>;
 
 struct Shape {
   std::vector<Type> types;

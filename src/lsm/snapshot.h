@@ -74,7 +74,7 @@ class Snapshot {
 
   // Searches the disk, and only the disk, for the keys of a batch. Returns kSame, kDifferent or kAbsent for
   // each row. Throws as Cursor::next does.
-  std::vector<Verdict> find(const Batch& batch) const;
+  std::vector<Verdict> find(const Batch& batch, const ReadingOf& reading_of = {}) const;
 
  private:
   std::shared_ptr<const State> state_;

@@ -1,5 +1,6 @@
 #include "partition/aside.h"
 
+#include <absl/strings/escaping.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -32,6 +33,78 @@ lsm::ScanSpec all_columns_from(Timestamp from, const TableDef& table) {
   return {.time = {from}, .columns = lsm::consecutive(kFirstOfTable + table.schema.size())};
 }
 
+// NULLs leave no trace, so a record has the same digest after a column is added.
+Buffer content_of(const Batch& records, uint32_t row) {
+  Buffer content;
+  for (uint32_t i = 0; i < records.columns.size(); ++i) {
+    const Column& column = records.columns[i];
+    if (column.is_null(row)) continue;
+    const size_t width = column.type.width();
+    encode(content, i);
+    encode(content, column.type.layout() == Layout::kString
+                        ? column.string(row)
+                        : column.values.view().substr(row * width, width));
+  }
+  return content;
+}
+
+Int128 digest_of(const Buffer& content, Outcome reason) {
+  return std::bit_cast<Int128>(
+      XXH3_128bits_withSeed(content.data(), content.size(), static_cast<uint64_t>(reason)));
+}
+
+Outcome reason_at(const Batch& stored, size_t row) {
+  auto reason = Outcome::kSaved;
+  while (name_of(reason) != stored.columns[kReason].string(row) && reason != Outcome::kInvalid)
+    reason = static_cast<Outcome>(std::to_underlying(reason) + 1);
+  return reason;
+}
+
+Batch records_in(const Batch& stored) {
+  return {{stored.columns.begin() + kFirstOfTable, stored.columns.end()}, stored.rows};
+}
+
+// A record has no raw text. In its place, one with open fields has how its fields were matched to columns.
+struct StoredMatching {
+  uint32_t columns = 0;
+  Bytes reading;
+};
+
+format::MovedFields::Moved move_fields(const format::MovedFields& fields, const Batch& records,
+                                       const Column& matchings) {
+  std::map<std::string_view, format::Matching> known;
+  return fields.move(records, [&](size_t row) {
+    if (matchings.is_null(row)) return format::Matching();
+    const std::string_view text = matchings.string(row);
+    const auto [entry, is_new] = known.try_emplace(text);
+    if (std::string bytes; is_new && absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+      const auto stored = from_stored<StoredMatching>(Bytes::copy_of(bytes));
+      entry->second = {stored.columns, format::FieldReading::unpack(stored.reading.view())};
+    }
+    return entry->second;
+  });
+}
+
+// A record is the same whether a field is in the open column or has its own.
+std::vector<Int128> digests_in(const Batch& stored, const std::optional<format::MovedFields>& fields) {
+  const auto as_stored = stored.columns[kDigest].as<Int128>();
+  std::vector<Int128> digests(as_stored.begin(), as_stored.end());
+  if (!fields) return digests;
+  const format::MovedFields::Moved moved = move_fields(*fields, records_in(stored), stored.columns[kRaw]);
+  for (const uint32_t row : moved.changed)
+    digests[row] = digest_of(content_of(moved.records, row), reason_at(stored, row));
+  return digests;
+}
+
+Column raw_texts_in(const Batch& stored) {
+  ColumnBuilder texts({TypeId::kText});
+  for (size_t row = 0; row < stored.rows; ++row) {
+    const bool is_raw = stored.columns[kReason].string(row) == name_of(Outcome::kInvalid);
+    is_raw ? texts.append(stored.columns[kRaw], row, row + 1) : texts.add_null();
+  }
+  return texts.view();
+}
+
 }  // namespace
 
 lsm::Shape aside_shape(const TableDef& table) {
@@ -44,28 +117,25 @@ lsm::Shape aside_shape(const TableDef& table) {
 
 AsideWriter::AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at)
     : table_columns_(table.schema.size()),
+      open_column_(table.options.open_column),
       now_(now),
       last_aside_at_(last_aside_at),
       rows_(aside_shape(table).types) {}
 
-void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed) {
-  // NULLs leave no trace in the content, so a row has the same digest after a column is added.
-  Buffer content;
-  for (uint32_t i = 0; i < table_columns_; ++i) {
-    if (i >= records.columns.size() || records.columns[i].is_null(row)) {
-      rows_[kFirstOfTable + i].add_null();
-      continue;
-    }
-    const Column& column = records.columns[i];
-    rows_[kFirstOfTable + i].append(column, row, row + 1);
-    const size_t width = column.type.width();
-    encode(content, i);
-    encode(content, column.type.layout() == Layout::kString
-                        ? column.string(row)
-                        : column.values.view().substr(row * width, width));
+void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
+                             const Bytes& reading) {
+  const auto has = [&](size_t i) { return i < records.columns.size() && !records.columns[i].is_null(row); };
+  for (uint32_t i = 0; i < table_columns_; ++i)
+    has(i) ? rows_[kFirstOfTable + i].append(records.columns[i], row, row + 1)
+           : rows_[kFirstOfTable + i].add_null();
+  if (open_column_ && has(*open_column_)) {
+    const auto columns = static_cast<uint32_t>(records.columns.size());
+    const Bytes matching = to_stored(StoredMatching{columns, reading});
+    rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}));
+  } else {
+    rows_[kRaw].add_null();
   }
-  rows_[kRaw].add_null();
-  add_heading(reason, feed, content);
+  add_heading(reason, feed, content_of(records, row));
 }
 
 void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed) {
@@ -79,9 +149,7 @@ void AsideWriter::add_unparsed(std::string_view raw, std::string_view feed) {
 void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffer& content) {
   last_aside_at_ = std::max(now_, last_aside_at_ + 1us);
   rows_[kAt].add(micros(last_aside_at_));
-  const XXH128_hash_t digest =
-      XXH3_128bits_withSeed(content.data(), content.size(), static_cast<uint64_t>(reason));
-  rows_[kDigest].add(std::bit_cast<Int128>(digest));
+  rows_[kDigest].add(digest_of(content, reason));
   rows_[kReason].add_string(name_of(reason));
   if (feed.empty()) {
     rows_[kFeed].add_null();
@@ -92,6 +160,7 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
 
 AsideReader::AsideReader(const TableDef& table, const View& view)
     : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.aside_cutoff(), table)) {
+  if (table.options.open_column) moved_fields_.emplace(table.schema, *table.options.open_column);
   cursors_ = view_.aside.scan(spec_);
   std::ranges::reverse(cursors_);
 }
@@ -113,15 +182,17 @@ std::optional<Batch> AsideReader::next() {
   if (!stored) return std::nullopt;
 
   Rows shown;
+  const std::vector<Int128> digests = digests_in(*stored, moved_fields_);
   for (uint32_t row = 0; row < stored->rows; ++row) {
     if (was_moved(view_.header, *stored, event_time_, row)) continue;
     const int64_t at = stored->columns[kAt].as<int64_t>()[row];
-    int64_t& first = first_arrival_.try_emplace(stored->columns[kDigest].as<Int128>()[row], at).first->second;
+    int64_t& first = first_arrival_.try_emplace(digests[row], at).first->second;
     first = std::min(first, at);
     if (!first_pass_ && first == at) shown.push_back(row);
   }
-  Batch arranged{{stored->columns.begin() + kFirstOfTable, stored->columns.end()}, stored->rows};
-  for (const Stored column : {kReason, kFeed, kAt, kRaw}) arranged.columns.push_back(stored->columns[column]);
+  Batch arranged = records_in(*stored);
+  for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
+  arranged.columns.push_back(raw_texts_in(*stored));
   return arranged.take(shown);
 }
 
@@ -151,8 +222,12 @@ LateRecords read_late_records(const TableDef& table, const View& view, TimeRange
     }
   }
   const Batch late = found.view().take(in_order());
-  return {
-      {{late.columns.begin() + kFirstOfTable, late.columns.end()}, late.rows}, late.columns[kFeed], until};
+  return {records_in(late), late.columns[kFeed], late.columns[kRaw], until};
+}
+
+Batch with_fields_moved(const TableDef& table, const Batch& records, const Column& matchings) {
+  if (!table.options.open_column || *table.options.open_column >= records.columns.size()) return records;
+  return move_fields({table.schema, *table.options.open_column}, records, matchings).records;
 }
 
 }  // namespace millrace::partition

@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "column/builder.h"
+#include "format/readers/moved_fields.h"
 #include "lsm/shape.h"
 #include "partition/view.h"
 
@@ -20,7 +21,8 @@ class AsideWriter {
   // Rows get times from `now` on, all after `last_aside_at`, which is kept up to date.
   AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at);
 
-  void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed);
+  void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
+                  const Bytes& reading);
   void add_unparsed(std::string_view raw, std::string_view feed);
   Batch finish() const { return rows_.view(); }
 
@@ -28,6 +30,7 @@ class AsideWriter {
   void add_heading(Outcome reason, std::string_view feed, const Buffer& content);
 
   size_t table_columns_;
+  std::optional<uint32_t> open_column_;
   Timestamp now_;
   Timestamp& last_aside_at_;
   BatchBuilder rows_;
@@ -50,6 +53,7 @@ class AsideReader : public lsm::Cursor {
   std::optional<Batch> next_stored();
 
   uint32_t event_time_;
+  std::optional<format::MovedFields> moved_fields_;
   View view_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
@@ -62,8 +66,12 @@ class AsideReader : public lsm::Cursor {
 struct LateRecords {
   Batch records;
   Column feeds;
+  Column matchings;
   Timestamp rest_from;  // The aside_at from which there may be more, or kEndOfTime.
 };
+
+// The records as `table` would have read them. `matchings` are as in LateRecords.
+Batch with_fields_moved(const TableDef& table, const Batch& records, const Column& matchings);
 
 // Those that were set aside first from `from` on, up to about `bytes_max`. It takes four times that
 // meanwhile.

@@ -32,7 +32,7 @@ void set_aside(const Part& part, AsideWriter& aside) {
     if (outcome == Outcome::kInvalid) {
       aside.add_unparsed(record.cells[0].text, write.feeds[row]);
     } else {
-      aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row]);
+      aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row], write.rows.reading);
     }
   }
 }
@@ -254,9 +254,8 @@ Task<> Leader::search_components() {
     std::vector<Part> parts = std::exchange(unsearched_, {});
     const lsm::Snapshot snapshot = store_.records().disk_snapshot();
     // One search for all, so that the longer the queue, the more rows share each block that is read.
-    auto search = [snapshot, rows = unpack(parts, store_.records().shape().types)] {
-      return snapshot.find(rows);
-    };
+    auto search = [snapshot, rows = unpack(parts, store_.records().shape().types),
+                   readings = readings_of(parts)] { return snapshot.find(rows, readings); };
 
     std::vector<Verdict> found;
     try {

@@ -35,6 +35,7 @@ struct WriteRows {
   // These two only order the requests that wait, so they are taken on trust.
   std::optional<Timestamp> event_time;  // Typical of the batch's rows.
   Duration age{};                       // Since the first try.
+  Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const { return {aside_as && !unparsed() ? Right::kAdmin : Right::kWrite, table}; }

@@ -18,16 +18,23 @@ struct Target {
   Leader& leader;
 };
 
-Task<> save(Target target, Batch records, std::string feed) {
+Task<> save(Target target, Batch late, Column matchings, std::string feed) {
   Runtime& runtime = target.context.runtime;
-  FrameWriter writer(records);
-  for (Rows rows = lsm::consecutive(records.rows); !rows.empty();) {
+  for (Rows rows = lsm::consecutive(late.rows); !rows.empty();) {
+    // The table may gain a column at any time, and then takes no rows from before its epoch.
+    const TablePtr table = target.context.table;
+    Batch records = late;
+    if (table->options.open_column) {
+      records = co_await offload(runtime, Priority::kScan,
+                                 [=] { return with_fields_moved(*table, late, matchings); });
+    }
     Buffer frame;
-    writer.write(rows, frame);
+    FrameWriter(records).write(rows, frame);
     WriteRows request{.feeds = {{feed}},
                       .types = types_of(records),
                       .frames = frame.share(),
-                      .partitions = {target.partition}};
+                      .partitions = {target.partition},
+                      .epoch = table->epoch};
     const Future<Outcomes> answer(runtime);
     auto write = std::make_shared<Write>(*target.context.table, std::move(request),
                                          RowFrame::all_in(frame.view()), answer);
@@ -50,7 +57,8 @@ Task<> save(Target target, LateRecords late) {
   };
   for (size_t begin = 0, end = 0; begin < late.records.rows; begin = end) {
     while (end < late.records.rows && feed_of(end) == feed_of(begin)) ++end;
-    co_await save(target, late.records.slice(begin, end), std::string(feed_of(begin)));
+    co_await save(target, late.records.slice(begin, end), late.matchings.slice(begin, end),
+                  std::string(feed_of(begin)));
   }
 }
 

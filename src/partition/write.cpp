@@ -1,6 +1,7 @@
 #include "partition/write.h"
 
 #include "column/bit_pack.h"
+#include "format/readers/field_reading.h"
 #include "lsm/keys.h"
 #include "partition/clock/client.h"
 
@@ -53,6 +54,8 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
       verdicts(rows.size()),
       outcomes{std::vector(rows.size(), Outcome::kUnacknowledged)},
       answer(std::move(answer)) {
+  require(request.reading.size() <= format::FieldReading::kPackedBytesMax, "the conventions are too long");
+  rows.reading = std::move(request.reading);
   std::ranges::for_each(feeds.names, check_feed_name);
   require(feeds.covers(rows.size()), "a row lacks its feed");
   if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);
@@ -72,6 +75,15 @@ Part Part::whole(std::shared_ptr<Write> write, uint32_t frame, Instant now) {
   const auto rows =
       std::span(write->numbers).subspan(write->rows.first_row(frame), write->rows.frames()[frame].rows());
   return {std::move(write), frame, rows, now};
+}
+
+lsm::ReadingOf readings_of(std::span<const Part> parts) {
+  if (std::ranges::all_of(parts, [](const Part& part) { return part.write->rows.reading.empty(); }))
+    return {};
+  std::map<size_t, Bytes> until;
+  for (size_t end = 0; const Part& part : parts)
+    until.emplace(end += part.rows.size(), part.write->rows.reading);
+  return [until = std::move(until)](size_t row) { return until.upper_bound(row)->second.view(); };
 }
 
 }  // namespace millrace::partition

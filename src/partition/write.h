@@ -67,6 +67,9 @@ struct Part {
   std::optional<uint64_t> searched;
 };
 
+// For the parts' rows, numbered through all of them.
+lsm::ReadingOf readings_of(std::span<const Part> parts);
+
 // Outcomes that rest on an entry. Unless keep() says that it was committed, they are taken back.
 class Pledge {
  public:

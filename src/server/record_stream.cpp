@@ -81,17 +81,23 @@ Task<std::optional<format::Records>> RecordStream::next() {
     } else {
       records = step();  // Cheaper than waking a worker.
     }
-    holds_records_ = reader_->holds_records();
     if (records && records->size() > 0) {
       if (long_record_) keep_with(records->batch, std::move(long_record_));
       co_return records;
     }
     if (records) continue;
     if (ended_) co_return std::nullopt;
+    co_await make_room();  // Input that gave no text yet has taken some too.
     Bytes chunk = co_await receive();
+    if (std::exchange(source_gave_way_, false)) continue;
     ended_ = chunk.empty();
     ended_ ? reader_->finish() : reader_->push(std::move(chunk));
   }
+}
+
+void RecordStream::stop_awaiting_checksums() {
+  reader_->stop_awaiting_checksums();
+  source_gave_way_ = true;
 }
 
 format::ReadOptions read_options_for(const partition::TableDef& table) {

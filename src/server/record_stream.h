@@ -30,7 +30,11 @@ class RecordStream {
   // format::RecordReader does.
   Task<std::optional<format::Records>> next();
 
-  bool holds_records() const { return holds_records_; }
+  // These are for the source, and as in format::RecordReader. After the last, it returns an empty piece at
+  // once, which is not the end.
+  bool holds_records() const { return reader_->holds_records(); }
+  bool awaits_checksum() const { return reader_->awaits_checksum(); }
+  void stop_awaiting_checksums();
 
  private:
   size_t piece_bytes() const;
@@ -43,7 +47,7 @@ class RecordStream {
   Source source_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
-  bool holds_records_ = false;
+  bool source_gave_way_ = false;
   bool ended_ = false;
 };
 

@@ -22,25 +22,6 @@ bool is_json(std::string_view text) {
   return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
 }
 
-// "-1.234,5" gives "-1234.5". Nothing unless any points are between groups of three digits.
-std::optional<std::string> with_decimal_point(std::string_view text) {
-  text = trim(text);
-  const size_t comma = std::min(text.find(','), text.size());
-  const size_t first_digit = text.find_first_not_of("+-");
-  std::string number;
-  for (size_t at = 0; at < text.size(); ++at) {
-    if (text[at] != '.') {
-      number += at == comma ? '.' : text[at];
-      continue;
-    }
-    const bool after_group =
-        at > first_digit && (at < first_digit + 4 ? text[first_digit] != '0' : text[at - 4] == '.');
-    const bool before_group = at + 4 == comma || (at + 4 < comma && text[at + 4] == '.');
-    if (!after_group || !before_group) return std::nullopt;
-  }
-  return number;
-}
-
 bool can_parse(std::string_view text, Type type, const Options& options) try {
   ColumnBuilder value(type);
   ValueParser(type, options).append(text, value);
@@ -72,6 +53,49 @@ std::string advice_on(std::string_view text, Type type, const ReadOptions& optio
 }
 
 }  // namespace
+
+std::optional<std::string> with_decimal_point(std::string_view text) {
+  text = trim(text);
+  const size_t comma = std::min(text.find(','), text.size());
+  const size_t first_digit = text.find_first_not_of("+-");
+  std::string number;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != '.') {
+      number += at == comma ? '.' : text[at];
+      continue;
+    }
+    const bool after_group =
+        at > first_digit && (at < first_digit + 4 ? text[first_digit] != '0' : text[at - 4] == '.');
+    const bool before_group = at + 4 == comma || (at + 4 < comma && text[at + 4] == '.');
+    if (!after_group || !before_group) return std::nullopt;
+  }
+  return number;
+}
+
+void refuse_span_of_time(std::string_view text) {
+  const size_t dash = text.rfind('-');
+  const size_t colon = text.find(':');
+  if (dash == std::string_view::npos || colon > dash || colon < 2) return;
+  const std::string_view from = trim(text.substr(colon - 2, dash - colon + 2));
+  const std::string_view to = trim(text.substr(dash + 1));
+  if (!to.contains(':')) return;
+  const auto minutes = [](std::string_view clock) {
+    Scanner in(clock);
+    const int64_t hours = digits_value(in.take_digits()) % 100;
+    in.take(':');
+    return 60 * hours + digits_value(in.take_digits()) % 100;
+  };
+  const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
+  const bool is_a_zones = minutes(to) >= 60 && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
+  const int64_t length = minutes(to) - minutes(from);
+  const bool is_iso = colon >= 3 && text[colon - 3] == 'T';
+  if (is_space(text[dash + 1]) || (are_alike && (!is_a_zones || (!is_iso && length > 0 && length <= 60)))) {
+    throw Error(kInvalidDatetime,
+                "\"{}\" looks like a span of time; give its start or its end, or write an offset as in "
+                "2027-01-05T10:00:00-05:00",
+                excerpt(text));
+  }
+}
 
 Cells::Cells(const ReadOptions& options)
     : options_(options),
@@ -218,6 +242,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     reader.strings->learn(cell, code);
     out.add(code);
   } else if (type.id == TypeId::kTimestamp) {
+    if (options_.syntax < Syntax::kCopyCsv) refuse_span_of_time(cell);
     const int64_t time = parse_timestamp(cell, options_.values);
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };
@@ -373,6 +398,11 @@ void Cells::convert_block() {
     // Alone, the second row with a key would pass as a duplicate.
     if (unzoned_times_ && fault.column == options_.event_time) rest_on_others();
     if (!options_.keep_invalid) throw located(row, fault);
+    if (fault.column == options_.event_time && unzoned_times_ && unzoned_times_->misses_repeats()) {
+      throw Error(fault.cause.code(),
+                  "{}; it cannot be set aside, since there are too many rows to find all such",
+                  located(row, fault).message());
+    }
     if (may_hide_records(row, fault)) {
       throw Error(fault.cause.code(), "{}; it cannot be set aside, since other records may have run into it",
                   located(row, fault).message());

@@ -23,6 +23,11 @@ inline constexpr std::string_view kRepeatedField = "42701";
 inline bool is_integer(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kBigint; }
 inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.id <= TypeId::kDouble; }
 
+// "-1.234,5" gives "-1234.5". Nothing unless any points are between groups of three digits.
+std::optional<std::string> with_decimal_point(std::string_view text);
+// Throws at "10:00 - 10:15", which as a timestamp has an offset of over ten hours.
+void refuse_span_of_time(std::string_view text);
+
 class Cells {
  public:
   explicit Cells(const ReadOptions& options);

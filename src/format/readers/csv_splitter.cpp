@@ -52,6 +52,8 @@ class CsvSplitter final : public Splitter {
     const size_t next = after_line_end(text, end, last);
     if (next == 0) return 0;
     if (!is_blank_row()) {
+      if (next == end && options_.may_be_cut && !text.ends_with('"')) refuse_unended_row();
+      if (has_quoted_break_) refuse_swallowed_rows(text.substr(0, end));
       fill(record);
       cells_.end_record(line_, text.substr(0, end));
     } else if (!is_blank(text.substr(0, end))) {
@@ -160,6 +162,7 @@ class CsvSplitter final : public Splitter {
   // Fills fields_, and returns where the record's text ends. An empty field without quotes is NULL.
   [[gnu::always_inline]] size_t cut_fields(std::string_view text) {
     quoted_lines_ = 0;
+    has_quoted_break_ = false;
     unclosed_ = false;
     if (!spaced_) {  // Most lines have as many fields as the last.
       const PlainLine line = cut_plain_line(text, delimiter_, '"', fields_);
@@ -196,6 +199,7 @@ class CsvSplitter final : public Splitter {
     const std::string_view tail = text.substr(copied, close - copied);
     fields_.push_back(copied == begin ? tail : cells_.keep(unescaped.append(tail)));
     quoted_lines_ += std::ranges::count(fields_.back(), '\n');
+    has_quoted_break_ |= fields_.back().find_first_of("\r\n") != std::string_view::npos;
     if (close == text.size()) {
       unclosed_ = true;
       cells_.reject(Error(kBadRecord, "field {} opens a quote that is never closed", fields_.size()));
@@ -271,6 +275,48 @@ class CsvSplitter final : public Splitter {
     }
   }
 
+  [[gnu::noinline]] void refuse_unended_row() {
+    cells_.reject(Error(kBadRecord,
+                        "the pipe ends within this line, so its last value may be cut short; if it is whole, "
+                        "give it a line end, as `awk 1` does, or name the file"));
+  }
+
+  // Whether a line, with its quotes taken for text, is as wide as a row and has an event time in its place.
+  bool looks_like_a_row(std::string_view line) const {
+    std::vector<std::string_view> fields;
+    for (const auto field : std::views::split(line, delimiter_)) fields.emplace_back(field);
+    if (fields.size() < header_.size()) return false;
+    std::map<size_t, std::string_view> parts;
+    for (size_t index = 0; index < header_.size(); ++index) {
+      const Heading& heading = header_[index];
+      if ((heading.part ? cells_.names().source_columns()[*heading.part] : heading.column) ==
+          options_.event_time)
+        parts[heading.part.value_or(0)] = fields[index];
+    }
+    std::string time = fmt::format("{}", fmt::join(parts | std::views::values, " "));
+    std::erase(time, '"');
+    try {
+      return parse_timestamp(time, options_.values), true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+  // Two stray quotes make one valid text of all that is between them.
+  [[gnu::noinline]] void refuse_swallowed_rows(std::string_view raw) {
+    if (!options_.event_time) return;
+    size_t rows = 0;
+    for (size_t at = 0, end = 0; at < raw.size() && rows < 2; at = end + 1) {
+      end = find_any(raw, at, '\n', '\r');
+      rows += looks_like_a_row(raw.substr(at, end - at)) ? 1 : 0;
+    }
+    if (rows < 2) return;
+    cells_.reject(
+        Error(kBadRecord,
+              "a quoted field takes in lines that look like rows; write a stray quote as \"\" within "
+              "quotes, or send such a text as JSON"));
+  }
+
   bool fills_header() const {
     return fields_.size() >= header_.size() &&
            std::ranges::all_of(std::span(fields_).subspan(header_.size()), is_blank);
@@ -328,6 +374,7 @@ class CsvSplitter final : public Splitter {
   std::vector<std::string_view> fields_;
   Buffer json_;
   size_t quoted_lines_ = 0;
+  bool has_quoted_break_ = false;
   bool unclosed_ = false;
 };
 

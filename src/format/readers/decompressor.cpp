@@ -19,6 +19,8 @@ class Decompressor::Codec {
   // Whether the stream may end here.
   virtual bool complete() const = 0;
   virtual size_t window_bytes() const = 0;
+  // Forgets the member or frame that it is in.
+  virtual void restart() = 0;
 };
 
 namespace {
@@ -26,6 +28,8 @@ namespace {
 constexpr size_t kMagicBytes = 4;
 constexpr std::string_view kZstdMagic = "\x28\xB5\x2F\xFD";
 constexpr int kZstdWindowLogMax = 25;
+constexpr uint64_t kReplayBytes = 256 << 10;
+constexpr size_t kWorkOfAStep = 64;  // In bytes of text, so that steps which give none end too.
 
 class Gzip final : public Decompressor::Codec {
  public:
@@ -52,6 +56,7 @@ class Gzip final : public Decompressor::Codec {
   }
   bool complete() const override { return complete_; }
   size_t window_bytes() const override { return size_t{1} << MAX_WBITS; }
+  void restart() override { complete_ = true; }
 
   z_stream stream_{};
   bool complete_ = false;
@@ -78,6 +83,10 @@ class Zstd final : public Decompressor::Codec {
   }
   bool complete() const override { return complete_; }
   size_t window_bytes() const override { return ZSTD_sizeof_DCtx(stream_); }
+  void restart() override {
+    ZSTD_DCtx_reset(stream_, ZSTD_reset_session_only);
+    complete_ = true;
+  }
 
   ZSTD_DCtx* stream_ = ZSTD_createDCtx();
   bool complete_ = false;
@@ -110,11 +119,14 @@ std::unique_ptr<Decompressor::Codec> codec_for(std::string_view start) {
 
 }  // namespace
 
-Decompressor::Decompressor() = default;
+Decompressor::Decompressor(MakeSpoolFile make_file, ReadAgain read_again)
+    : spool_(std::move(make_file)), read_again_(std::move(read_again)) {}
 Decompressor::~Decompressor() = default;
 
 size_t Decompressor::window_bytes() const {
-  return codec_ ? codec_->window_bytes() : started_ ? 0 : stated_zstd_window_bytes(input_.view());
+  return codec_     ? codec_->window_bytes() + spool_.memory_bytes()
+         : started_ ? 0
+                    : stated_zstd_window_bytes(input_.view());
 }
 
 void Decompressor::push(Bytes chunk) {
@@ -144,17 +156,54 @@ size_t Decompressor::read(Buffer& out, size_t bytes_max) {
   if (!codec_) return 0;
   const size_t size_before = out.size();
   const std::span<char> room(out.extend(bytes_max), bytes_max);
-  std::string_view rest = input_.view();
   size_t filled = 0;
-  do {
-    filled += codec_->run(rest, room.subspan(filled));
-  } while (filled < bytes_max && !rest.empty());
+  busy_ = true;
+  for (size_t work = 0; busy_ && filled < bytes_max && work < 4 * bytes_max; work += kWorkOfAStep) {
+    const bool gives_text = replaying_;
+    const std::optional<size_t> used =
+        gives_text ? replay(room.subspan(filled)) : check(room.subspan(filled));
+    busy_ = used.has_value();
+    (gives_text ? filled : work) += used.value_or(0);
+  }
   out.truncate(size_before + filled);
-  input_ = input_.slice(input_.size() - rest.size());
-  if (filled == 0 && finished_ && !codec_->complete()) {
+  if (filled == 0 && !busy_ && finished_ && !codec_->complete()) {
     throw Error(sqlstate::kInvalidText, "the compressed data is cut short");
   }
   return filled;
+}
+
+std::optional<size_t> Decompressor::check(std::span<char> room) {
+  std::string_view rest = input_.view();
+  const size_t used = codec_->run(rest, room);
+  const size_t taken = input_.size() - rest.size();
+  if (used == 0 && taken == 0) return std::nullopt;
+  if (taken > 0 && !read_again_) spool_.push(input_.view().substr(0, taken));
+  input_ = input_.slice(taken);
+  checked_ += taken;
+  replaying_ = codec_->complete();
+  return used;
+}
+
+std::optional<size_t> Decompressor::replay(std::span<char> room) {
+  if (replay_.empty() && replayed_ < checked_) {
+    replay_ =
+        read_again_ ? read_again_(replayed_, std::min(checked_ - replayed_, kReplayBytes)) : spool_.pop();
+    replayed_ += replay_.size();
+  } else if (replay_.empty() && !checks_) {
+    replay_ = std::exchange(input_, {});
+  }
+  std::string_view rest = replay_.view();
+  const size_t used = codec_->run(rest, room);
+  const size_t taken = replay_.size() - rest.size();
+  replay_ = replay_.slice(taken);
+  replaying_ = !checks_ || !codec_->complete() || !replay_.empty() || replayed_ < checked_;
+  return used > 0 || taken > 0 || !replaying_ ? std::optional(used) : std::nullopt;
+}
+
+void Decompressor::stop_checking() {
+  if (holds_input()) codec_->restart();
+  checks_ = false;
+  replaying_ = true;
 }
 
 }  // namespace millrace::format

@@ -22,7 +22,9 @@ size_t after_plain_string(std::string_view text, size_t from) {
 
 std::string_view token_of(json::value& value) {
   std::string_view token = value.raw_json_token();
-  while (!token.empty() && static_cast<uint8_t>(token.back()) <= ' ') token.remove_suffix(1);
+  while (!token.empty() &&
+         (token.back() == ' ' || token.back() == '\t' || token.back() == '\r' || token.back() == '\n'))
+    token.remove_suffix(1);
   return token;
 }
 

@@ -1,6 +1,9 @@
 #include "format/readers/local_times.h"
 
+#include <absl/strings/str_split.h>
 #include <xxhash.h>
+
+#include <algorithm>
 
 #include "base/time.h"
 #include "format/parse.h"
@@ -9,7 +12,7 @@
 namespace millrace::format {
 namespace {
 
-constexpr size_t kKeysSeenMax = 200'000;
+constexpr size_t kKeysSeenMax = 1'800'000;
 
 // What the clock on the wall showed. Nothing if the text has a zone of its own, or is only a date.
 std::optional<absl::Time> wall_time(std::string_view text, Options values) {
@@ -19,6 +22,57 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
   if (parse_timestamp(text, values) == micros) return std::nullopt;
   if (micros % kMicrosPerDay == 0 && !text.contains(':')) return std::nullopt;
   return absl::FromUnixMicros(micros);
+}
+
+// One for each way in which clocks have been put back since 2015.
+constexpr const char* kZonesThatChange =
+    "Africa/Cairo Africa/Casablanca Africa/Juba Africa/Khartoum Africa/Sao_Tome Africa/Windhoek "
+    "America/Asuncion America/Ciudad_Juarez America/Grand_Turk America/Havana America/Metlakatla "
+    "America/Mexico_City America/Montevideo America/New_York America/Nuuk America/Santiago "
+    "America/Sao_Paulo America/Scoresbysund Asia/Almaty Asia/Amman Asia/Baku Asia/Beirut Asia/Damascus "
+    "Asia/Gaza Asia/Jerusalem Asia/Pyongyang Asia/Tehran Asia/Ulaanbaatar Atlantic/Azores "
+    "Australia/Lord_Howe Australia/Sydney Europe/Athens Europe/Berlin Europe/Chisinau Europe/Istanbul "
+    "Europe/London Europe/Moscow Europe/Volgograd Pacific/Apia Pacific/Chatham Pacific/Easter Pacific/Fiji "
+    "Pacific/Norfolk Pacific/Tongatapu";
+
+// The times on the wall, as if in UTC, that come twice somewhere. Each span is its end and then its start,
+// which are both within it, since the ends of intervals come twice too. They are in order and apart.
+std::vector<std::pair<int64_t, int64_t>> list_repeated_times() {
+  const auto micros_of = [](absl::CivilSecond wall) {
+    return (wall - absl::CivilSecond(1970)) * kMicrosPerSecond;
+  };
+  std::vector<std::pair<int64_t, int64_t>> spans;
+  for (const absl::string_view name : absl::StrSplit(kZonesThatChange, ' ')) {
+    const absl::TimeZone zone = try_find_zone({name.data(), name.size()}).value_or(absl::UTCTimeZone());
+    absl::TimeZone::CivilTransition next;
+    for (absl::Time from = absl::UnixEpoch(); zone.NextTransition(from, &next) && next.to.year() < 2100;
+         from = zone.At(next.to).trans) {
+      if (next.to < next.from) spans.emplace_back(micros_of(next.to), micros_of(next.from));
+    }
+  }
+  std::ranges::sort(spans);
+  std::vector<std::pair<int64_t, int64_t>> merged;
+  for (const auto [start, end] : spans) {
+    if (merged.empty() || start > merged.back().first) merged.emplace_back(end, start);
+    merged.back().first = std::max(merged.back().first, end);
+  }
+  return merged;
+}
+
+// The last Sunday of October, and the first of November and of April. Their small hours are watched whole.
+bool is_a_usual_day(int64_t micros) {
+  using namespace std::chrono;
+  const sys_days day = floor<days>(timestamp(micros));
+  if (weekday(day) != Sunday) return false;
+  const year_month_day date(day);
+  return date.month() == October ? date.day() >= 25d
+                                 : (date.month() == November || date.month() == April) && date.day() <= 7d;
+}
+
+bool has_repeated_time(int64_t from, int64_t through) {
+  static const std::vector<std::pair<int64_t, int64_t>> kSpans = list_repeated_times();
+  const auto span = std::ranges::lower_bound(kSpans, from, {}, &std::pair<int64_t, int64_t>::first);
+  return span != kSpans.end() && span->second <= through;
 }
 
 }  // namespace
@@ -49,7 +103,7 @@ void LocalTimes::check_exists(std::string_view text, int64_t micros) {
   const std::optional<absl::Time> wall = wall_time(text, values_);
   if (wall && values_.zone.At(absl::UTCTimeZone().At(*wall).cs).kind == absl::TimeZone::TimeInfo::SKIPPED) {
     throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),
-                values_.zone.name(), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
+                zone_name(values_.zone), conventions_.advise("if the meter's did not", "zone", "+HH:MM"));
   }
 }
 
@@ -108,26 +162,22 @@ Result<int64_t> LocalTimes::place(const Doubt& doubt, int64_t micros) {
               "{} comes twice in {}, and the rows do not show which is meant: send both passes of the hour "
               "together, in order and without repeats, or write its times with their offsets{}",
               absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(micros), values_.zone),
-              values_.zone.name(), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
+              zone_name(values_.zone), conventions_.advise("for one of the two alone", "zone", "+HH:MM"));
 }
 
-// The last Sunday of October, and the first of November and of April.
-bool UnzonedTimes::is_on_such_a_day(int64_t micros) {
-  using namespace std::chrono;
-  const sys_days day = floor<days>(timestamp(micros));
-  if (weekday(day) != Sunday) return false;
-  const year_month_day date(day);
-  return date.month() == October ? date.day() >= 25d
-                                 : (date.month() == November || date.month() == April) && date.day() <= 7d;
+bool UnzonedTimes::is_on_such_a_day(int64_t time) {
+  const int64_t day = micros(floor_to(timestamp(time), 24h));
+  return is_a_usual_day(time) || has_repeated_time(day, day + kMicrosPerDay - 1);
 }
 
 void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
   const Duration time_of_day = timestamp(micros) - floor_to(timestamp(micros), 24h);
-  if (time_of_day < 1h || time_of_day > 4h || !is_on_such_a_day(micros) || !is_local_time(text, values_))
-    return;
+  const bool is_usual = time_of_day >= 1h && time_of_day <= 4h && is_a_usual_day(micros);
+  if ((!is_usual && !has_repeated_time(micros, micros)) || !is_local_time(text, values_)) return;
   const uint64_t key = XXH3_64bits_withSeed(&micros, sizeof micros, series());
   if ((key & unsampled_) != 0) return;
   if (!seen_.insert(key).second) {
+    misses_repeats_ = unsampled_ != 0;
     const std::string advice = conventions_.advise("if it is local time", "zone", "ZONE") +
                                conventions_.advise("if not", "zone", "UTC");
     throw Error(kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",

@@ -79,15 +79,18 @@ class LocalTimes {
 };
 
 // Watches input that was given no zone, and so counts as UTC, for the sign that it is in local time: a key
-// that comes twice in a night when Europe, North America or Australia put their clocks back.
+// that comes twice at a time that some country has twice.
 class UnzonedTimes {
  public:
   UnzonedTimes(const Options& values, const Conventions& conventions)
       : values_(values), conventions_(conventions) {}
 
-  static bool is_on_such_a_day(int64_t micros);
+  static bool is_on_such_a_day(int64_t time);
   // Throws if the series has had this time before. `text` was parsed as `micros`, and `series` gives a hash.
   void check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);
+
+  // Whether a key has come twice, in an input so large that only a sample of it is watched.
+  bool misses_repeats() const { return misses_repeats_; }
 
   size_t memory_bytes() const { return seen_.capacity() * (sizeof(uint64_t) + 1); }
 
@@ -96,6 +99,7 @@ class UnzonedTimes {
   const Conventions& conventions_;
   absl::flat_hash_set<uint64_t> seen_;  // Hashes of keys.
   uint64_t unsampled_ = 0;              // Of a very large input, those with any of these bits are not kept.
+  bool misses_repeats_ = false;
 };
 
 }  // namespace millrace::format

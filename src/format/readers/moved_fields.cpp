@@ -2,20 +2,14 @@
 
 #include <simdjson.h>
 
+#include "column/builder.h"
 #include "column/kernels.h"
 #include "format/parse.h"
 #include "format/print.h"
-#include "format/readers/cells.h"
+#include "format/readers/json_object.h"
 
 namespace millrace::format {
 namespace {
-
-// A field in the open column.
-struct OpenField {
-  std::string_view name;
-  std::string_view json;
-  std::optional<std::string_view> string;  // If it is one, as every field of CSV is.
-};
 
 // False if the value is not an object.
 bool for_each_field(std::string_view open, absl::FunctionRef<void(const OpenField&)> visit) {
@@ -33,51 +27,7 @@ bool for_each_field(std::string_view open, absl::FunctionRef<void(const OpenFiel
   return true;
 }
 
-// The text that the reader would have had for a column of `type`. Nothing for NULL.
-std::optional<std::string_view> cell_of(const OpenField& field, Type type, bool from_csv) {
-  if (field.string && from_csv)
-    return type.id != TypeId::kText && trim(*field.string).empty() ? std::nullopt : field.string;
-  if (field.json == "null") return std::nullopt;
-  if (type.id == TypeId::kJsonb) return field.json;
-  if (field.json.starts_with('{') || field.json.starts_with('['))
-    throw Error(kBadRecord, "field \"{}\" is an object or array", field.name);
-  return field.string.value_or(field.json);
-}
-
-// How the input was to be read is not stored. But a number is a likely time in only one unit.
-bool reads_as(std::string_view text, const Column& column, size_t row) {
-  if (is_integer(column.type) && text.ends_with(".0")) text.remove_suffix(2);
-  for (const EpochUnit epoch : {EpochUnit::kSeconds, EpochUnit::kMillis, EpochUnit::kMicros}) {
-    ColumnBuilder value(column.type);
-    try {
-      ValueParser(column.type, {.epoch = epoch}).append(text, value);
-      return equal_values(value.borrow(), 0, column, row);
-    } catch (const Error&) {
-      if (column.type.id != TypeId::kTimestamp) break;
-    }
-  }
-  return false;
-}
-
 }  // namespace
-
-Batch read_moved_fields(const Column& open, const ReadOptions& options) {
-  Cells cells(options);
-  for (size_t row = 0; row < open.size(); ++row) {
-    const std::span<std::string_view> record = cells.begin_record();
-    const std::string_view text = open.is_null(row) ? "" : open.string(row);
-    const bool is_object = for_each_field(text, [&](const OpenField& field) {
-      const size_t column = cells.names().column_of(field.name).value_or(0);
-      if (column == 0) return cells.add_undeclared(field.name, field.json);
-      if (record[column].data() != nullptr) throw Error(kRepeatedField, "\"{}\" is given twice", field.name);
-      if (const auto cell = cell_of(field, options.schema[column].type, options.syntax == Syntax::kCsv))
-        record[column] = cells.keep(*cell);
-    });
-    if (is_object ? text == "{}" : !text.empty()) record[0] = cells.keep(text);
-    cells.end_record(row + 1, "");
-  }
-  return cells.take().batch;
-}
 
 struct MovedFields::Row {
   const Batch& batch;
@@ -86,33 +36,91 @@ struct MovedFields::Row {
   bool is_null(size_t column) const {
     return column >= batch.columns.size() || batch.columns[column].is_null(number);
   }
-  // Whether a field that was a JSON value, or a string if it came from CSV, would give this row's `column`.
-  bool has(size_t column, std::string_view json, std::optional<std::string_view> string) const {
-    if (is_null(column)) return json == "null" || (string && trim(*string).empty());
-    const Column& values = batch.columns[column];
-    return (string && reads_as(*string, values, number)) ||
-           ((!string || values.type.id == TypeId::kJsonb) && reads_as(json, values, number));
+  // Whether the field would give this row's `column`. A record may be sent again in another format.
+  bool has(size_t column, Type type, const OpenField& field, FieldReading reading) const {
+    const auto is = [&](const std::optional<Column>& value) {
+      return value &&
+             (is_null(column) ? value->is_null(0) : equal_values(*value, 0, batch.columns[column], number));
+    };
+    if (is(reading.read(field, type))) return true;
+    reading.is_csv = !reading.is_csv;
+    if (!reading.decimal_comma && is(reading.read(field, type))) return true;
+    if (type.id != TypeId::kText || is_null(column) || field.string) return is(read_in_any_load(field, type));
+    // The open column does not keep how a number was spelt.
+    const std::string_view text = batch.columns[column].string(number);
+    try {
+      return is_json_number(text) && normalize_jsonb(Bytes::copy_of(text).view()) == field.json;
+    } catch (const Error&) {
+      return false;
+    }
   }
 };
 
+std::optional<size_t> MovedFields::empty_column_for(const OpenField& field, Row row) const {
+  const std::optional<size_t> column = names_.column_of(field.name);
+  return column && column != open_column_ && row.is_null(*column) ? column : std::nullopt;
+}
+
+MovedFields::Moved MovedFields::move(const Batch& records,
+                                     absl::FunctionRef<Matching(size_t)> matching_of) const {
+  Moved result;
+  BatchBuilder out(types_of(schema_));
+  for (uint32_t number = 0; number < records.rows; ++number) {
+    const Row row{records, number};
+    std::map<size_t, Column> moved;
+    std::string unmoved;
+    const Matching matching = row.is_null(open_column_) ? Matching{schema_.size()} : matching_of(number);
+    const auto take = [&](const OpenField& field) {
+      const size_t column = empty_column_for(field, row).value_or(open_column_);
+      if (column != open_column_ && column >= matching.columns) {
+        const Type type = schema_[column].type;
+        const auto value =
+            matching.reading ? matching.reading->read(field, type) : read_in_any_load(field, type);
+        if (value && moved.emplace(column, *value).second) return;
+        result.has_left = true;
+      }
+      unmoved += fmt::format("{}{}:{}", unmoved.empty() ? '{' : ',', to_json_string(field.name), field.json);
+    };
+    if (matching.columns < schema_.size()) for_each_field(records.columns[open_column_].string(number), take);
+    if (moved.empty()) continue;
+    out.append(records, out.size(), number);
+    result.changed.push_back(number);
+    for (size_t column = 0; column < schema_.size(); ++column) {
+      if (const auto value = moved.find(column); value != moved.end()) {
+        out[column].append(value->second, 0, 1);
+      } else if (row.is_null(column) || (column == open_column_ && unmoved.empty())) {
+        out[column].add_null();
+      } else if (column == open_column_) {
+        out[column].add_string(normalize_jsonb(Bytes::copy_of(unmoved + '}').view()));
+      } else {
+        out[column].append(records.columns[column], number, number + 1);
+      }
+    }
+  }
+  out.append(records, out.size(), records.rows);
+  result.records = out.view();
+  return result;
+}
+
 // The open column of `row`, without the fields that `other` has in columns. Those leave `unexplained`.
-std::string MovedFields::unmoved_fields(Row row, Row other, std::vector<size_t>& unexplained) const {
+std::string MovedFields::unmoved_fields(Row row, Row other, const FieldReading& reading,
+                                        std::vector<size_t>& unexplained) const {
   if (row.is_null(open_column_)) return "{";
   const std::string_view text = row.batch.columns[open_column_].string(row.number);
   std::string unmoved = "{";
   const bool is_object = for_each_field(text, [&](const OpenField& field) {
-    const auto& [name, json, string] = field;
-    const std::optional<size_t> column = names_.column_of(name);
-    if (column && column != open_column_ && row.is_null(*column) && other.has(*column, json, string)) {
+    const std::optional<size_t> column = empty_column_for(field, row);
+    if (column && other.has(*column, schema_[*column].type, field, reading)) {
       std::erase(unexplained, *column);
     } else {
-      unmoved += fmt::format("{}:{},", to_json_string(name), json);
+      unmoved += fmt::format("{}:{},", to_json_string(field.name), field.json);
     }
   });
   return is_object ? unmoved : std::string(text);
 }
 
-bool MovedFields::same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row) const {
+bool MovedFields::same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row,
+                              std::string_view reading) const {
   const Row first{a, a_row};
   const Row second{b, b_row};
   std::vector<size_t> unexplained;  // The columns that only one has.
@@ -124,8 +132,9 @@ bool MovedFields::same_record(const Batch& a, size_t a_row, const Batch& b, size
       return false;
     }
   }
-  const std::string of_first = unmoved_fields(first, second, unexplained);
-  const std::string of_second = unmoved_fields(second, first, unexplained);
+  const FieldReading load = FieldReading::unpack(reading).value_or(FieldReading());
+  const std::string of_first = unmoved_fields(first, second, load, unexplained);
+  const std::string of_second = unmoved_fields(second, first, load, unexplained);
   return unexplained.empty() && equal_json(of_first, of_second);
 }
 

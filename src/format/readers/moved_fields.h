@@ -1,15 +1,18 @@
 // A field goes into the open column until a column is declared for it. So one input can give two records.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "format/readers/field_names.h"
-#include "format/readers/record_reader.h"
+#include "format/readers/field_reading.h"
 
 namespace millrace::format {
 
-// What reading some records would have given for their open column and for columns that were added since,
-// from what it gave for the open column. `options` has those columns, the open one first, and the syntax and
-// conventions of the load. Throws if a field does not suit its column.
-Batch read_moved_fields(const Column& open, const ReadOptions& options);
+// How a record's fields were matched to columns, as far as that is known.
+struct Matching {
+  size_t columns = 0;  // That the table had.
+  std::optional<FieldReading> reading;
+};
 
 // Immutable, and safe on any thread.
 class MovedFields {
@@ -18,13 +21,24 @@ class MovedFields {
   MovedFields(const MovedFields&) = delete;
 
   // Whether two rows are equal but for fields that one has in the open column and the other in their own. A
-  // column that a batch lacks is NULL there.
-  bool same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row) const;
+  // column that a batch lacks is NULL there. `reading` is packed, and is of the load that sent one of them.
+  bool same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row,
+                   std::string_view reading) const;
+
+  struct Moved {
+    Batch records;          // With every column.
+    Rows changed;           // Those of which a field has moved.
+    bool has_left = false;  // Whether one has not, since its column rejects it or its value is unclear.
+  };
+  // Gives the columns that were added since each record was read their fields.
+  Moved move(const Batch& records, absl::FunctionRef<Matching(size_t)> matching_of) const;
 
  private:
   struct Row;
 
-  std::string unmoved_fields(Row row, Row other, std::vector<size_t>& unexplained) const;
+  std::optional<size_t> empty_column_for(const OpenField& field, Row row) const;
+  std::string unmoved_fields(Row row, Row other, const FieldReading& reading,
+                             std::vector<size_t>& unexplained) const;
 
   Schema schema_;
   size_t open_column_;

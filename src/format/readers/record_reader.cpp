@@ -70,7 +70,9 @@ class RecordReader::Impl {
     return held_ ? held_->pass(cells_.take()) : cells_.take();
   }
 
-  bool holds_records() const { return held_ && !held_->empty(); }
+  bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }
+  bool awaits_checksum() const { return input_.holds_input(); }
+  void stop_awaiting_checksums() { input_.stop_checking(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
   size_t window_bytes() const {
     return input_.window_bytes() + cells_.remembered_bytes() + (held_ ? held_->memory_bytes() : 0);
@@ -96,8 +98,9 @@ class RecordReader::Impl {
     text_ = before == 0 && input_.is_plain() ? input_.take(text_bytes) : read_after(rest(), text_bytes);
     taken_ = 0;
     const bool grew = text_.size() > before;
-    last_ = !grew && finished_;
-    return grew || last_;
+    last_ = !grew && finished_ && !input_.is_busy();
+    if (input_.is_compressed()) options_.may_be_cut = false;
+    return grew || last_ || input_.is_busy();
   }
 
   Bytes read_after(std::string_view unread, size_t text_bytes) {
@@ -128,6 +131,11 @@ class RecordReader::Impl {
     return true;
   }
 
+  [[noreturn]] void refuse_short_input() const {
+    throw Error(kBadRecord, "line {}: the input ends here, but {} lines were to be skipped", preamble_lines_,
+                options_.conventions.skip_lines);
+  }
+
   // False if that takes more of the input.
   bool skip_preamble() {
     for (; preamble_lines_ < options_.conventions.skip_lines && !(last_ && rest().empty());
@@ -139,6 +147,7 @@ class RecordReader::Impl {
       if (next == 0) return false;
       taken_ += next;
     }
+    if (preamble_lines_ > 0 && preamble_lines_ < options_.conventions.skip_lines) refuse_short_input();
     return true;
   }
 
@@ -188,7 +197,7 @@ class RecordReader::Impl {
   }
 
   ReadOptions options_;
-  Decompressor input_;
+  Decompressor input_{options_.make_spool_file, options_.read_again};
   Bytes text_;  // A piece of the input itself, if that will do, or else joined_.
   Buffer joined_;
   size_t taken_ = 0;
@@ -211,6 +220,8 @@ std::optional<Records> RecordReader::next(size_t text_bytes) { return impl_->nex
 size_t RecordReader::unfinished_bytes() const { return impl_->unfinished_bytes(); }
 size_t RecordReader::window_bytes() const { return impl_->window_bytes(); }
 bool RecordReader::holds_records() const { return impl_->holds_records(); }
+bool RecordReader::awaits_checksum() const { return impl_->awaits_checksum(); }
+void RecordReader::stop_awaiting_checksums() { impl_->stop_awaiting_checksums(); }
 bool RecordReader::has_much_to_do() const { return impl_->has_much_to_do(); }
 
 }  // namespace millrace::format

@@ -46,6 +46,10 @@ struct ReadOptions {
   Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
+  // Whether the input would also end if its writer were killed, so that only a line end shows a row to be
+  // whole.
+  bool may_be_cut = false;
+  ReadAgain read_again;           // If the input allows it.
   MakeSpoolFile make_spool_file;  // For input that has to wait. Without it, that stays in memory.
 };
 
@@ -98,8 +102,11 @@ class RecordReader {
   // it needs more input. Throws Error at input that cannot be read on from, and at an invalid record unless
   // `keep_invalid`.
   std::optional<Records> next(size_t text_bytes = kRecordBytesMax);
-  // Whether records have been read that wait for later input to show what they mean.
+  // Whether records wait for later input: to show what they mean, or for the checksum of their compression.
   bool holds_records() const;
+  bool awaits_checksum() const;
+  // For input that may never end. From here on, records do not wait for a checksum.
+  void stop_awaiting_checksums();
   // If not, next() takes microseconds, and is not worth handing to another thread.
   bool has_much_to_do() const;
 

@@ -20,6 +20,9 @@ class SpoolFile {
 
 using MakeSpoolFile = std::function<std::unique_ptr<SpoolFile>()>;
 
+// Gives some bytes of the input once more, by their offset and size.
+using ReadAgain = std::function<Bytes(uint64_t, size_t)>;
+
 // A queue of pieces, of which only the first few stay in memory. Without `make_file`, all do.
 class Spool {
  public:

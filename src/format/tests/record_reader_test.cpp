@@ -4,12 +4,15 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include <filesystem>
 #include <random>
 #include <regex>
+#include <set>
 
 #include "format/parse.h"
 #include "format/pg_binary.h"
 #include "format/print.h"
+#include "format/readers/field_reading.h"
 #include "format/writer.h"
 
 namespace millrace::format {
@@ -374,12 +377,139 @@ TEST(LocalTimes, WithoutAZoneAnHourThatComesTwiceIsNoDuplicate) {
     EXPECT_THAT(twice(time, {{"zone", "UTC"}}), HasSubstr("3:[")) << time;
   }
   for (const std::string_view time :
-       {"2026-10-25T02:15:00Z", "2026-10-25 02:15+01", "2026-10-25 00:00:00", "2026-10-18 02:15:00"})
+       {"2026-10-25T02:15:00Z", "2026-10-25 02:15+01", "2026-10-25 05:00:00", "2026-10-18 02:15:00"})
     EXPECT_THAT(twice(time), HasSubstr("3:[")) << time;
 
   std::string hour;
   for (int meter = 0; meter < 450'000; ++meter) hour += fmt::format("{},2026-10-25 02:00:00\n", meter);
   EXPECT_THAT(read(told({}), "meter,ts\n" + hour + hour), HasSubstr("--zone ZONE"));
+}
+
+TEST(LocalTimes, WithoutAZoneEveryCountrysNightIsWatched) {
+  const std::filesystem::path root = "/usr/share/zoneinfo";
+  std::set<absl::CivilSecond> repeated;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(root)) {
+    const std::string name = file.path().lexically_relative(root);
+    if (std::isupper(name.front()) == 0 || name.starts_with("Antarctica") || file.is_directory()) continue;
+    const absl::TimeZone zone = find_zone(name);
+    absl::TimeZone::CivilTransition next;
+    for (absl::Time from = zone.At(absl::CivilSecond(2020)).pre;
+         zone.NextTransition(from, &next) && next.to.year() < 2025; from = zone.At(next.to).trans) {
+      if (next.to < next.from) repeated.insert({next.to, next.from - 1});
+    }
+  }
+  ASSERT_GT(repeated.size(), 100);
+  for (const absl::CivilSecond time : repeated) {
+    const std::string input = fmt::format("meter,ts\na,{0}\na,{0}\n", absl::FormatCivilTime(time));
+    EXPECT_THAT(read_in_pieces(told({}), input, input.size()), HasSubstr("--zone ZONE")) << time;
+  }
+}
+
+TEST(LocalTimes, WithoutAZoneNoRepeatOfAHugeInputIsADuplicate) {
+  const auto valid_rows = [](int meters) {
+    std::string hour;
+    for (int meter = 0; meter < meters; ++meter) hour += fmt::format("{},2026-10-25 02:00:00\n", meter);
+    RecordReader reader(keeping(told({})));
+    reader.push(Bytes::copy_of("meter,ts\n" + hour + hour.substr(0, 20'000)));
+    size_t rows = 0;
+    while (const std::optional<Records> records = reader.next()) rows += records->batch.rows;
+    return rows;
+  };
+  EXPECT_EQ(valid_rows(250'000), 250'000);
+  EXPECT_THROW(valid_rows(1'850'000), Error);
+}
+
+TEST(Conventions, ASpanOfTimeIsNoOffset) {
+  const auto at = [](std::string_view time) {
+    return read(told({}), fmt::format("meter,ts\na,2026-02-03{}\n", time));
+  };
+  for (const char* span : {" 10:00 - 10:15", " 10:00-10:15", " 9:00-10:00", " 00:00-00:30",
+                           " 10:00:00-10:15:00", "T04:00 - 05:00", " 23:45-00:00"})
+    EXPECT_THAT(at(span), HasSubstr("span of time")) << span;
+  for (const char* time :
+       {"T04:00-05:00", " 04:00:00-05:00", " 04:00:00 -05:00", " 04:00-05", " 05:30-03:30", " 04:00 -0500"})
+    EXPECT_EQ(at(time), R"(1:["a","2026-02-03T09:00:00Z",null])") << time;
+}
+
+TEST(Conventions, MoreLinesCannotBeSkippedThanThereAre) {
+  EXPECT_THAT(read(told({{"skip_lines", "3"}}), "meter,ts\na,2026-02-03\n"),
+              HasSubstr("3 lines were to be skipped"));
+  EXPECT_EQ(read(told({{"skip_lines", "1"}, {"header", "meter,ts"}}), "ID,Time\n"), "");
+  EXPECT_EQ(read(told({{"skip_lines", "1"}}), ""), "");
+}
+
+TEST(RecordReader, TwoStrayQuotesDoNotSwallowRows) {
+  for (const char* rows :
+       {"2026-02-03,\"a,1\n2026-02-03,b,2\n2026-02-03,c\",3\n", "2026-02-03,\"a,1\r2026-02-03,b\",2\r"}) {
+    EXPECT_THAT(read(keeping(told({})), "ts,meter,kw\n"s + rows),
+                AllOf(HasSubstr("line 2"), HasSubstr("look like rows"), HasSubstr("cannot be set aside")));
+  }
+  EXPECT_EQ(read(told({}), "ts,meter,kw\n2026-02-03,\"a,b\nc,d,e\n2026-02-03\",1\n"),
+            R"(1:["a,b\nc,d,e\n2026-02-03","2026-02-03T00:00:00Z",1])");
+}
+
+TEST(RecordReader, AValueThatIsCutShortIsNotSaved) {
+  ReadOptions piped = options_for(Syntax::kDetect);
+  piped.may_be_cut = true;
+  EXPECT_THAT(read(piped, "meter_id,load\n1,123"), HasSubstr("line 2: the pipe ends within"));
+  for (const std::string& whole : {"meter_id,load\n1,123\n"s, "meter_id,load\n1,\"123\""s,
+                                   gzip("meter_id,load\n1,123"), R"({"meter_id":1,"load":123})"s})
+    EXPECT_EQ(read(piped, whole), "1:[1,123.000,null]");
+  for (const std::string& zeroed :
+       {"{\"meter_id\":12\0\0}\n"s, "{\"meter_id\":1,\"a\":12\0}\n"s, "meter_id\n12\0\n"s})
+    EXPECT_THAT(read(open_options(Syntax::kDetect), zeroed), testing::StartsWith("line"));
+}
+
+// The rows that a reader gives before it ends, fails or runs out of input.
+size_t rows_given(RecordReader& reader, std::string_view input) {
+  size_t rows = 0;
+  try {
+    for (size_t at = 0; at < input.size(); at += 1000) {
+      reader.push(Bytes::copy_of(input.substr(at, 1000)));
+      while (const std::optional<Records> records = reader.next(4000)) rows += records->size();
+    }
+  } catch (const Error&) {
+    return rows;
+  }
+  return rows;
+}
+
+TEST(RecordReader, NothingComesOfCompressedDataBeforeItsChecksum) {
+  std::string text = "meter_id\n";
+  for (int row = 0; row < 20'000; ++row) text += fmt::format("{}\n", row * 7919 % 100'003);
+  std::string checked(ZSTD_compressBound(text.size()), '\0');
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(packer.get(), ZSTD_c_checksumFlag, 1);
+  ZSTD_CCtx_setParameter(packer.get(), ZSTD_c_windowLog, 12);
+  checked.resize(ZSTD_compress2(packer.get(), checked.data(), checked.size(), text.data(), text.size()));
+  for (const std::string& sound : {gzip(text), checked}) {
+    for (const bool reads_again : {false, true}) {
+      const auto rows_of = [&](const std::string& input) {
+        ReadOptions options = keeping(options_for(Syntax::kCsv));
+        if (reads_again)
+          options.read_again = [&](uint64_t at, size_t size) {
+            return Bytes::copy_of(input.substr(at, size));
+          };
+        RecordReader reader(options);
+        return rows_given(reader, input);
+      };
+      EXPECT_EQ(rows_of(sound + sound), 40'001);
+      for (size_t at = 100; at < sound.size(); at += 997) {
+        std::string damaged = sound;
+        damaged[at] ^= 4;
+        EXPECT_LE(rows_of(sound + damaged), 20'000) << at;
+        EXPECT_EQ(rows_of(damaged), 0) << at;
+      }
+    }
+    RecordReader live(options_for(Syntax::kCsv));
+    EXPECT_EQ(rows_given(live, sound.substr(0, sound.size() / 2)), 0);
+    ASSERT_TRUE(live.awaits_checksum());
+    live.stop_awaiting_checksums();
+    size_t rows = 0;
+    while (const std::optional<Records> records = live.next()) rows += records->size();
+    EXPECT_GT(rows, 5000);
+    EXPECT_EQ(rows + rows_given(live, sound.substr(sound.size() / 2)), 20'000);
+  }
 }
 
 TEST(RecordReader, InvalidRecordsAreKeptInTheirPlace) {
@@ -571,6 +701,13 @@ TEST(RecordReader, ReadsRunsOfPlainLinesAsItDoesAnyOther) {
         ASSERT_EQ(outcome("\n"), outcome("\r")) << header << " " << line;
       }
     }
+  }
+}
+
+TEST(FieldReading, KeepsItsZoneWhenPacked) {
+  for (const char* name : {"UTC", "Etc/UTC", "Europe/Berlin", "CEST", "UTC+2", "<+05:30>-05:30"}) {
+    const FieldReading reading{.values = {.zone = find_zone(name)}};
+    EXPECT_EQ(FieldReading::unpack(reading.pack().view()).value().values.zone, reading.values.zone) << name;
   }
 }
 

@@ -1,0 +1,70 @@
+"""Nothing wrong is saved from input that is damaged or cut, and a load outlives its messages."""
+
+import gzip
+import os
+import subprocess
+import zlib
+
+import pytest
+
+from cluster import PROGRAM, Cluster, eventually
+from meters import Meters
+
+NINE = "2026-02-02T09:00:00Z"
+
+
+def feed_command(cluster: Cluster, meters: Meters, *more: object) -> list[str]:
+    return [str(PROGRAM), "feed", meters.table, "--cluster", cluster.addresses, *map(str, more)]
+
+
+@pytest.mark.parametrize("way", ["file", "pipe", "http"])
+def test_nothing_is_saved_from_a_file_whose_checksum_fails(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    text = "meter,ts,kw\n" + "".join(f"{meter},{NINE},1.5\n" for meter in range(150_000))
+    sound = gzip.compress(text.encode(), compresslevel=0)
+
+    def loads(data: bytes) -> bool:
+        if way == "http":
+            return meters.post(data, "text/csv").status == 200
+        file = shared_cluster.directory / f"{meters.table}.csv.gz"
+        file.write_bytes(data)
+        command = feed_command(shared_cluster, meters, file if way == "file" else "-")
+        return subprocess.run(command, input=data if way == "pipe" else b"", timeout=120).returncode == 0
+
+    assert not loads(sound.replace(b",1.5", b",9.5", 1))
+    assert meters.count() == 0
+    eventually(lambda: loads(sound))
+    assert meters.node.sql(f"SELECT count(*), max(kw) FROM {meters.table}") == [(150_000, 1.5)]
+
+
+def test_a_compressed_pipe_without_an_end_is_saved_all_the_same(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    packer = zlib.compressobj(wbits=31)
+    with subprocess.Popen(feed_command(shared_cluster, meters), stdin=subprocess.PIPE, bufsize=0) as feed:
+        assert feed.stdin
+        for count, text in enumerate([f"meter,ts\n1,{NINE}\n", f"2,{NINE}\n"], 1):
+            feed.stdin.write(packer.compress(text.encode()) + packer.flush(zlib.Z_SYNC_FLUSH))
+            eventually(lambda: meters.count() == count)  # noqa: B023
+        feed.stdin.write(packer.flush())
+    assert feed.returncode == 0
+
+
+def test_a_pipe_that_ends_within_a_line_saves_no_part_of_a_value(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    text = f"meter,ts,kw\n1,{NINE},12345.678\n2,{NINE},123"
+    done = shared_cluster.run("feed", meters.table, input=text, check=False)
+    assert done.returncode == 1 and "line 3" in done.stderr
+    assert meters.node.sql(f"SELECT * FROM {meters.table} WHERE meter = 2") == []
+
+
+def test_a_load_goes_on_when_nobody_reads_its_messages(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    unread, messages = os.pipe()
+    os.close(unread)
+    with open(messages, "wb") as lost:
+        def status(*options: str) -> int:
+            return subprocess.run(feed_command(shared_cluster, meters, *options), stdout=lost, stderr=lost,
+                                  input=f"meter,ts\nx,{NINE}\n1,{NINE}\n".encode(), timeout=120).returncode
+
+        assert (status(), status("--on-error", "aside")) == (1, 0)
+    assert meters.count() == 1

@@ -1,0 +1,71 @@
+"""A field of the open column that has become a column is read as its load would have read it."""
+
+from decimal import Decimal
+
+import pytest
+
+from cluster import Cluster, eventually
+from meters import Meters
+
+NINE = "2026-02-02T09:00:00Z"
+GERMAN = {"decimal": "comma", "zone": "Europe/Berlin", "date_order": "dmy", "null": "n.v.",
+          "on_error": "aside"}
+HEADER = "meter;ts;kwh;seen;phases;hops;other\n"
+
+
+def row(meter: int, kwh: str = "1.250", seen: str = "03.02.2026 10:00") -> str:
+    return f"{meter};{NINE};{kwh};{seen};[1,2];n.v.;x\n"
+
+
+def add_columns(meters: Meters) -> None:
+    for column in ("kwh numeric(12,3)", "seen timestamptz", "phases jsonb", "hops int"):
+        meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN {column}")
+
+
+def outcomes(meters: Meters, *rows: str) -> list[str]:
+    reply = meters.post(HEADER + "".join(rows), "text/csv", **GERMAN).json()
+    assert reply["unacknowledged"] == [], reply
+    reasons = {aside["row"]: aside["reason"] for aside in reply["aside"]}
+    return [reasons.get(number + 1, "stored") for number in range(len(rows))]
+
+
+@pytest.mark.parametrize("place", ["memory", "disk"])
+def test_a_resend_is_compared_by_its_conventions(shared_cluster: Cluster, place: str) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False, partitions=1)
+    assert outcomes(meters, row(1)) == ["stored"]
+    add_columns(meters)
+    if place == "disk":
+        files = set(shared_cluster.directory.rglob("*.component"))
+        meters.post("meter,ts\n" + "".join(f"{meter},{NINE}\n" for meter in range(100, 9100)), "text/csv")
+        meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+        eventually(lambda: len(set(shared_cluster.directory.rglob("*.component")) - files) >= 3)
+    assert outcomes(meters, row(1), row(1, kwh="1,25"), row(1, seen="03.02.2026 11:00"),
+                    row(1, seen="02.03.2026 10:00")) == ["stored"] + ["conflict"] * 3
+
+
+def test_a_number_is_the_same_however_it_was_spelt(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+
+    def duplicates(*numbers: str) -> int:
+        body = "".join(f'{{"meter": {meter}, "ts": "{NINE}", "f": {f}}}\n' for meter, f in enumerate(numbers))
+        return int(meters.post(body, "application/x-ndjson").json()["duplicate"])
+
+    assert duplicates("1e3", "-0.0") == 0
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN f text")
+    assert (duplicates("1e3", "-0.0"), duplicates("1e2", "1")) == (2, 0)
+
+
+def test_a_late_record_is_shown_once_and_restated_with_its_fields_moved(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    assert outcomes(meters, row(1), row(2), row(3, kwh="many")) == ["late"] * 3
+    add_columns(meters)
+    assert outcomes(meters, row(1)) == ["late"]
+    assert meters.aside("meter, aside_raw") == [(1, None), (2, None), (3, None)]
+
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    rest = ("2026-02-03 09:00:00+00", [1, 2], None)
+    saved = f"SELECT kwh, seen::text, phases, hops, extra FROM {meters.table} ORDER BY meter"
+    assert meters.node.sql(saved) == [(Decimal(1250), *rest, {"other": "x"})] * 2 + [
+        (None, *rest, {"other": "x", "kwh": "many"})]
+    assert meters.aside() == []
