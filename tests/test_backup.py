@@ -172,3 +172,37 @@ def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> No
     chunk.write_bytes(chunk.read_bytes()[:-1])
     cluster[0].sql("DROP TABLE t CASCADE")
     assert "checksum" in complaint("restore")
+
+
+@pytest.mark.parametrize("extra", [0, 1], ids=["as many rows", "more rows"])
+def test_a_file_of_another_backup_is_refused(cluster: Cluster, tmp_path: Path, extra: int) -> None:
+    node = cluster[0]
+    create(node)
+    send(node, "".join(f"{row},2024-01-01T00:00:00Z,old\n" for row in range(100)))
+    cluster.run("backup", tmp_path / "mixed")
+    node.sql("DROP TABLE t CASCADE")
+    chunk = min((tmp_path / "mixed").glob("*/*/records-*"))
+    create(node)
+    send(node, "".join(f"{row},2024-01-01T00:00:00Z,new\n" for row in range(100 + 100 * extra)))
+    cluster.run("backup", tmp_path / "other")
+    node.sql("DROP TABLE t CASCADE")
+    [other] = (tmp_path / "other").glob(f"*/{chunk.parent.name}/{chunk.name}")
+    other.replace(chunk)
+
+    refused = cluster.run("restore", tmp_path / "mixed", check=False)
+    assert refused.returncode == 1 and "manifest" in refused.stderr
+    assert node.sql("SELECT count(*) FROM t WHERE note = 'new'") == [(0,)]
+
+
+def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    create(cluster[0])
+    cluster[0].sql("CALL seal('t', timestamptz '2024-01-01 00:10Z')")
+    for version in range(7):
+        send(cluster[0], "".join(f"{row},2024-01-01T00:00:00Z,{version:0100}\n" for row in range(20_000)))
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    target[0].sql("CALL restate('t', '2024-01-01 00:00Z', '2024-01-01 00:01Z')")
+    assert target[0].sql("SELECT note, count(*) FROM t GROUP BY 1") == [("0" * 100, 20_000)]

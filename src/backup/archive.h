@@ -12,6 +12,8 @@ inline constexpr const char* kManifestPath = "manifest";
 struct SavedRows {
   uint64_t chunks = 0;
   uint64_t rows = 0;
+  Since<3> since_3;
+  std::vector<uint32_t> checksums;  // Of each chunk's contents. None before 0.4.0.
 };
 
 struct SavedPartition {

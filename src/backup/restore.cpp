@@ -1,5 +1,6 @@
 #include "backup/archive.h"
 #include "backup/backup.h"
+#include "backup/chunks.h"
 #include "catalog/client.h"
 #include "catalog/rollups.h"
 #include "column/flags.h"
@@ -36,14 +37,6 @@ struct Target {
 uint32_t id_of(const catalog::State& state, const std::string& relation) {
   if (const std::optional<uint32_t> id = state.id_of(relation)) return *id;
   throw Error(sqlstate::kUndefinedTable, "{} was dropped during the restore", relation);
-}
-
-std::vector<Batch> read_chunk(Disk& disk, const std::string& path) {
-  const std::optional<Bytes> document = read_document(disk, path, kFormatVersion);
-  if (!document) throw Error(sqlstate::kDamaged, "the backup lacks its file {}", path);
-  std::vector<Batch> batches;
-  for (Reader in(*document); in.remaining() > 0;) batches.push_back(Batch::decode(in));
-  return batches;
 }
 
 // Records go in as any feed's do, while nothing can make them late, future or expired. The table's time
@@ -115,19 +108,12 @@ class TableRestorer {
       throw Error(sqlstate::kUndefinedTable, "table {} was dropped during the restore", original_.name);
   }
 
-  Task<> each_batch(bool aside, std::function<Task<>(const Batch&)> send) {
-    co_await for_each_index(
-        runtime_, saved_.partitions.size(), kPartitionsAtOnce, [&](size_t partition) -> Task<> {
-          const SavedPartition& saved = saved_.partitions[partition];
-          for (uint64_t chunk = 0; chunk < (aside ? saved.aside : saved.records).chunks; ++chunk) {
-            const std::vector<Batch> batches =
-                co_await offload(runtime_, Priority::kIntake,
-                                 std::bind(read_chunk, std::ref(runtime_.disk()),
-                                           chunk_path(original_.id, partition, aside, chunk)));
-            co_await for_each_index(runtime_, batches.size(), batches.size(),
-                                    [&](size_t i) { return send(batches[i]); });
-          }
-        });
+  Task<> each_batch(bool aside, const Visit& send) {
+    co_await for_each_index(runtime_, saved_.partitions.size(), kPartitionsAtOnce, [&](size_t partition) {
+      const SavedPartition& saved = saved_.partitions[partition];
+      return aside ? read_aside(runtime_, original_, partition, saved.aside, send)
+                   : read_records(runtime_, original_, partition, saved.records, send);
+    });
   }
 
   Timestamp time_of(const Batch& batch, size_t row) const {

@@ -66,6 +66,7 @@ class TableSaver {
 
   Task<> write(PartitionId partition, const ReadChunk::Reply& chunk, SavedRows& saved) {
     saved.rows += chunk.rows;
+    saved.checksums.push_back(checksum(chunk.batches.view()));
     return offload(
         runtime_, Priority::kFlush,
         [&disk = runtime_.disk(), path = chunk_path(table_->id, partition, chunk.aside, saved.chunks++),
