@@ -12,7 +12,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from cluster import PROGRAM, Cluster
+from cluster import PROGRAM, Cluster, millrace
 
 
 def test_a_cancel_request_never_disowns_a_commit(shared_cluster: Cluster) -> None:
@@ -86,7 +86,6 @@ def test_what_a_query_shows_of_a_commit_in_doubt_stays_so(make_cluster: Callable
     assert shown in ([], [cluster[0].sql("TABLE ledger")])
 
 
-@pytest.mark.xfail(reason="review-9: init succeeds though it cannot print the password that it made up")
 def test_init_fails_if_it_cannot_print_the_password(make_cluster: Callable[..., Cluster],
                                                     tmp_path: Path) -> None:
     secret = tmp_path / "secret"
@@ -98,3 +97,5 @@ def test_init_fails_if_it_cannot_print_the_password(make_cluster: Callable[..., 
         done = subprocess.run([PROGRAM, "init", cluster.addresses, "--secret-file", secret], stdout=full,
                               cwd=tmp_path)
     assert done.returncode != 0
+    assert "Password of user admin" in millrace("init", cluster.addresses, "--secret-file", secret,
+                                                cwd=tmp_path).stdout

@@ -22,7 +22,10 @@ enum class Kind : uint8_t {
   kPong,
   kForward,
   kForwarded,
-  kUnheard  // A ping from one who has long heard nothing from the receiver.
+  kUnheard,  // A ping from one who has long heard nothing from the receiver.
+  kIdentify,
+  kIdentity,  // The answer to that. Both pass between clusters.
+  kStranger   // The answer to a request from another cluster.
 };
 
 // The body of a kForward, which asks a node to make a call for the sender, and of the kForwarded that it
@@ -188,7 +191,17 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     peer.via = via;
   }
 
-  void set_cluster(uint64_t id) { cluster_ = 1 + id % 0xffffff; }
+  // A request that came while this node was empty may be meant for a cluster that had its address.
+  void set_cluster(ClusterTag tag) {
+    if (std::exchange(cluster_, tag) == tag) return;
+    const auto is_foreign = [this](const Answer& answer) { return is_other_cluster(answer.cluster); };
+    for (const auto& answer : take_answers(is_foreign)) {
+      if (!answer->sent)
+        transmit(answer->caller, Lane::kUrgent, {.call = answer->call, .kind = Kind::kStranger});
+    }
+  }
+
+  ClusterTag cluster() const { return cluster_; }
   void set_gate(Gate gate) { gate_ = std::move(gate); }
 
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission) {
@@ -227,6 +240,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     uint64_t call = 0;
     uint32_t method = 0;
     Lane lane = Lane::kOrdinary;
+    ClusterTag cluster = 0;  // The caller's.
     bool sent = false;
     TaskScope scope;
   };
@@ -253,7 +267,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     try {
       Reader in(message);
       const auto header = in.get<Header>();
-      if (cluster_ != 0 && header.cluster != 0 && header.cluster != cluster_) return warn_of_stranger(from);
+      if (is_other_cluster(header.cluster)) return meet_stranger(from, header);
       if (from != network_.self()) {
         heard_at_tick_ = ticks_;
         is_cut_off_ = false;
@@ -294,7 +308,17 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     if (!peer.suspected_since) peer.suspected_since = runtime_.now();
   }
 
-  void warn_of_stranger(const Address& from) {
+  bool is_other_cluster(ClusterTag tag) const { return cluster_ != 0 && tag != 0 && tag != cluster_; }
+
+  void meet_stranger(const Address& from, Header header) {
+    if (header.kind == Kind::kIdentify || header.kind == Kind::kIdentity) return dispatch(from, header, {});
+    if (header.kind == Kind::kRequest)
+      transmit(from, Lane::kUrgent, {.call = header.call, .kind = Kind::kStranger});
+    if (header.kind == Kind::kStranger) {
+      if (const auto peer = peers_.find(from); peer != peers_.end()) suspect(peer->second);
+      finish_call(from, header.call,
+                  fail(sqlstate::kUnavailable, "node {} belongs to another cluster", from));
+    }
     if (runtime_.metrics()["rpc_foreign_messages_total"]++ % 1000 > 0) return;
     spdlog::warn("ignoring node {}, which belongs to another cluster", from);
   }
@@ -329,7 +353,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
         [[fallthrough]];
       case Kind::kPing:
         return transmit(from, Lane::kUrgent, {.kind = Kind::kPong});
+      case Kind::kIdentify:
+        return transmit(from, Lane::kUrgent, {.call = header.call, .kind = Kind::kIdentity});
+      case Kind::kIdentity:
+        return finish_call(from, header.call, to_bytes(ClusterTag{header.cluster}));
       case Kind::kPong:
+      case Kind::kStranger:
         return;
     }
   }
@@ -350,7 +379,8 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   void start_answer(const Address& from, Header header, Lane lane, Task<Encoded> handler) {
     const auto [place, is_new] = answers_.try_emplace({from, header.call});
     if (!is_new) return;
-    place->second = std::make_unique<Answer>(from, header.call, header.method, lane);
+    place->second =
+        std::make_unique<Answer>(from, header.call, header.method, lane, ClusterTag{header.cluster});
     Answer& answer = *place->second;
     answer.scope.spawn(run_answer(answer, std::move(handler)));
   }
@@ -479,7 +509,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   Network& network_;
   uint64_t next_call_;
   uint64_t next_observer_ = 0;
-  uint32_t cluster_ = 0;
+  ClusterTag cluster_ = 0;
   Gate gate_;
   Timer ticker_;
   int64_t ticks_ = 0;
@@ -510,7 +540,15 @@ std::shared_ptr<void> Rpc::on_link_broken(std::function<void(const Address&)> ha
   return impl_->on_link_broken(std::move(handler));
 }
 
-void Rpc::set_cluster(uint64_t id) { impl_->set_cluster(id); }
+void Rpc::set_cluster(ClusterTag tag) { impl_->set_cluster(tag); }
+
+Rpc::ClusterTag Rpc::cluster() const { return impl_->cluster(); }
+
+Task<Rpc::ClusterTag> Rpc::cluster_of(Address peer) {
+  Task<Result<Bytes>> call = impl_->call_directly(std::move(peer), Kind::kIdentify,
+                                                  {0, with_header_room(std::monostate{})}, 2 * kSilenceMax);
+  co_return (co_await decoded<ClusterTag>(std::move(call))).value_or(0);
+}
 
 void Rpc::set_gate(Gate gate, Confirm confirm) {
   impl_->set_gate(std::move(gate));

@@ -96,8 +96,16 @@ class Rpc {
   using Confirm = std::function<Task<>(Permission)>;
   void set_gate(Gate gate, Confirm confirm = {});
 
-  // From now on, refuses processes that belong to another cluster, such as one that had these addresses.
-  void set_cluster(uint64_t id);
+  // What messages carry of a cluster's id. Zero stands for no cluster.
+  using ClusterTag = uint32_t;
+  static constexpr ClusterTag tag_of(uint64_t cluster) { return cluster == 0 ? 0 : 1 + cluster % 0xffffff; }
+
+  // From now on, this process and those of another cluster, such as one that had these addresses, take each
+  // other for unavailable.
+  void set_cluster(ClusterTag tag);
+  ClusterTag cluster() const;
+  // Any process says this, to anybody. Zero also if it does not answer.
+  Task<ClusterTag> cluster_of(Address peer);
 
  private:
   // Every message starts with this much room, which the untyped half fills in.

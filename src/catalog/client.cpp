@@ -1,5 +1,7 @@
 #include "catalog/client.h"
 
+#include <fmt/ranges.h>
+
 #include "catalog/placement.h"
 
 namespace millrace::catalog {
@@ -27,15 +29,48 @@ Task<typename Request::Reply> insist(Rpc& rpc, Address node, Request request, In
   }
 }
 
+// How many of `nodes` belong to each cluster. It waits no longer once most of them belong to one.
+Task<std::map<Rpc::ClusterTag, size_t>> count_clusters(Rpc& rpc, std::set<Address> nodes) {
+  std::map<Rpc::ClusterTag, size_t> counts;
+  const Future<> ended(rpc.runtime());
+  size_t left = nodes.size();
+  const auto ask = [&](Address node) -> Task<> {
+    const Rpc::ClusterTag tag = co_await rpc.cluster_of(std::move(node));
+    if ((tag != 0 && 2 * ++counts[tag] > nodes.size()) || --left == 0) ended.set();
+  };
+  TaskScope asking;
+  for (const Address& node : nodes) asking.spawn(ask(node));
+  co_await ended;
+  co_return counts;
+}
+
+// One address may have gone to another cluster, so the first to answer does not decide.
+Task<Result<>> choose_cluster(Rpc& rpc, std::set<Address> seeds) {
+  const auto counts = co_await count_clusters(rpc, seeds);
+  for (const auto [tag, count] : counts) {
+    if (counts.size() == 1 || 2 * count > seeds.size()) rpc.set_cluster(tag);
+  }
+  if (counts.empty() || rpc.cluster() != 0) co_return {};
+  co_return fail(sqlstate::kInvalidParameter, "the addresses {} belong to different clusters",
+                 fmt::join(seeds, ", "));
+}
+
 Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Duration timeout,
                                 Describe request, Address& asked) {
   if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
   const Instant deadline = rpc.runtime().now() + timeout;
   for (size_t tries = 1;; ++tries) {
+    if (rpc.cluster() == 0 && seeds.size() > 1 && tries % seeds.size() == 1) {
+      const Result<> chosen = co_await choose_cluster(rpc, {seeds.begin(), seeds.end()});
+      if (!chosen) co_return std::unexpected(chosen.error());
+    }
     asked = seeds[(tries - 1) % seeds.size()];
     Result<State> state = co_await rpc.call(asked, request, kCallTimeout);
+    if (state) rpc.set_cluster(Rpc::tag_of(state->cluster));
     if (state || !state.error().is(sqlstate::kUnavailable)) co_return state;
     if (tries % seeds.size() > 0) continue;
+    if (const Result<> same = co_await check_same_cluster(rpc, seeds); !same)
+      co_return std::unexpected(same.error());
     if (rpc.runtime().now() >= deadline) co_return state;
     co_await sleep(rpc.runtime(), kRetryPause);
   }
@@ -74,8 +109,15 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
 
   const auto state = std::make_shared<const State>(first_state(founders, founding.admin, runtime.random()));
   founding.on_committing();
-  co_await for_each_index(runtime, nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+  const auto enrol = [&](size_t i) -> Task<> {
     co_await insist(rpc, nodes[i], Found{founders[i].run, state}, deadline, founding.on_waiting);
+  };
+  // Of several commands at once, the one that gets the node with the least name wins.
+  const auto name_of = [](const Inquire::Reply& founder) { return founder.node.address; };
+  const size_t first = std::ranges::min_element(founders, {}, name_of) - founders.begin();
+  co_await enrol(first);
+  co_await for_each_index(runtime, nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+    if (i != first) co_await enrol(i);
   });
   // A node answers this only after it has tried to reach the catalog's leader.
   co_return co_await insist(rpc, nodes.front(), Describe{}, deadline, founding.on_waiting);
@@ -86,6 +128,17 @@ Task<State> found(Rpc& rpc, const Founding& founding) {
 Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout, Describe request) {
   Address answering;
   co_return co_await ask_in_turn(rpc, seeds, timeout, request, answering);
+}
+
+Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes) {
+  if (rpc.cluster() == 0) co_return {};
+  const std::set<Address> distinct(nodes.begin(), nodes.end());
+  const auto counts = co_await count_clusters(rpc, distinct);
+  const auto has_most = [&](size_t count) { return 2 * count > distinct.size(); };
+  if (counts.contains(rpc.cluster()) || std::ranges::none_of(std::views::values(counts), has_most))
+    co_return {};
+  co_return fail(sqlstate::kOtherCluster, "another cluster has been formed at {}, so start again",
+                 fmt::join(distinct, ", "));
 }
 
 Task<> administer(Rpc& rpc, std::vector<Address> seeds, Administer request) {

@@ -4,12 +4,21 @@
 #include "base/rpc.h"
 #include "catalog/protocol.h"
 
+namespace millrace::sqlstate {
+inline constexpr std::string_view kOtherCluster = "08004";
+}  // namespace millrace::sqlstate
+
 namespace millrace::catalog {
 
 // Asks the `seeds` in turn, until one that belongs to a cluster answers or `timeout` has passed. The result
 // is as current as that node can make it, and has only the nodes, tables and views.
+//
+// The first call binds `rpc` to the cluster that most seeds belong to, since ids mean nothing in another.
 Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s,
                                 Describe request = {});
+
+// Fails with kOtherCluster if most of `nodes` belong to another cluster than `rpc`, and none to its own.
+Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes);
 
 // Makes a change through the first of the `seeds` that belongs to a cluster. Throws Error.
 Task<> administer(Rpc& rpc, std::vector<Address> seeds, Administer request);

@@ -13,23 +13,36 @@ constexpr Duration kSaveDelay = 500ms;
 
 bool may_be_saved_later(const State& before, const State& after) {
   return before.tables == after.tables && before.users == after.users && before.nodes == after.nodes &&
-         before.keepers == after.keepers && before.keeper_history == after.keeper_history;
+         before.keepers == after.keepers && before.keeper_history == after.keeper_history &&
+         before.losses == after.losses;
 }
 
 }  // namespace
 
-Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish)
-    : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
+std::optional<Copy::Stored> Copy::read(Disk& disk) {
   try {
-    if (const auto document = recover_document(runtime.disk(), kPath, kFormatVersion)) {
-      newest_ = std::make_shared<State>(from_stored<State>(*document));
-    }
+    return recover_document(disk, kPath, kFormatVersion).transform(from_stored<Stored>);
   } catch (const Error& error) {
     if (!error.is(sqlstate::kDamaged)) throw;
     spdlog::error("{}; fetching the catalog again from the --join addresses", error.message());
+    return std::nullopt;
+  }
+}
+
+Copy::Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish)
+    : runtime_(runtime), file_age_max_(file_age_max), publish_(std::move(publish)), advanced_(runtime) {
+  if (std::optional<Stored> stored = read(runtime.disk())) {
+    newest_ = std::make_shared<State>(std::move(stored->state));
+    leftovers_ = std::move(stored->leftovers);
+  } else if (runtime.disk().exists(kPath)) {
     ++runtime.metrics()["catalog_copies_damaged_total"];
   }
   tasks_.spawn(keep_saved());
+}
+
+void Copy::discard_lost_tables() {
+  must_discard_ = true;
+  advanced_.notify();
 }
 
 void Copy::advance(StatePtr state, Bytes change) {
@@ -73,24 +86,30 @@ Task<> Copy::keep_saved() {
   StatePtr published = newest_;
   Instant save_at = runtime_.now() + file_age_max_;
   for (;;) {
-    if (published == newest_) co_await advanced_.wait_until(save_at);
+    if (published == newest_ && !must_discard_) co_await advanced_.wait_until(save_at);
     const StatePtr state = newest_;
+    const bool discards = std::exchange(must_discard_, false);
+    Leftovers leftovers = leftovers_;
+    if (discards) std::erase_if(leftovers, [](const auto& kept) { return kept.second.is_lost; });
+    leftovers = carried_over(std::move(leftovers), *published, *state, runtime_.network().self());
     bool saved = false;
     // A full disk must not stop a node from following the catalog: dropping a table is a way to free it.
-    if (runtime_.now() >= save_at || !may_be_saved_later(*published, *state)) {
-      saved = state->version == 0 || co_await save(state);
+    if (runtime_.now() >= save_at || discards || !may_be_saved_later(*published, *state)) {
+      saved = state->version == 0 || co_await save(state, leftovers);
       is_unsaved_ = !saved;
       save_at = runtime_.now() + file_age_max_;
     }
     if (!saved) save_at = std::min(save_at, runtime_.now() + kSaveDelay);
-    if (state != published) publish_(published = state);
+    leftovers_ = std::move(leftovers);
+    if (state != published || discards) publish_(published = state);
   }
 }
 
-Task<bool> Copy::save(StatePtr state) {
+Task<bool> Copy::save(StatePtr state, Leftovers leftovers) {
   try {
-    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state] {
-      write_document(disk, kPath, kFormatVersion, to_stored(*state).view());
+    co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), state, leftovers] {
+      write_document(disk, kPath, kFormatVersion,
+                     to_stored(Stored{.state = *state, .leftovers = leftovers}).view());
     });
     co_return true;
   } catch (const Error& error) {

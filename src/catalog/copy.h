@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/async.h"
+#include "catalog/losses.h"
 #include "catalog/protocol.h"
 
 namespace millrace::catalog {
@@ -17,11 +18,26 @@ class Copy {
  public:
   static constexpr const char* kPath = "catalog";
 
+  struct Stored {
+    State state;
+    Since<3> since_3;
+    Leftovers leftovers;
+  };
+  // Empty if the file is missing or damaged. Throws Error.
+  static std::optional<Stored> read(Disk& disk);
+
   // Reads the disk. `publish` is called with each state that the rest of the node may use. The file is
   // written anew at `file_age_max`, in case it has been damaged.
   Copy(Runtime& runtime, Duration file_age_max, std::function<void(StatePtr)> publish);
 
   const StatePtr& newest() const { return newest_; }
+  // Notified when that changes.
+  Signal& advanced() { return advanced_; }
+
+  // As of the last state that was published.
+  const Leftovers& leftovers() const { return leftovers_; }
+  // Soon publishes that state again, without the leftovers that are lost.
+  void discard_lost_tables();
 
   // Whether the last try to write it failed, so that a restart would bring back an older one.
   bool is_unsaved() const { return is_unsaved_; }
@@ -36,7 +52,7 @@ class Copy {
 
  private:
   Task<> keep_saved();
-  Task<bool> save(StatePtr state);
+  Task<bool> save(StatePtr state, Leftovers leftovers);
 
   Runtime& runtime_;
   Duration file_age_max_;
@@ -44,6 +60,8 @@ class Copy {
   StatePtr newest_ = std::make_shared<State>();
   std::deque<Bytes> recent_;  // The last changes before newest_.
   size_t recent_bytes_ = 0;
+  Leftovers leftovers_;
+  bool must_discard_ = false;
   bool is_unsaved_ = false;
   Signal advanced_;
   TaskScope tasks_;

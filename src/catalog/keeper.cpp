@@ -25,7 +25,6 @@ Keeper::Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announc
     : rpc_(rpc),
       copy_(copy),
       announcer_(announcer),
-      applied_(rpc.runtime()),
       group_(groups, kGroup, options_in(state), kPath, *this) {}
 
 bool Keeper::must_hold(consensus::Host& groups, const State& state, const Address& self) {
@@ -51,12 +50,13 @@ Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
 }
 
 Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
-  applied_.notify();
   // What is decoded shares these bytes for as long as the state lives.
   const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
   if (const auto* proposal = std::get_if<1>(&decoded))
     return to_bytes(apply_once(proposal->first, proposal->second));
-  const StatePtr& whole = std::get<StatePtr>(decoded);
+  const auto* resumption = std::get_if<Resumption>(&decoded);
+  const StatePtr whole = resumption ? std::make_shared<const State>(resumed(*stored_.state, *resumption))
+                                    : std::get<StatePtr>(decoded);
   if (!stored_.state || stored_.state->version < whole->version) copy_.advance(stored_.state = whole);
   return {};
 }
@@ -85,14 +85,31 @@ void Keeper::on_leading(bool leading) {
   if (leading) leading_.spawn(lead());
 }
 
-Task<> Keeper::lead() {
-  // A leader's log is behind its copy in a new cluster, and after `recover` has accepted a loss. If it is
-  // because a newer leader exists, this proposal cannot commit.
-  while (!is_current()) {
-    if (!co_await group_.propose(to_stored(Command(copy_.newest())))) co_await sleep(rpc_.runtime(), 100ms);
+bool Keeper::has_resumed() const {
+  const consensus::Term loss = group().members().last_loss;
+  return loss == 0 || (!stored_.state->losses.empty() && stored_.state->losses.back().term == loss);
+}
+
+// A leader's log is behind its copy in a new cluster, and after `recover` has accepted a loss. If it is
+// because a newer leader exists, these proposals cannot commit.
+Task<> Keeper::catch_up() {
+  Runtime& runtime = rpc_.runtime();
+  while (!is_current() || !has_resumed()) {
+    Command command = copy_.newest();
+    if (is_current())
+      command = Resumption::after(*stored_.state, group().members().last_loss, runtime.wall_time(),
+                                  runtime.random());
+    if (!co_await group_.propose(to_stored(command))) co_await sleep(runtime, 100ms);
   }
+}
+
+Task<> Keeper::lead() {
   for (uint64_t sent = copy_.newest()->version;;) {
-    while (sent == copy_.newest()->version) co_await applied_.wait();
+    co_await catch_up();
+    if (sent == copy_.newest()->version) {
+      co_await copy_.advanced().wait();
+      continue;
+    }
     const StatePtr state = copy_.newest();
     announcer_.announce(state->nodes, copy_.update_from(std::exchange(sent, state->version)));
     co_await sleep(rpc_.runtime(), kPausePerNode * state->nodes.size());

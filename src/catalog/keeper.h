@@ -20,7 +20,7 @@ class Keeper : private consensus::SmallMachine {
   static void erase(consensus::Host& groups);
 
   consensus::Group& group() const { return group_.group(); }
-  bool leading() const { return group().leading() && is_current(); }
+  bool leading() const { return group().leading() && is_current() && has_resumed(); }
 
   // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
   Task<Result<std::optional<Error>>> propose(Proposal proposal);
@@ -32,7 +32,7 @@ class Keeper : private consensus::SmallMachine {
   };
 
   // The first state is logged too, so that the log alone can rebuild a replica.
-  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>>;
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption>;
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
@@ -41,13 +41,15 @@ class Keeper : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
+  // Whether the state allows for the last loss that the group has accepted.
+  bool has_resumed() const;
+  Task<> catch_up();
   Task<> lead();
 
   Rpc& rpc_;
   Copy& copy_;
   Announcer& announcer_;
   Stored stored_;
-  Signal applied_;
   consensus::SmallGroup group_;
   TaskScope leading_;
 };

@@ -97,6 +97,14 @@ struct Administer {
   Permission permission() const { return {Right::kAdmin}; }
 };
 
+// Has a node delete the replicas that it keeps of tables which the catalog has lost.
+struct DiscardLostTables {
+  static constexpr std::string_view kName = "catalog.discard_lost_tables";
+  using Reply = std::monostate;
+
+  Permission permission() const { return {Right::kAdmin}; }
+};
+
 // Asks a replica how its group's move is going.
 struct CheckMembers {
   struct Reply {

@@ -5,9 +5,16 @@
 namespace millrace::catalog {
 
 Task<> RemoteTable::open(std::string name) {
-  table_ = or_throw(co_await fetch_state(rpc_, seeds_)).stream_table(name);
+  const State state = or_throw(co_await fetch_state(rpc_, seeds_));
+  version_ = state.version;
+  table_ = state.stream_table(name);
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
   tasks_.spawn(follow());
+}
+
+partition::TablePtr RemoteTable::look_up() const {
+  if (replaced_) throw Error(*replaced_);
+  return dropped_ ? nullptr : table_;
 }
 
 Task<> RemoteTable::follow() {
@@ -21,7 +28,9 @@ Task<bool> RemoteTable::refresh() {
   std::vector<Address> nodes = seeds_;
   nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
   const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
-  if (!state) co_return false;
+  if (!state && state.error().is(sqlstate::kOtherCluster)) replaced_ = state.error();
+  if (!state || state->version < version_) co_return false;
+  version_ = state->version;
   if (partition::TablePtr newer = find(state->tables, table_->id)) {
     table_ = std::move(newer);
   } else if (table_->id < state->next_id) {

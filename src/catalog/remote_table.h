@@ -18,6 +18,7 @@ class RemoteTable {
   partition::Router& router() { return router_; }
 
  private:
+  partition::TablePtr look_up() const;
   Task<> follow();
   // Nodes do not say whether the catalog confirmed what they told, so this gives false.
   Task<bool> refresh();
@@ -25,8 +26,10 @@ class RemoteTable {
   Rpc& rpc_;
   std::vector<Address> seeds_;
   partition::TablePtr table_;
+  uint64_t version_ = 0;  // Of the newest catalog that was seen.
   bool dropped_ = false;
-  partition::Router router_{rpc_, [this](partition::TableId) { return dropped_ ? nullptr : table_; },
+  std::optional<Error> replaced_;  // Another cluster has the addresses.
+  partition::Router router_{rpc_, [this](partition::TableId) { return look_up(); },
                             [this] { return refresh(); }};
   TaskScope tasks_;
 };

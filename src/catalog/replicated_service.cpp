@@ -52,6 +52,10 @@ ReplicatedService::ReplicatedService(Rpc& rpc, consensus::Host& groups, ServiceO
   groups.note_voters_current_at(Instant::min());
   first_version_ = copy_.newest()->version;
   state_ = std::make_shared<State>(State{.secured = options_.secured});
+  if (!identity_) return;
+  if (const uint64_t cluster = copy_.newest()->cluster; cluster != 0 && cluster != identity_->cluster)
+    throw Error(sqlstate::kInvalidParameter, "the data directory has files of two clusters");
+  rpc.set_cluster(Rpc::tag_of(identity_->cluster));
 }
 
 void ReplicatedService::start(Observer observer) {
@@ -61,6 +65,7 @@ void ReplicatedService::start(Observer observer) {
   serve<AwaitVersion>();
   serve<Describe>();
   serve<Administer>();
+  serve<DiscardLostTables>();
   serve<CheckMembers>();
   serve<Inquire>();
   serve<Found>();
@@ -85,8 +90,9 @@ void ReplicatedService::publish(StatePtr state) {
     secured->secured = true;
     state = secured;
   }
+  if (state->losses != state_->losses) was_member_ = false;  // Its joining may be among what was lost.
   state_ = state;
-  if (state->cluster != 0) rpc_.set_cluster(state->cluster);
+  if (state->cluster != 0) record_identity(state->cluster);
   try {
     if (Keeper::must_hold(groups_, *state, rpc_.self())) {
       if (!keeper_) keeper_ = std::make_unique<Keeper>(rpc_, groups_, copy_, announcer_, *state);
@@ -102,6 +108,19 @@ void ReplicatedService::publish(StatePtr state) {
   }
   runtime_.metrics()["catalog_version"] = static_cast<int64_t>(state->version);
   changes_.notify();
+}
+
+// On a full disk it is tried again with the next state.
+void ReplicatedService::record_identity(uint64_t cluster) {
+  rpc_.set_cluster(Rpc::tag_of(cluster));
+  const Identity identity{cluster, rpc_.self()};
+  if (identity_ == identity) return;
+  try {
+    identity.write(runtime_.disk());
+    identity_ = identity;
+  } catch (const Error& error) {
+    spdlog::warn("cannot record the node's identity: {}", error.message());
+  }
 }
 
 void ReplicatedService::report_sizes(GroupBytes bytes) {
@@ -129,6 +148,7 @@ Task<> ReplicatedService::keep_in_touch() {
       continue;
     }
     co_await announce_self();
+    co_await add_lost_columns();
     if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
       rpc_.send(leader_, due);
     const Duration interval = heartbeat_interval(*state_);
@@ -148,6 +168,16 @@ Task<> ReplicatedService::announce_self() {
     co_return;
   }
   std::ignore = co_await change(PutNode{self});
+}
+
+// Records here have values in them, which a later column must not be given.
+Task<> ReplicatedService::add_lost_columns() {
+  for (const auto& [id, leftover] : auto(leftovers())) {
+    if (leftover.fate_in(*state_) != Leftover::Fate::kLacksColumns) continue;
+    partition::TableDef table = *find(state_->tables, id);
+    table.schema = leftover.table->schema;
+    std::ignore = co_await change(AlterTable{std::move(table)});
+  }
 }
 
 Task<Result<>> ReplicatedService::change(Change change) {
@@ -300,6 +330,12 @@ Task<std::monostate> ReplicatedService::answer(Administer request) {
   co_return {};
 }
 
+Task<std::monostate> ReplicatedService::answer(DiscardLostTables /*request*/) {
+  copy_.discard_lost_tables();
+  co_await changes_.wait();
+  co_return {};
+}
+
 Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   consensus::Group* group = groups_.find(request.group);
   if (!group) co_return {};
@@ -311,7 +347,8 @@ Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
 }
 
 bool ReplicatedService::is_empty() const {
-  return copy_.newest()->cluster == 0 && groups_.groups().empty() && !runtime_.disk().exists(Copy::kPath);
+  return !identity_ && copy_.newest()->cluster == 0 && groups_.groups().empty() &&
+         !runtime_.disk().exists(Copy::kPath);
 }
 
 Task<Inquire::Reply> ReplicatedService::answer(Inquire /*request*/) {
@@ -321,7 +358,9 @@ Task<Inquire::Reply> ReplicatedService::answer(Inquire /*request*/) {
 
 Task<std::monostate> ReplicatedService::answer(Found request) {
   if (copy_.newest()->cluster != request.state->cluster) {
-    if (!is_empty() || request.run != run_) {
+    if (!is_empty())
+      throw Error(sqlstate::kDuplicateObject, "node {} has just joined another cluster", rpc_.self());
+    if (request.run != run_) {
       throw Error(sqlstate::kInvalidParameter, "node {} changed while the cluster was being formed",
                   rpc_.self());
     }

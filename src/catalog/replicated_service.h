@@ -1,6 +1,7 @@
 // The catalog as a real node has it.
 #pragma once
 
+#include "catalog/identity.h"
 #include "catalog/keeper.h"
 #include "catalog/lease.h"
 #include "catalog/steward.h"
@@ -51,14 +52,18 @@ class ReplicatedService final : public Service {
   bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }
   // Whether this node leads the catalog, and may yet move a replica.
   bool has_moves_ahead() const;
+  // As of state().
+  const Leftovers& leftovers() const { return copy_.leftovers(); }
   // Null unless this node keeps a replica of the catalog.
   consensus::Group* group() const { return keeper_ ? &keeper_->group() : nullptr; }
 
  private:
   void publish(StatePtr state);
+  void record_identity(uint64_t cluster);
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();
   Task<> announce_self();
+  Task<> add_lost_columns();
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
   Address next_to_ask();
@@ -68,6 +73,7 @@ class ReplicatedService final : public Service {
   Task<std::monostate> answer(AwaitVersion request);
   Task<State> answer(Describe request);
   Task<std::monostate> answer(Administer request);
+  Task<std::monostate> answer(DiscardLostTables request);
   Task<CheckMembers::Reply> answer(CheckMembers request);
   Task<Inquire::Reply> answer(Inquire request);
   Task<std::monostate> answer(Found request);
@@ -90,6 +96,7 @@ class ReplicatedService final : public Service {
   consensus::Term steward_term_ = 0;
 
   const uint64_t run_;
+  std::optional<Identity> identity_ = Identity::read(runtime_.disk());  // As on the disk.
   Instant founding_until_;
   Instant in_touch_until_;
   Address leader_;  // A guess.

@@ -135,6 +135,16 @@ std::shared_ptr<const Def> find(const ByName<Def>& defs, uint32_t id) {
   return nullptr;
 }
 
+// Where the catalog went on without some of its replicas, and so perhaps without its last changes.
+struct Loss {
+  consensus::Term term = 0;  // The first of the catalog's group after it.
+  // The ids that were skipped, since those changes may have drawn them.
+  uint32_t first_id = 0;
+  uint32_t end_id = 0;
+
+  bool operator==(const Loss&) const = default;
+};
+
 // Immutable once shared, so any thread may read it. Tables, reference tables and views share one space of
 // names. Ids start at 1 and are never reused.
 struct State {
@@ -153,6 +163,8 @@ struct State {
   Since<2> since_2;
   consensus::Lineages first_lineages;  // Of the nodes, when the cluster was formed. Empty before 0.3.0.
   ByName<PlainView> plain_views;
+  Since<3> since_3;
+  std::vector<Loss> losses;  // In order.
 
   const NodeDef* find_node(const Address& address) const;
   // Of the nodes that have announced one.

@@ -52,15 +52,19 @@ int init(const Options& options) {
                              .timeout = std::chrono::seconds(options.timeout_seconds)};
   if (password) founding.admin = {"admin", catalog::Verifier::of(*password, random_text())};
   founding.on_waiting = [](const Address& node) { fmt::print(stderr, "Waiting for node {}\n", node); };
+  bool has_told = false;
   // From here on the cluster may come to exist even if this command fails, so the password must be out.
   founding.on_committing = [&] {
-    if (password && options.admin_password_file.empty())
-      fmt::print("Password of user admin: {}\n", *password);
-    std::fflush(stdout);
+    has_told = password && options.admin_password_file.empty();
+    if (has_told) fmt::print("Password of user admin: {}\n", *password);
+    if (std::fflush(stdout) != 0) throw_io_error("write", "the password");
   };
 
   const Result<catalog::State> state = runtime.run(catalog::found_cluster(rpc, founding));
-  if (!state && options.if_empty && state.error().is(sqlstate::kDuplicateObject)) return EXIT_SUCCESS;
+  if (!state && state.error().is(sqlstate::kDuplicateObject)) {
+    if (has_told) fmt::print("Another `init` was first, so its password counts and not this one.\n");
+    if (options.if_empty) return EXIT_SUCCESS;
+  }
   fmt::print("Formed a cluster of {} nodes.\n", or_throw(state).nodes.size());
   if (!options.secret_file.empty())
     fmt::print("Clients should trust the certificate in {}.\n", options.ca_file);

@@ -111,6 +111,8 @@ size_t threads_for(const Options& options) {
        .after_work = trim_thread_cache,
        .witness_directory = options.witness});
 
+  runtime.run(catalog::check_name(runtime, options.join));
+
   const Address& name = runtime.network().self();
   const catalog::NodeDef self{.address = name,
                               .zone = options.zone,

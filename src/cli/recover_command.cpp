@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "catalog/protocol.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "consensus/protocol.h"
@@ -65,7 +66,8 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
 
 struct Findings {
   std::vector<Stuck> stuck;
-  std::vector<std::string> unreachable;  // The groups of which no replica answers.
+  std::vector<std::string> unreachable;                     // The groups of which no replica answers.
+  std::map<Address, std::vector<std::string>> lost_tables;  // By the node that keeps them.
 };
 
 // What is still so after `patience`. A survivor that is slow to answer one survey is found by a later one.
@@ -74,6 +76,9 @@ Task<Findings> investigate(Client& client, Duration patience) {
   for (;; co_await sleep(client.runtime, kPollInterval)) {
     const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
     Findings found;
+    for (const auto& [node, report] : survey.nodes) {
+      if (!report.lost_tables.empty()) found.lost_tables[node] = report.lost_tables;
+    }
     for (const node::GroupHealth& group : survey.groups) {
       if (auto diagnosis = diagnose(group, survey)) found.stuck.push_back(std::move(*diagnosis));
       const auto answers = [&](const Address& node) { return survey.status_on(node, group.id) != nullptr; };
@@ -158,16 +163,33 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
   co_return all_told;
 }
 
+// Nodes pass on the newest copy that any has. The catalog must go on from that, or lose more than it need.
+Task<catalog::State> await_newest_catalog(Client& client) {
+  const Instant deadline = client.runtime.now() + kResumeWait;
+  for (;; co_await sleep(client.runtime, kPollInterval)) {
+    const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
+    const auto is_behind = [&](const auto& report) {
+      return survey.state.is_keeper(report.first) && report.second.catalog_version < survey.state.version;
+    };
+    if (std::ranges::none_of(survey.nodes, is_behind) || client.runtime.now() >= deadline)
+      co_return survey.state;
+  }
+}
+
 Task<int> recover(Client& client, bool accept_loss) {
-  const auto [stuck, unreachable] = co_await investigate(client, kElectionWait);
+  const auto [stuck, unreachable, lost_tables] = co_await investigate(client, kElectionWait);
   for (const std::string& group : unreachable)
     fmt::print("No replica of {} answers, so it cannot carry on.\n", group);
-  if (stuck.empty()) {
+  if (stuck.empty() && lost_tables.empty()) {
     if (!unreachable.empty()) co_return 1;
     fmt::print("No group is waiting for a replica that is gone.\n");
     co_return 0;
   }
   for (const Stuck& group : stuck) describe(group);
+  for (const auto& [node, tables] : lost_tables) {
+    fmt::print("{} keeps records of tables that the catalog has lost: {}.\n  Will be lost: those records.\n",
+               node, fmt::join(tables, ", "));
+  }
   fmt::print(
       "\nIf a missing node can be started again, do that instead: nothing is lost then.\n"
       "A node that has been given up must come back only with an empty data directory.\n");
@@ -176,8 +198,10 @@ Task<int> recover(Client& client, bool accept_loss) {
     co_return 1;
   }
 
+  for (const Address& node : std::views::keys(lost_tables))
+    or_throw(co_await client.rpc.call(node, catalog::DiscardLostTables{}, kCallTimeout));
   // What the clocks must be told of goes last, so that it is still stuck if this command is interrupted.
-  const catalog::State state = (co_await node::survey(client.rpc, client.seeds)).state;
+  const catalog::State state = co_await await_newest_catalog(client);
   for (const Stuck& group : stuck) {
     if (!must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
@@ -187,7 +211,8 @@ Task<int> recover(Client& client, bool accept_loss) {
   }
   const std::vector<Stuck> left = (co_await investigate(client, kResumeWait)).stuck;
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
-  if (left.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
+  if (!lost_tables.empty()) fmt::print("The records of the lost tables have been deleted.\n");
+  if (left.empty() && !stuck.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
   co_return left.empty() && all_told ? 0 : 1;
 }
 

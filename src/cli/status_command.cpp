@@ -55,6 +55,9 @@ void print_health(const node::Survey& survey) {
     }
   }
   for (const auto& [trouble, groups] : troubles) fmt::print("{}: {}\n", trouble, list_briefly(groups));
+  for (const auto& [node, report] : survey.nodes) {
+    for (const std::string& leftover : report.leftovers) fmt::print("Node {} {}.\n", node, leftover);
+  }
   if (const std::vector<Address> nodes = survey.rejoining_nodes(); !nodes.empty())
     fmt::print("Catching up with the catalog: {}\n", list_briefly(nodes));
   if (survey.has_moves_ahead()) fmt::print("Replicas are still being spread over the nodes.\n");

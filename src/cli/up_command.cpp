@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "catalog/identity.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "grid/local_cluster.h"
@@ -20,14 +21,30 @@ Task<> report_deaths(Runtime& runtime, grid::LocalCluster& cluster) {
   throw Error(sqlstate::kUnavailable, "all of the nodes have ended");
 }
 
+// A node's name is its address, so a cluster keeps the ports that it was formed on.
+void check_same_ports(const grid::LocalCluster::Options& options) {
+  const std::filesystem::path first = options.directory / "node1";
+  if (!std::filesystem::exists(first)) return;
+  SystemRuntime runtime({.data_directory = first});
+  const std::optional<catalog::Identity> identity = catalog::Identity::read(runtime.disk());
+  const int port = identity ? or_throw(parse_address(identity->node)).port : options.base_port;
+  if (port == options.base_port) return;
+  throw Error(
+      sqlstate::kInvalidParameter,
+      "the cluster in {} runs only with --base-port {}. To have its data on other ports, restore a backup",
+      options.directory.native(), port);
+}
+
 int up(grid::LocalCluster::Options options) {
   // Otherwise a cluster that has these ports would be taken for the new one.
   if (const int free = grid::LocalCluster::free_base_port(options.base_port, options.nodes);
       free != options.base_port) {
     throw Error(sqlstate::kIo,
-                "ports from {} on are in use, perhaps by another `millrace up`; try --base-port {}",
+                "ports from {} on are in use, perhaps by another `millrace up`; for a new cluster, try "
+                "another --data and --base-port {}",
                 options.base_port, free);
   }
+  check_same_ports(options);
   const size_t memory_bytes = std::max(usable_memory_bytes() / 2 / options.nodes, size_t{128} << 20);
   options.node_arguments = {"--memory", std::to_string(memory_bytes)};
   grid::LocalCluster cluster(options);

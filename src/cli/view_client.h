@@ -29,6 +29,8 @@ class ViewClient {
     auto reply = runtime().run(client_.rpc.call(nodes_.front(), request, timeout));
     if (reply || !reply.error().is(sqlstate::kUnavailable)) return or_throw(std::move(reply));
     last_failure_ = reply.error().message();
+    if (++failures_ % nodes_.size() == 0)
+      or_throw(runtime().run(catalog::check_same_cluster(client_.rpc, nodes_)));
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
     runtime().run(sleep(runtime(), 100ms));
     return std::nullopt;
@@ -40,6 +42,7 @@ class ViewClient {
   Client client_;
   window::ViewPtr view_;
   std::vector<Address> nodes_;
+  size_t failures_ = 0;
   std::string last_failure_;
 };
 

@@ -1,5 +1,7 @@
 #include "node/storage.h"
 
+#include <spdlog/spdlog.h>
+
 #include "window/demands.h"
 
 namespace millrace::node {
@@ -41,14 +43,38 @@ Task<> Storage::keep_reporting_sizes() {
   }
 }
 
+// Returns the tables whose replicas must be neither open nor deleted.
+std::set<partition::TableId> Storage::follow_leftovers(const catalog::State& state) {
+  using Fate = catalog::Leftover::Fate;
+  std::set<partition::TableId> shelved;
+  for (const auto& [id, leftover] : catalog.leftovers()) {
+    const Fate fate = leftover.fate_in(state);
+    if (fate == Fate::kLost || fate == Fate::kDiffers) shelved.insert(id);
+    if (fate == Fate::kLacksColumns) {
+      const auto widened = std::make_shared<partition::TableDef>(*tables_.at(id));
+      widened->schema = leftover.table->schema;
+      tables_[id] = widened;
+    }
+    if (std::string text = leftover.describe(state); !text.empty() && reported_.insert(text).second)
+      spdlog::error("this node {}", text);
+  }
+  return shelved;
+}
+
 void Storage::follow(const catalog::State& state) {
   const auto before = std::exchange(tables_, {});
   for (const auto& [name, table] : state.tables) tables_[table->id] = table;
+  const std::set<partition::TableId> shelved = follow_leftovers(state);
+  partitions.shelve(shelved);
   for (const auto& [id, table] : before) {
-    if (!tables_.contains(id)) partitions.drop(id);
+    if (!tables_.contains(id) && !shelved.contains(id)) partitions.drop(id);
   }
-  for (const auto& [id, table] : tables_) partitions.update(table);
-  for (const auto& [id, views] : window::demands_of(state)) partitions.follow_views(id, views);
+  for (const auto& [id, table] : tables_) {
+    if (!shelved.contains(id)) partitions.update(table);
+  }
+  for (const auto& [id, views] : window::demands_of(state)) {
+    if (!shelved.contains(id)) partitions.follow_views(id, views);
+  }
 
   if (ready() && !first_groups_) first_groups_ = groups.groups();
   if (first_groups_)
@@ -81,6 +107,11 @@ Inspect::Reply Storage::inspect() const {
                        .has_moves_ahead = catalog.has_moves_ahead()};
   for (const consensus::GroupId id : groups.groups()) {
     if (const consensus::Group* group = groups.find(id)) reply.replicas[id] = group->status();
+  }
+  for (const auto& [id, leftover] : catalog.leftovers()) {
+    if (std::string text = leftover.describe(*catalog.state()); !text.empty())
+      reply.leftovers.push_back(std::move(text));
+    if (leftover.is_lost) reply.lost_tables.push_back(leftover.table->name);
   }
   return reply;
 }

@@ -43,6 +43,7 @@ class Storage {
   feed::Client feeds;
 
  private:
+  std::set<partition::TableId> follow_leftovers(const catalog::State& state);
   void follow(const catalog::State& state);
   Inspect::Reply inspect() const;
   Task<> keep_reporting_sizes();
@@ -51,7 +52,8 @@ class Storage {
   feed::Relay relay_{router};
   std::map<partition::TableId, partition::TablePtr> tables_;
   std::optional<std::vector<consensus::GroupId>>
-      first_groups_;  // Those that the process began with, in order.
+      first_groups_;                // Those that the process began with, in order.
+  std::set<std::string> reported_;  // What has been logged of leftovers.
   bool strays_dropped_ = false;
   std::shared_ptr<void> serving_;
   std::shared_ptr<void> serving_pauses_;

@@ -91,6 +91,14 @@ void note_laggards(Survey& survey, const Survey& earlier) {
   }
 }
 
+Task<> inspect_nodes(Rpc& rpc, Survey& survey) {
+  const std::vector<catalog::NodeDef>& nodes = survey.state.nodes;
+  co_await for_each_index(rpc.runtime(), nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+    if (auto reply = co_await rpc.call(nodes[i].address, Inspect{}, kInspectTimeout))
+      survey.nodes[nodes[i].address] = std::move(*reply);
+  });
+}
+
 }  // namespace
 
 const consensus::GroupStatus* Survey::status_on(const Address& node, consensus::GroupId id) const {
@@ -120,20 +128,25 @@ bool Survey::is_settled() const {
   const auto is_whole = [](const GroupHealth& group) {
     return group.leader && group.absent.empty() && !group.moving;
   };
-  return std::ranges::all_of(groups, is_whole) && rejoining_nodes().empty() && !has_moves_ahead();
+  const auto has_leftovers = [](const Inspect::Reply& report) { return !report.leftovers.empty(); };
+  return std::ranges::all_of(groups, is_whole) &&
+         std::ranges::none_of(std::views::values(nodes), has_leftovers) && rejoining_nodes().empty() &&
+         !has_moves_ahead();
 }
 
 Task<Survey> survey(Rpc& rpc, std::vector<Address> seeds, Duration timeout) {
   Survey survey{or_throw(co_await catalog::fetch_state(rpc, std::move(seeds), timeout))};
   const catalog::State& state = survey.state;
-  const auto inspect = [&](Address node) -> Task<> {
-    if (auto reply = co_await rpc.call(node, Inspect{}, kInspectTimeout))
-      survey.nodes[node] = std::move(*reply);
-  };
-  std::vector<Task<>> inspections;
-  inspections.reserve(state.nodes.size());
-  for (const catalog::NodeDef& node : state.nodes) inspections.push_back(inspect(node.address));
-  co_await when_all(rpc.runtime(), std::move(inspections));
+  co_await inspect_nodes(rpc, survey);
+  // The seed may be cut off from the catalog.
+  const auto version_of = [](const auto& report) { return report.second.catalog_version; };
+  if (const auto newest = std::ranges::max_element(survey.nodes, {}, version_of);
+      newest != survey.nodes.end() && version_of(*newest) > state.version) {
+    if (Result<catalog::State> newer = co_await catalog::fetch_state(rpc, {newest->first}, 0s)) {
+      survey = {std::move(*newer)};
+      co_await inspect_nodes(rpc, survey);
+    }
+  }
 
   survey.groups.push_back(
       examine(survey, {catalog::kKeepers, 0}, "the catalog", state.keepers, state.keeper_history.leaving));

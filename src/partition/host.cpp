@@ -25,7 +25,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       pacer_(router.runtime()),
       totals_(router.runtime().metrics()),
-      sweeper_(groups) {
+      sweeper_(groups, shelved_) {
   Rpc& rpc = router.rpc();
   handlers_.push_back(rpc.serve<WriteRows>(std::bind_front(&Host::write, this)));
   handlers_.push_back(
@@ -88,12 +88,22 @@ void Host::drop(TableId table) {
   sweeper_.sweep(table);
 }
 
+void Host::shelve(std::set<TableId> tables) {
+  for (const TableId table : std::exchange(shelved_, std::move(tables))) {
+    if (!shelved_.contains(table)) drop(table);
+  }
+  for (const TableId table : shelved_) {
+    if (const auto hosted = tables_.extract(table)) hosted.mapped()->shelve();
+  }
+}
+
 void Host::drop_strays() {
   sweeper_.start();
+  const auto may_go = [&](consensus::GroupId id) { return id.table != 0 && !shelved_.contains(id.table); };
   for (const consensus::GroupId id : groups_.groups()) {
-    if (id.table != 0 && groups_.find(id) == nullptr) groups_.drop(id);
+    if (may_go(id) && groups_.find(id) == nullptr) groups_.drop(id);
   }
-  groups_.forget_if([&](consensus::GroupId id) { return id.table != 0 && !tables_.contains(id.table); });
+  groups_.forget_if([&](consensus::GroupId id) { return may_go(id) && !tables_.contains(id.table); });
 }
 
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {

@@ -41,6 +41,8 @@ class Host {
   void follow_views(TableId table, ViewDemands views);
   // Deletes all that this node holds of a table.
   void drop(TableId table);
+  // Closes these tables' replicas, and keeps their records. A table that a later call leaves out is dropped.
+  void shelve(std::set<TableId> tables);
 
   // Deletes the log and files of every replica that is not open. Call it once update() has named every table
   // of a current catalog, to clear away what was dropped or moved while the node was down.
@@ -78,6 +80,7 @@ class Host {
   Intake intake_;
   Pacer pacer_;
   OutcomeTotals totals_;
+  std::set<TableId> shelved_;
   Sweeper sweeper_;
   std::map<TableId, std::shared_ptr<HostedTable>> tables_;
   std::vector<std::shared_ptr<void>> handlers_;

@@ -90,6 +90,11 @@ void HostedTable::destroy() {
   if (context_.clock) context_.clock->stop();
 }
 
+void HostedTable::shelve() {
+  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->close();
+  destroy();
+}
+
 HostedTable::~HostedTable() {
   if (context_.clock) context_.clock->stop();
 }

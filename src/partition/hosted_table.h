@@ -33,6 +33,8 @@ class HostedTable {
   void update(TablePtr table);
   void follow_views(ViewDemands views);
   void destroy();
+  // As destroy(), but the partitions' logs and files stay.
+  void shelve();
 
   Task<WriteRows::Reply> write(WriteRows request, const Address& sender);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);

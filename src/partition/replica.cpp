@@ -30,10 +30,15 @@ Replica::~Replica() {
   if (group_ != nullptr) groups_.close(id_);
 }
 
-void Replica::destroy() {
+void Replica::close() {
   on_leading(false);
-  groups_.drop(id_);
+  groups_.close(id_);
   group_ = nullptr;
+}
+
+void Replica::destroy() {
+  close();
+  groups_.drop(id_);
   store_.destroy();
 }
 

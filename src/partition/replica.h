@@ -27,6 +27,8 @@ class Replica : private consensus::StateMachine {
 
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
   void destroy();
+  // Stops it, and leaves its log and files.
+  void close();
 
  private:
   void apply(consensus::LogIndex index, Bytes command) override;

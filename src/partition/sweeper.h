@@ -11,7 +11,8 @@ namespace millrace::partition {
 
 class Sweeper {
  public:
-  explicit Sweeper(consensus::Host& groups) : groups_(groups) {}
+  // It leaves the `shelved` tables alone.
+  Sweeper(consensus::Host& groups, const std::set<TableId>& shelved) : groups_(groups), shelved_(shelved) {}
 
   // Call it once every replica that a current catalog places here is open. It sweeps all tables.
   void start();
@@ -23,6 +24,7 @@ class Sweeper {
   void delete_strays(const std::string& directory);
 
   consensus::Host& groups_;
+  const std::set<TableId>& shelved_;
   bool started_ = false;
   std::set<std::string> pending_;  // Tables' directories.
   Timer retry_;

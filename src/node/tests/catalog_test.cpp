@@ -16,6 +16,25 @@ TEST(CatalogTest, NodesNeverFormAClusterByThemselvesAndInitWorksOnce) {
   EXPECT_TRUE(cluster.found().error().is(sqlstate::kDuplicateObject));
 }
 
+TEST(CatalogTest, OneOfSeveralInitsAtOnceWins) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedCluster cluster(3, seed);
+    size_t winners = 0;
+    const auto init = [&](size_t first) -> Task<> {
+      std::vector<Address> nodes = cluster.addresses();
+      std::ranges::rotate(nodes, nodes.begin() + first);
+      sim::Machine& machine = cluster.world.add_client();
+      const Result<catalog::State> formed =
+          co_await catalog::found_cluster(machine.emplace<Rpc>(machine.runtime()), {nodes});
+      winners += formed.has_value();
+      EXPECT_TRUE(formed || formed.error().is(sqlstate::kDuplicateObject)) << formed.error().message();
+    };
+    cluster.world.run(for_each_index(cluster.laptop.runtime(), 3, 3, init));
+    ASSERT_EQ(winners, 1) << seed;
+    ASSERT_TRUE(cluster.settle()) << seed;
+  }
+}
+
 TEST(CatalogTest, InitWaitsForANodeThatStartsLate) {
   SimulatedCluster cluster(3);
   cluster.machine(2).kill();

@@ -1,0 +1,48 @@
+// How the catalog goes on after `recover` has given up replicas of its own group.
+//
+// Its last changes may then be lost, while nodes that were away still have them. So it skips the versions and
+// ids that they can have used. Such a node is sent the whole state when it returns, and keeps what it holds
+// beyond that as leftovers.
+#pragma once
+
+#include "catalog/state.h"
+
+namespace millrace::catalog {
+
+// The first entry after a loss.
+struct Resumption {
+  // For the leader that is elected after the loss in `term`.
+  static Resumption after(const State& state, consensus::Term term, Timestamp now, uint64_t random);
+
+  consensus::Term term = 0;
+  uint64_t version = 0;
+  uint32_t skipped = 0;  // Ids, and each table's versions and epochs.
+};
+
+// Deterministic.
+State resumed(State state, const Resumption& resumption);
+
+// A table whose replicas this node held by a definition that the catalog has lost.
+struct Leftover {
+  enum class Fate : uint8_t {
+    kSettled,       // The catalog has caught up with it, or dropped it.
+    kLost,          // The catalog has no such table. Its replicas are kept, closed.
+    kLacksColumns,  // The catalog's table lacks the last ones. The node adds them again.
+    kDiffers,       // The catalog's table cannot hold its records. Its replicas are kept, closed.
+    kSharesId,      // With another table, which only 0.3.0 and earlier allowed. Their records may be mixed.
+  };
+
+  Fate fate_in(const State& state) const;
+  // For people. Empty if it needs none.
+  std::string describe(const State& state) const;
+
+  partition::TablePtr table;
+  bool is_lost = false;
+};
+
+using Leftovers = std::map<partition::TableId, Leftover>;
+
+// Those of `node`, once its copy has gone from `before` to `after`.
+Leftovers carried_over(Leftovers leftovers, const State& before, const State& after, const Address& node);
+
+}  // namespace millrace::catalog

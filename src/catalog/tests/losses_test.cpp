@@ -1,0 +1,52 @@
+#include "catalog/losses.h"
+
+#include <gmock/gmock.h>
+
+namespace millrace::catalog {
+namespace {
+
+using Fate = Leftover::Fate;
+using testing::HasSubstr;
+
+const Address kNode = "n0:1";
+
+State with_table(std::string name, Schema schema = {{"ts", {TypeId::kTimestamp}}}) {
+  State state{.cluster = 1, .version = 2, .next_id = 2};
+  state.tables[name] = std::make_shared<partition::TableDef>(partition::TableDef{
+      .id = 1, .name = name, .schema = std::move(schema), .key = {0}, .partitions = {{kNode}}});
+  return state;
+}
+
+State after_loss(const State& state) { return resumed(state, Resumption::after(state, 7, Timestamp(), 0)); }
+
+TEST(Losses, NoVersionOrIdOfTheLostChangesIsUsedAgain) {
+  const State lost = with_table("older");
+  const State state = after_loss({.cluster = 1, .version = 1});
+  EXPECT_GT(state.version, lost.version + 1'000'000);
+  EXPECT_GT(state.next_id, lost.next_id + 1'000'000);
+  EXPECT_EQ(carried_over({}, lost, state, kNode).at(1).fate_in(state), Fate::kLost);
+}
+
+TEST(Losses, ATableThatWasKeptOrDroppedIsNoLeftover) {
+  State state = with_table("t");
+  EXPECT_TRUE(carried_over({}, state, after_loss(state), kNode).empty());
+  state.tables.clear();
+  EXPECT_TRUE(carried_over({}, with_table("t"), after_loss(state), kNode).empty());
+}
+
+// As 0.3.0 could leave them.
+TEST(Losses, TwoTablesWithOneIdAreReportedUntilTheTableIsDropped) {
+  State state = after_loss(with_table("newer"));
+  const Leftovers same_shape = carried_over({}, with_table("older"), state, kNode);
+  EXPECT_THAT(same_shape.at(1).describe(state), HasSubstr("took table newer for an earlier table older"));
+  const Leftovers other_shape = carried_over({}, with_table("older", {{"n", {TypeId::kText}}}), state, kNode);
+  EXPECT_EQ(other_shape.at(1).fate_in(state), Fate::kDiffers);
+
+  const State before = state;
+  EXPECT_EQ(carried_over(same_shape, before, state, kNode).size(), 1);
+  state.tables.clear();
+  EXPECT_TRUE(carried_over(same_shape, before, state, kNode).empty());
+}
+
+}  // namespace
+}  // namespace millrace::catalog
