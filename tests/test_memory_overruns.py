@@ -162,7 +162,6 @@ def test_an_insert_into_a_wide_table(small: Cluster) -> None:
         "INSERT INTO t (id, ts) SELECT g, now() FROM generate_series(1, 100000) g"))
 
 
-@pytest.mark.xfail(reason="sql-8: what is remembered of each outer value is not charged")
 def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
     assert_fits(small.nodes, lambda: small[0].sql(
         """SELECT count(CASE WHEN g % 100000 = 0 THEN
@@ -177,9 +176,14 @@ def test_a_text_expression_over_wide_rows(small: Cluster) -> None:
            WHERE upper(g || repeat('some words ', 2700)) LIKE '%FUSE%'"""))
 
 
-@pytest.mark.xfail(reason="sql-16: copies of a plan are counted by its expressions alone")
 def test_with_queries_that_double_at_each_level(small: Cluster) -> None:
     levels = ", ".join(f"c{n + 1} AS NOT MATERIALIZED (SELECT FROM c{n} UNION ALL SELECT FROM c{n})"
                        for n in range(25))
     assert_fits(small.nodes, lambda: small[0].sql(
         f"WITH c0 AS NOT MATERIALIZED (SELECT), {levels} SELECT count(*) FROM c25"))
+
+
+def test_an_array_of_many_patterns(small: Cluster) -> None:
+    patterns = ",".join(f"a{number}.*b" for number in range(100000))
+    assert_fits(small.nodes, lambda: small[0].sql(
+        f"SELECT count(*) FROM generate_series(1, 10) g WHERE g::text ~ ANY ('{{{patterns}}}')"))

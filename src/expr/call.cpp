@@ -154,7 +154,10 @@ Expr make_call(std::string function, Type type, std::vector<Expr> args) {
 }
 
 Expr fold(Expr call) {
-  if (call.kind != Expr::Kind::kCall) return call;
+  if (call.kind != Expr::Kind::kCall || call.is_call(kUnlessFailing)) return call;
+  // The type that a parameter has taken is yet to be read from it.
+  if (std::ranges::count(call.args, Expr::Kind::kParameter, &Expr::kind) > 0 && call.args.size() > 1)
+    return call;
   if (call.is_call("case")) return fold_case(std::move(call));
   if (call.is_call("coalesce")) return fold_coalesce(std::move(call));
   if (call.is_call("and") || call.is_call("or")) {

@@ -79,6 +79,7 @@ struct Context {
   // Without it now() and its kin are refused, as a view needs.
   std::optional<Timestamp> now;
   std::string date_order = "MDY";
+  Duration into_transaction{};  // From `now` until the statement began.
 };
 
 Expr column(uint32_t index, Type type);

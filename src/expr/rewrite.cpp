@@ -100,10 +100,12 @@ std::vector<Expr> conjuncts(const Expr& condition) {
 Expr conjunction(std::vector<Expr> terms) { return call("and", std::move(terms)); }
 
 bool can_fail(const Expr& expr) {
-  if (expr.kind != Expr::Kind::kCall) return false;
+  if (expr.kind != Expr::Kind::kCall || expr.is_call(kUnlessFailing)) return false;
   return (!is_control(expr) && Registry::instance().implementation(expr).can_fail(expr)) ||
          std::ranges::any_of(expr.args, can_fail);
 }
+
+Expr unless_failing(Expr term) { return make_call(std::string(kUnlessFailing), kBoolean, moved(term)); }
 
 std::optional<Bound> as_bound(const Expr& term) {
   using enum Bound::Relation;

@@ -29,6 +29,11 @@ Expr conjunction(std::vector<Expr> terms);
 // False only if no row can make the expression throw, so that it may run on rows that SQL would skip.
 bool can_fail(const Expr& expr);
 
+// A weaker condition that cannot fail: where `term` fails on some rows of a batch, it is true for them all.
+// So it can thin out rows ahead of the conditions that guard `term`, which must still be applied after them.
+inline constexpr std::string_view kUnlessFailing = "unless failing";
+Expr unless_failing(Expr term);
+
 // A term that compares a column with constants, none of them NULL, all of exactly the column's type.
 struct Bound {
   enum class Relation : uint8_t { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };

@@ -127,6 +127,10 @@ Expr build_now(Args, const Context& context) {
   return now_as(kType, context);
 }
 
+Expr build_statement_time(Args, const Context& context) {
+  return constant(kTimestamp, now_as(kTimestamp, context).as<int64_t>() + context.into_transaction.count());
+}
+
 Expr build_is_null(Args args, const Context&) { return is_null(std::move(args[0])); }
 Expr build_is_true(Args args, const Context&) { return is_true(condition(std::move(args[0]), "IS TRUE")); }
 Expr build_is_false(Args args, const Context&) {
@@ -169,7 +173,7 @@ constexpr Syntax kSyntax[] = {
      }},
     {"now", 0, 0, build_now<kTimestamp>},
     {"current_timestamp", 0, 0, build_now<kTimestamp>},
-    {"statement_timestamp", 0, 0, build_now<kTimestamp>},
+    {"statement_timestamp", 0, 0, build_statement_time},
     {"transaction_timestamp", 0, 0, build_now<kTimestamp>},
     {"localtimestamp", 0, 0, build_now<kLocalTimestamp>},
     {"current_date", 0, 0, build_now<kDate>},

@@ -27,13 +27,14 @@ struct Bound {
 
 // It has no catalog yet.
 Environment environment_of(const SessionState& session) {
-  const Timestamp now = session.block ? session.block->began : session.engine.runtime().wall_time();
-  return {
-      .virtual_tables = &session.engine.virtual_tables,
-      .user = session.login.user,
-      .pid = session.activity.pid,
-      .settings = session.settings,
-      .context = {session.settings.show("TimeZone"), now, date_order_in(session.settings.show("DateStyle"))}};
+  const Timestamp statement_began = session.engine.runtime().wall_time();
+  const Timestamp now = session.block ? session.block->began : statement_began;
+  return {.virtual_tables = &session.engine.virtual_tables,
+          .user = session.login.user,
+          .pid = session.activity.pid,
+          .settings = session.settings,
+          .context = {session.settings.show("TimeZone"), now,
+                      date_order_in(session.settings.show("DateStyle")), statement_began - now}};
 }
 
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
@@ -116,8 +117,9 @@ std::vector<Type> text_by_default(const ParameterTypes& known) {
 }
 
 // Numbers may differ in scale, since that can depend on the values of parameters.
-bool same_types(const Schema& a, const Schema& b) {
-  return std::ranges::equal(a, b, [](const Field& x, const Field& y) { return x.type.id == y.type.id; });
+bool same_columns(const Schema& a, const Schema& b) {
+  return std::ranges::equal(
+      a, b, [](const Field& x, const Field& y) { return x.name == y.name && x.type.id == y.type.id; });
 }
 
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
@@ -188,7 +190,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   environment.array_parameters = prepared.array_parameters;
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
-  if (prepared.columns && !same_types(*prepared.columns, bound->command.columns.value_or(Schema()))) {
+  if (prepared.columns && !same_columns(*prepared.columns, bound->command.columns.value_or(Schema()))) {
     throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
   }
   warn_of_lost_retentions(session, bound->binder.environment);

@@ -90,10 +90,29 @@ std::span<const ProtobufCMessage* const> children_in(const ProtobufCMessage& mes
   return {child, is_other_case || *child == nullptr ? size_t{0} : size_t{1}};
 }
 
+// What HOP or TUMBLE reads, if that has no schema.
+std::optional<std::string> table_of_windows(const PgQuery__FuncCall& call) {
+  const std::string function = last_string(MILLRACE_LIST(call, funcname));
+  if ((function != "hop" && function != "tumble") || call.n_args == 0) return std::nullopt;
+  const Node* table = call.args[0];
+  for (const Node* arg : MILLRACE_LIST(call, args)) {
+    if (is(arg, PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) &&
+        arg->named_arg_expr->name == std::string_view("table"))
+      table = arg->named_arg_expr->arg;
+  }
+  if (is(table, PG_QUERY__NODE__NODE_A_CONST) && table->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
+    return literal_text(*table);
+  if (!is(table, PG_QUERY__NODE__NODE_COLUMN_REF)) return kComputedName;
+  return table->column_ref->n_fields == 1 ? std::optional(column_name_for(*table)) : std::nullopt;
+}
+
 void add_mentions(const ProtobufCMessage& tree, std::map<std::string, size_t>& counts) {
   if (tree.descriptor == &pg_query__range_var__descriptor) {
     const auto& relation = reinterpret_cast<const PgQuery__RangeVar&>(tree);
     if (*relation.schemaname == 0) ++counts[relation.relname];
+  } else if (tree.descriptor == &pg_query__func_call__descriptor) {
+    if (const auto table = table_of_windows(reinterpret_cast<const PgQuery__FuncCall&>(tree)))
+      ++counts[*table];
   }
   for (const ProtobufCFieldDescriptor& field :
        std::span(tree.descriptor->fields, tree.descriptor->n_fields)) {

@@ -28,7 +28,9 @@ std::vector<std::string> strings_of(Nodes nodes);
 // The name of a function, operator or type. It may be qualified by pg_catalog, and by no other schema.
 std::string builtin_name(Nodes qualified_name);
 
-// How often a statement, or a part of one, names each relation without a schema.
+// How often a statement, or a part of one, names each relation without a schema. A name that an
+// expression gives, which may be any, counts under kComputedName.
+inline constexpr const char* kComputedName = "";
 std::map<std::string, size_t> count_mentions(const ProtobufCMessage& tree);
 
 // The kind of a node in words, such as "grouping set".

@@ -213,3 +213,27 @@ def test_queries_that_fail_part_of_the_way_agree(shared_cluster: Cluster, postgr
             compare.check("ad hoc", statement, statement)
     assert compare.differences == []
     assert compare.tally["ad hoc, same error"] > 20 and compare.tally["ad hoc, same rows"] > 5
+
+
+def test_random_regular_expressions_agree(shared_cluster: Cluster, postgres: Connection) -> None:
+    rng = Random(SEEDS.start)
+    atoms = ["a", "b", "a", "b", ".", "[ab]", "[^a]", "[*?]", r"\s", r"\S", r"[\w-]", "é", r"\?",
+             "(@)", "(?:@|@)"]
+    quantifiers = ["", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{1}?", "{0,2}", "{1,1}?",
+                   "{1,}?", "{0}"]
+
+    def pattern(depth: int) -> str:
+        pieces = (rng.choice(["^", "$", r"\y", "|"]) if rng.random() < 0.1
+                  else rng.choice(atoms if depth else atoms[:-2]) + rng.choice(quantifiers)
+                  for _ in range(rng.randint(1, 4)))
+        return re.sub("@", lambda _: pattern(depth - 1), "".join(pieces))
+
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        for _ in range(300 * len(SEEDS)):
+            texts = ", ".join("('" + "".join(rng.choices("aaabbb?é\n\v", k=rng.randint(0, 8))) + "')"
+                              for _ in range(5))
+            regex = rng.choice(["", "", "(?n)"]) + pattern(1)
+            statement = f"SELECT t, regexp_replace(t, '{regex}', '<\\&>', 'g') FROM (VALUES {texts}) v (t)"
+            compare.check("ad hoc", statement, statement)
+    assert compare.differences == []

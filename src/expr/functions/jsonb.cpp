@@ -1,5 +1,6 @@
 // Operators and functions on jsonb.
-#include <charconv>
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include "expr/functions/define.h"
 #include "expr/json.h"
@@ -81,9 +82,9 @@ class TextList {
 
   void add(Text item) {
     int32_t index = 0;
-    const auto [end, error] = std::from_chars(item.begin(), item.end(), index);
-    items_.push_back(
-        {Key(item), error == std::errc() && end == item.end() ? std::optional(index) : std::nullopt});
+    // Spaces may come before the number, but not after it.
+    const bool is_number = absl::SimpleAtoi(std::string(item), &index) && absl::ascii_isdigit(item.back());
+    items_.push_back({Key(item), is_number ? std::optional(index) : std::nullopt});
   }
 
   std::vector<Item> items_;

@@ -2,7 +2,10 @@
 #include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
+#include <ranges>
+
 #include "expr/functions/define.h"
+#include "expr/functions/regex_syntax.h"
 #include "expr/functions/utf8.h"
 #include "expr/resolve.h"
 
@@ -77,46 +80,25 @@ std::string like_escape(Text pattern, Text escape) {
   return out;
 }
 
-// PostgreSQL's escapes, in RE2's syntax. Those that RE2 lacks, or reads otherwise, are refused.
-std::string translate_regex(Text pattern) {
-  std::string out;
-  for (size_t at = 0; at < pattern.size(); ++at) {
-    const Text rest = pattern.substr(at);
-    if (rest.starts_with("(?=") || rest.starts_with("(?!") || rest.starts_with("(?<")) {
-      throw Error(sqlstate::kUnsupported, "lookaround in regular expressions is not supported");
-    }
-    if (rest[0] != '\\' || rest.size() == 1) {
-      out += rest[0];
-      continue;
-    }
-    const char escape = pattern[++at];
-    if (escape == 'y' || escape == 'Y' || escape == 'Z') {
-      out += escape == 'y' ? "\\b" : escape == 'Y' ? "\\B" : "\\z";
-    } else if (!absl::ascii_isalnum(escape) || Text("AdDsSwWafnrtv").contains(escape)) {
-      out += rest.substr(0, 2);
-    } else {
-      throw Error(sqlstate::kUnsupported, "\\{} in regular expressions is not supported", escape);
-    }
-  }
-  return out;
-}
-
-bool has_lazy_quantifier(Text pattern) {
-  for (size_t at = 0; at + 1 < pattern.size(); at += pattern[at] == '\\' ? 2 : 1) {
-    if (Text("*+?}").contains(pattern[at]) && pattern[at + 1] == '?') return true;
-  }
-  return false;
+std::shared_ptr<const RE2> compile_regex(const std::string& pattern, bool longest) {
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_longest_match(longest);
+  auto compiled = std::make_shared<const RE2>(pattern, options);
+  if (!compiled->ok()) throw Error(errors::kBadRegex, "invalid regular expression: {}", compiled->error());
+  return compiled;
 }
 
 class Regex {
  public:
   explicit Regex(Text pattern) {
-    RE2::Options options(RE2::Quiet);
-    options.set_dot_nl(true);
-    options.set_longest_match(!has_lazy_quantifier(pattern));
-    compiled_ = std::make_shared<RE2>(translate_regex(pattern), options);
-    if (!compiled_->ok())
-      throw Error(errors::kBadRegex, "invalid regular expression: {}", compiled_->error());
+    const TranslatedRegex translated = translate_regex(pattern);
+    compiled_ = compile_regex(translated.pattern, !translated.all_lazy);
+    if (translated.all_lazy == translated.pattern) {
+      all_lazy_ = compiled_;
+    } else if (translated.all_lazy) {
+      all_lazy_ = compile_regex(*translated.all_lazy, false);
+    }
   }
 
   bool matches(Text text) const { return RE2::PartialMatch(text, *compiled_); }
@@ -152,7 +134,20 @@ class Regex {
 
   bool find(Text text, size_t from, Groups& groups) const {
     const int wanted = std::min<int>(compiled_->NumberOfCapturingGroups() + 1, groups.size());
-    return compiled_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), wanted);
+    if (!all_lazy_) return compiled_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), wanted);
+    if (!all_lazy_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), 1)) return false;
+    const size_t begin = groups[0].data() - text.data();
+    const size_t end = shortest_end(text, begin, begin + groups[0].size());
+    return compiled_->Match(text, begin, end, RE2::ANCHOR_BOTH, groups.data(), wanted);
+  }
+
+  // A lazy search gives the first match that it tries, here [begin, end). That is seldom not the shortest.
+  size_t shortest_end(Text text, size_t begin, size_t end) const {
+    const auto too_early = [&](size_t limit) {
+      return !all_lazy_->Match(text, begin, limit, RE2::ANCHOR_START, nullptr, 0);
+    };
+    if (begin == end || too_early(end - 1)) return end;
+    return *std::ranges::partition_point(std::views::iota(begin, end), too_early);
   }
 
   // Goes on while `visit` returns true.
@@ -181,6 +176,7 @@ class Regex {
   }
 
   std::shared_ptr<const RE2> compiled_;
+  std::shared_ptr<const RE2> all_lazy_;  // If the shortest match is wanted.
 };
 
 // RE2 would also fold letters beyond ASCII, which the C collation does not; see docs/functions.md.

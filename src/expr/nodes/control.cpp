@@ -212,12 +212,30 @@ class CoalesceNode final : public Node {
   std::optional<uint32_t> fallback_;
 };
 
+class UnlessFailingNode final : public Node {
+ public:
+  explicit UnlessFailingNode(const Expr& expr) : Node(expr), term_(compile(expr.args[0])) {}
+
+  Column evaluate(const Batch& batch) const override {
+    try {
+      return term_->evaluate(batch);
+    } catch (const Error& error) {
+      if (error.is(sqlstate::kCancelled)) throw;
+      return repeat(boolean(true), batch.rows);
+    }
+  }
+
+ private:
+  NodePtr term_;
+};
+
 }  // namespace
 
 NodePtr compile_control(const Expr& call) {
   if (call.is_call("and") || call.is_call("or")) return std::make_unique<ConnectiveNode>(call);
   if (call.is_call("case")) return std::make_unique<CaseNode>(call);
   if (call.is_call("coalesce")) return std::make_unique<CoalesceNode>(call);
+  if (call.is_call(kUnlessFailing)) return std::make_unique<UnlessFailingNode>(call);
   return nullptr;
 }
 

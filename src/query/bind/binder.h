@@ -52,11 +52,17 @@ struct Binder {
   void infer_parameters(Plan& plan);
   // Counts expression nodes that are repeated, and throws before nesting can make them too many.
   void note_copy(size_t nodes);
+  // The same, for all that a copy takes.
+  void note_copy(const Expr& value);
+  void note_copy(Plan& plan);
+  // For a call that has just been made of its arguments.
+  void note_call(const Expr& call);
 
   Environment environment;
   uint32_t next_internal_parameter = kParametersMax;
   uint32_t next_shared_query = 0;
   size_t copied_nodes = 0;
+  size_t untyped_parameter_uses = 0;
   size_t depth_in_views = 0;
   bool reads_records = false;
   bool subscribes = false;

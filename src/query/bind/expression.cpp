@@ -1,6 +1,7 @@
 // Scalar expressions: PostgreSQL's syntax onto expr's builders.
 #include <fmt/ranges.h>
 
+#include "expr/rewrite.h"
 #include "query/bind/level.h"
 #include "query/errors.h"
 
@@ -10,6 +11,18 @@ namespace {
 // Some forms repeat an operand, so nesting them could double an expression at every level.
 constexpr size_t kCopiedNodesMax = 1'000'000;
 
+constexpr size_t kBytesPerNode = 64;
+
+// In nodes, without its arguments. Each worker compiles a regular expression into some kilobytes.
+size_t extra_weight(const Expr& node) {
+  constexpr size_t kNodesPerRegex = 200;
+  if (node.value) return node.value->size() / kBytesPerNode;
+  const bool is_regex =
+      node.args.size() > 1 && node.args[1].type == expr::kText &&
+      (node.is_call("~") || node.is_call("substring") || node.function.starts_with("regexp_"));
+  return is_regex ? kNodesPerRegex : 0;
+}
+
 Expr bind_constant(const Node& node) {
   const PgQuery__AConst& value = *node.a_const;
   if (value.isnull) return expr::null();
@@ -18,7 +31,8 @@ Expr bind_constant(const Node& node) {
   return value.val_case == PG_QUERY__A__CONST__VAL_SVAL ? expr::literal(text) : expr::number(text);
 }
 
-Expr bind_parameter(Environment& environment, int32_t number) {
+Expr bind_parameter(Binder& binder, int32_t number) {
+  Environment& environment = binder.environment;
   const size_t count = environment.parameters ? environment.parameters->size() : kParametersMax;
   if (number < 1 || std::cmp_greater(number, count)) {
     throw Error(code::kUndefinedParameter, "there is no parameter ${}", number);
@@ -26,6 +40,7 @@ Expr bind_parameter(Environment& environment, int32_t number) {
   if (environment.parameters) return (*environment.parameters)[number - 1];
   std::vector<std::optional<Type>>& types = environment.parameter_types;
   types.resize(std::max<size_t>(types.size(), number));
+  if (!types[number - 1]) ++binder.untyped_parameter_uses;
   return expr::parameter(number - 1, types[number - 1]);
 }
 
@@ -60,12 +75,21 @@ class ExprBinder {
  public:
   ExprBinder(Level& level, Clause clause) : level_(level), clause_(clause) {}
 
+  // As in PostgreSQL, a parameter's first use gives it its type, even if the plan does without that use.
   Expr bind(const Node& node) {
+    const size_t open_before = level_.binder.untyped_parameter_uses;
+    Expr value = translate(node);
+    if (level_.binder.untyped_parameter_uses > open_before) level_.binder.infer_parameters(value);
+    return value;
+  }
+
+ private:
+  Expr translate(const Node& node) {
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_A_CONST:
         return bind_constant(node);
       case PG_QUERY__NODE__NODE_PARAM_REF:
-        return bind_parameter(level_.binder.environment, node.param_ref->number);
+        return bind_parameter(level_.binder, node.param_ref->number);
       case PG_QUERY__NODE__NODE_COLUMN_REF:
         return bind_column(level_, *node.column_ref);
       case PG_QUERY__NODE__NODE_TYPE_CAST:
@@ -101,7 +125,6 @@ class ExprBinder {
     }
   }
 
- private:
   std::vector<Expr> all(Nodes nodes) { return bind_exprs(level_, nodes, clause_); }
   std::vector<Expr> row(const Node& node) { return bind_row(level_, node, clause_); }
   Expr negation(Expr value, bool negated) const {
@@ -109,14 +132,12 @@ class ExprBinder {
   }
 
   Expr again(const Expr& value) const {
-    level_.binder.note_copy(node_count(value));
+    level_.binder.note_copy(value);
     return value;
   }
 
-  // A short call can fold into a long constant.
   Expr counted(Expr value) const {
-    constexpr size_t kBytesPerNode = 64;
-    if (value.value) level_.binder.note_copy(value.value->size() / kBytesPerNode);
+    level_.binder.note_call(value);
     return value;
   }
 
@@ -223,6 +244,26 @@ void Binder::note_copy(size_t nodes) {
   if (copied_nodes > kCopiedNodesMax) throw Error(code::kTooComplex, "statement is too complex");
 }
 
+void Binder::note_copy(const Expr& value) {
+  expr::for_each_node(value, [this](const Expr& node) { note_copy(1 + extra_weight(node)); });
+}
+
+void Binder::note_copy(Plan& plan) {
+  const std::function<void(Plan&)> note_steps = [&](Plan& each) {
+    const auto* values = std::get_if<Values>(&each.source);
+    note_copy((sizeof(Plan) + each.ops.size() * sizeof(Op)) / kBytesPerNode + each.source_columns.size() +
+              (values ? values->rows.size() : 0));
+    for_each_subplan(each, note_steps);
+  };
+  note_steps(plan);
+  for_each_expr(plan, [this](const Expr& value) { note_copy(value); });
+}
+
+// A short call can fold into a long constant.
+void Binder::note_call(const Expr& call) {
+  note_copy(extra_weight(call.is_call("not") ? call.args[0] : call));
+}
+
 // In a subquery, a parameter stands for it. Some are parameters already.
 Expr mention(const Level& level, Level& owner, const Expr& column) {
   ++owner.mentions;
@@ -244,7 +285,9 @@ std::vector<Expr> bind_exprs(Level& level, Nodes nodes, Clause clause) {
 }
 
 Expr bind_condition(Level& level, const Node& node, Clause clause) {
-  return expr::condition(bind_expr(level, node, clause), clause.name);
+  Expr condition = expr::condition(bind_expr(level, node, clause), clause.name);
+  level.binder.infer_parameters(condition);
+  return condition;
 }
 
 std::vector<Expr> bind_row(Level& level, const Node& node, Clause clause) {

@@ -152,7 +152,8 @@ class FromBinder {
     std::vector<Expr> plain;
     std::vector<Expr> taken;
     for (Expr& term : expr::conjuncts(join.condition)) {
-      (uses_only(term, 0, Level::kFirstState) ? plain : taken).push_back(std::move(term));
+      const bool is_guarded = !taken.empty() && expr::can_fail(term);
+      (uses_only(term, 0, Level::kFirstState) && !is_guarded ? plain : taken).push_back(std::move(term));
     }
     join.condition = expr::conjunction(std::move(plain));
     return expr::conjunction(std::move(taken));

@@ -50,9 +50,7 @@ Expr bind_plain_aggregate(Level& level, const PgQuery__FuncCall& call, const std
 
 // In a select list, generate_series joins every row with its values.
 Expr bind_series_as_value(Level& level, Nodes args, Clause clause) {
-  const bool has_another =
-      std::ranges::count(level.subqueries, Join::Kind::kInner, &Level::Subquery::kind) > 0;
-  refuse_if(clause.name != "SELECT" || has_another || !level.scope.names.empty(),
+  refuse_if(clause.name != "SELECT" || has_series(level) || !level.scope.names.empty(),
             "generate_series outside FROM, other than once in a SELECT without FROM,");
   Plan series = bind_series(level, args);
   const Type type = series.types.front();
@@ -61,6 +59,10 @@ Expr bind_series_as_value(Level& level, Nodes args, Clause clause) {
 }
 
 }  // namespace
+
+bool has_series(const Level& level) {
+  return std::ranges::count(level.subqueries, Join::Kind::kInner, &Level::Subquery::kind) > 0;
+}
 
 expr::AggregateCall bind_aggregate(Level& level, const PgQuery__FuncCall& call, const std::string& name,
                                    Clause inside) {

@@ -121,6 +121,9 @@ Expr bind_expr(Level& level, const Node& node, Clause clause);
 std::vector<Expr> bind_exprs(Level& level, Nodes nodes, Clause clause);
 Expr bind_condition(Level& level, const Node& node, Clause clause);
 Expr bind_function(Level& level, const PgQuery__FuncCall& call, Clause clause);
+// Whether the select list has generate_series, which multiplies the rows after window functions have seen
+// them.
+bool has_series(const Level& level);
 // One that takes no arguments, such as now() or CURRENT_USER.
 Expr bind_keyword_function(const Level& level, const std::string& name);
 // Checks the WINDOW clause, whether or not its windows are used.
@@ -144,6 +147,8 @@ std::vector<Expr> bind_row(Level& level, const Node& node, Clause clause);
 Expr lower(Level& level, Plan& plan, const Expr& value);
 void add_filter(Level& level, Plan& plan, const Expr& condition);
 void add_aggregate(Level& level, Plan& plan, std::vector<Expr> keys);
+// Otherwise each is added when it is first needed.
+void add_windows(Level& level, Plan& plan);
 // Hands the level's scalar subqueries to its finished plan.
 void add_scalars(Level& level, Plan& plan);
 

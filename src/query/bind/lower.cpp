@@ -81,6 +81,7 @@ uint32_t real_column(Level& level, Plan& plan, const Expr& column, Guards& guard
     const bool serves =
         subquery.column && std::ranges::mismatch(subquery.guards, guards).in1 == subquery.guards.end();
     if (!serves) {
+      if (subquery.column) level.binder.note_copy(subquery.plan);
       subquery.column = add_subquery(level, plan, subquery, guards);
       if (subquery.kind != Kind::kInner) subquery.guards = guards;
     }
@@ -197,6 +198,12 @@ void add_aggregate(Level& level, Plan& plan, std::vector<Expr> keys) {
   for_each_expr(op, [&](Expr& value) { value = lower(level, plan, value); });
   plan.add(std::move(op));
   level.group_keys = std::move(keys);
+}
+
+void add_windows(Level& level, Plan& plan) {
+  for (const Level::WindowUse& use : level.windows) {
+    if (!use.column) add_window(level, plan, use.window);
+  }
 }
 
 void add_scalars(Level& level, Plan& plan) {

@@ -77,8 +77,11 @@ Expr bind_quantified(Level& level, const PgQuery__AExpr& operation, Clause claus
     Expr found = level.call("in", std::move(*elements));
     return for_all ? level.call("not", {std::move(found)}) : found;
   }
-  level.binder.note_copy(elements->size() * node_count(tested));
-  for (Expr& element : *elements) element = level.call(name, {tested, std::move(element)});
+  for (Expr& element : *elements) {
+    level.binder.note_copy(tested);
+    element = level.call(name, {tested, std::move(element)});
+    level.binder.note_call(element);
+  }
   return level.call(for_all ? "and" : "or", std::move(*elements));
 }
 

@@ -100,19 +100,23 @@ class SelectBinder {
       : level_{.binder = binder, .outer = outer, .named_windows = MILLRACE_LIST(select, window_clause)},
         select_(select) {}
 
+  // The clauses are bound in PostgreSQL's order, on which the types of parameters depend.
   OpenQuery bind(std::span<const Type> wanted) && {
     refuse_if(select_.into_clause, "SELECT INTO");
     refuse_if(select_.n_locking_clause > 0, "FOR UPDATE or FOR SHARE");
     refuse_if(select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES, "WITH TIES");
     bind_with(level_, select_.with_clause, select_.base);
     Plan plan = bind_rows(wanted);
+    std::optional<Expr> having;
+    if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
     check_named_windows(level_);
 
     Sort sort = bind_order();
     const bool plain_distinct = select_.n_distinct_clause > 0 && !select_.distinct_clause[0]->node_case;
     if (select_.n_distinct_clause > 0 && !plain_distinct) add_distinct_keys(sort);
     if (plain_distinct) check_order_is_selected(sort);
-    group(plan, sort);
+    group(plan, sort, having);
+    if (has_series(level_)) add_windows(level_, plan);
 
     for (Expr& value : values_) value = lower(level_, plan, value);
     for (Order& key : sort.keys) key.value = lower(level_, plan, key.value);
@@ -138,14 +142,14 @@ class SelectBinder {
     }
     Relation from = bind_from(level_, MILLRACE_LIST(select_, from_clause));
     level_.scope = std::move(from.scope);
-    if (select_.where_clause)
-      add_filter(level_, from.plan, bind_condition(level_, *select_.where_clause, {"WHERE"}));
     for (const Node* target : MILLRACE_LIST(select_, target_list)) {
       add_target(*target->res_target);
       if (values_.size() > kColumnsMax) {
         throw Error(sqlstate::kLimitExceeded, "a select list can have at most {} entries", kColumnsMax);
       }
     }
+    if (select_.where_clause)
+      add_filter(level_, from.plan, bind_condition(level_, *select_.where_clause, {"WHERE"}));
     return std::move(from.plan);
   }
 
@@ -270,7 +274,7 @@ class SelectBinder {
     }
   }
 
-  void group(Plan& plan, const Sort& sort) {
+  void group(Plan& plan, const Sort& sort, const std::optional<Expr>& having) {
     std::vector<Expr> keys;
     for (Node* const& node : MILLRACE_LIST(select_, group_clause)) {
       const bool is_list = is(node, PG_QUERY__NODE__NODE_ROW_EXPR);
@@ -284,8 +288,6 @@ class SelectBinder {
         if (std::ranges::count(keys, key) == 0) keys.push_back(std::move(key));
       }
     }
-    std::optional<Expr> having;
-    if (select_.having_clause) having = bind_condition(level_, *select_.having_clause, {"HAVING", true});
     if (keys.empty() && !having && level_.states.empty()) return;
     add_dependent_keys(keys, sort, having);
     add_aggregate(level_, plan, std::move(keys));
@@ -298,6 +300,7 @@ class SelectBinder {
     if (!expr::columns_used(count).empty()) {
       throw Error(code::kInvalidColumnReference, "argument of {} must not contain variables", clause);
     }
+    level_.binder.infer_parameters(count);
     return count;
   }
 

@@ -46,8 +46,8 @@ std::optional<Relation> find_with_query(Level& level, const std::string& name, c
   for (Level* owner = &level; owner; owner = owner->outer) {
     const auto found = owner->with_queries.find(name);
     if (found == owner->with_queries.end()) continue;
+    level.binder.note_copy(found->second.plan);
     Query copy = found->second;
-    for_each_expr(copy.plan, [&](const Expr& value) { level.binder.note_copy(node_count(value)); });
     return name_relation(std::move(copy.plan), name, std::move(copy.names), alias);
   }
   return std::nullopt;
@@ -93,6 +93,11 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
     return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);
   }
   return std::nullopt;
+}
+
+// An older release may have stored a view whose text names another database, and means this one.
+bool is_in_stored_view(const Level& level) {
+  return level.binder.environment.catalog_outside_view != nullptr;
 }
 
 Relation find_relation(Level& level, std::string_view schema, const std::string& name,
@@ -166,7 +171,8 @@ std::vector<const Node*> window_arguments(Binder& binder, const PgQuery__FuncCal
 Relation bind_windows(Level& level, const PgQuery__FuncCall& call, bool hops, const PgQuery__Alias* alias) {
   Binder& binder = level.binder;
   const std::vector<const Node*> args = window_arguments(binder, call, hops);
-  const std::vector<std::string> table = name_argument(binder, *args[0]);
+  std::vector<std::string> table = name_argument(binder, *args[0]);
+  if (table.size() == 3 && is_in_stored_view(level)) table.erase(table.begin());
   Relation rows = find_relation(level, schema_in(table), table.back(), nullptr);
   const std::string column = name_argument(binder, *args[1]).back();
   const Scope::Name* time = rows.scope.find("", column);
@@ -228,7 +234,7 @@ Relation bind_subscription(Binder& binder, const PgQuery__FuncCall& call, const 
 }  // namespace
 
 Relation bind_table(Level& level, const PgQuery__RangeVar& table) {
-  check_database(table.catalogname);
+  if (!is_in_stored_view(level)) check_database(table.catalogname);
   return find_relation(level, table.schemaname, table.relname, table.alias);
 }
 

@@ -1,4 +1,6 @@
 // Calls with an OVER clause.
+#include <cmath>
+
 #include "expr/evaluator.h"
 #include "expr/value_hash.h"
 #include "query/bind/level.h"
@@ -52,10 +54,12 @@ void check_offset(const Level& level, const Expr& offset) {
   if (level.call("<", {offset, expr::literal("0")}) == expr::boolean(true)) {
     throw Error(code::kInvalidFrameSize, "frame offset must not be negative");
   }
+  if (offset.type == expr::kDouble && std::isnan(offset.as<double>()))
+    throw Error(code::kInvalidFrameSize, "frame offset must not be NaN");
 }
 
 // The value of the ordering key at which a RANGE frame stops.
-Expr range_edge(Level& level, const Window& window, const Node& node, bool preceding) {
+Expr range_edge(Level& level, const Window& window, const Node& node, bool preceding, bool is_end) {
   if (window.order.size() != 1) {
     throw Error(code::kWindowing,
                 "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
@@ -87,7 +91,15 @@ Expr range_edge(Level& level, const Window& window, const Node& node, bool prece
   const std::optional<Expr> offset = level.binder.constant(node, offset_type, "RANGE");
   if (!offset) return key;
   check_offset(level, *offset);
-  return level.call(preceding == window.order.front().descending ? "+" : "-", {std::move(key), *offset});
+  const bool descending = window.order.front().descending;
+  const bool adds = preceding == descending;
+  Expr edge = level.call(adds ? "+" : "-", {key, *offset});
+  const auto infinity = [](bool positive) {
+    return expr::constant(expr::kDouble, positive ? HUGE_VAL : -HUGE_VAL);
+  };
+  if (*offset != infinity(true)) return edge;
+  // Where two infinities cancel, PostgreSQL has this end of the frame take in every number.
+  return level.call("case", {level.call("=", {key, infinity(!adds)}), infinity(is_end != descending), edge});
 }
 
 Frame bind_frame(Level& level, const Window& window, const PgQuery__WindowDef& definition) {
@@ -98,18 +110,20 @@ Frame bind_frame(Level& level, const Window& window, const PgQuery__WindowDef& d
   if (frame.unit == Frame::Unit::kGroups && window.order.empty()) {
     throw Error(code::kWindowing, "GROUPS mode requires an ORDER BY clause");
   }
-  const auto bound = [&](int bits, const Node* offset) -> Frame::Bound {
+  const auto bound = [&](bool is_end, const Node* offset) -> Frame::Bound {
+    const int bits = is_end ? options >> 1 : options;
     if (bits & kStartCurrent) return {Frame::Edge::kCurrent};
     if (!(bits & (kStartPreceding | kStartFollowing))) return {Frame::Edge::kUnbounded};
     const bool preceding = bits & kStartPreceding;
     const Frame::Edge edge = preceding ? Frame::Edge::kPreceding : Frame::Edge::kFollowing;
-    if (frame.unit == Frame::Unit::kRange) return {edge, range_edge(level, window, *offset, preceding)};
+    if (frame.unit == Frame::Unit::kRange)
+      return {edge, range_edge(level, window, *offset, preceding, is_end)};
     const std::optional<Expr> count = level.binder.constant(*offset, expr::kBigint, "ROWS");
     if (count) check_offset(level, *count);
     return {edge, count.value_or(expr::null(expr::kBigint))};
   };
-  frame.start = bound(options, definition.start_offset);
-  frame.end = bound(options >> 1, definition.end_offset);
+  frame.start = bound(false, definition.start_offset);
+  frame.end = bound(true, definition.end_offset);
   return frame;
 }
 

@@ -66,10 +66,11 @@ void bind_with(Level& level, const PgQuery__WithClause* with, const ProtobufCMes
     refuse_if(!is(named.ctequery, PG_QUERY__NODE__NODE_SELECT_STMT), "a write in WITH");
     Query query = bind_select(level.binder, &level, *named.ctequery->select_stmt).close();
     rename_columns(query.names, MILLRACE_LIST(named, aliascolnames));
+    level.binder.infer_parameters(query.plan);
     const size_t depth = depth_of(query.plan);
     if (depth > kDepthMax)
       throw Error(code::kTooComplex, "WITH queries are nested more than {} deep", kDepthMax);
-    if (should_run_once(named, query.plan, mentions[named.ctename])) {
+    if (should_run_once(named, query.plan, mentions[named.ctename] + mentions[kComputedName])) {
       const Schema columns = query.columns();
       const auto plan = std::make_shared<const Plan>(std::move(query.plan));
       query.plan = Plan(Shared{level.binder.next_shared_query++, named.ctename, plan, depth}, columns);

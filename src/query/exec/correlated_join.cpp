@@ -31,7 +31,10 @@ class CorrelatedJoin : public Stream {
     for (const Join::Correlation& correlation : correlations_) values.push_back(correlation.value);
     values.push_back(join.guard);
     outer_values_ = expr::Projection(values);
-    for (uint32_t i = 0; i < values.size(); ++i) values[i] = as_written(expr::column(i, values[i].type));
+    // All rows that need none have the same tuple.
+    const Expr is_needed = expr::column(correlations_.size(), expr::kBoolean);
+    for (uint32_t i = 0; i < values.size(); ++i)
+      values[i] = expr::call("case", {is_needed, as_written(expr::column(i, values[i].type))});
     tuple_of_values_ = expr::Projection(values);
     tuple_types_ = types_of_values(values);
     join.settle();
@@ -76,11 +79,19 @@ class CorrelatedJoin : public Stream {
     holding_.set(0);
   }
 
+  // What the tuples take, and their results apart from the rows.
+  size_t remembered_bytes() const {
+    constexpr size_t kBytesPerColumn = sizeof(Column) + 256;
+    return tuples_->memory_bytes() + tuples_->size() * (sizeof(Batch) + right_->width() * kBytesPerColumn);
+  }
+
   Task<> start(Batch left) {
     if (holding_.bytes() > run_.memory->limit_bytes() / 4) forget();
     Rows numbers;
     const Batch values = outer_values_.evaluate(left);
+    const size_t bytes_before = remembered_bytes();
     tuples_->assign(tuple_of_values_.evaluate(values), numbers);
+    holding_.set(holding_.bytes() + remembered_bytes() - bytes_before);
     for (size_t row = 0; row < values.rows; ++row) {
       if (numbers[row] == results_.size()) results_.push_back(co_await run_right(values.slice(row, row + 1)));
     }

@@ -2,8 +2,10 @@
 #include "column/builder.h"
 #include "column/flags.h"
 #include "expr/group_table.h"
+#include "expr/rewrite.h"
 #include "query/errors.h"
 #include "query/exec/stage.h"
+#include "query/plan/plan.h"
 
 namespace millrace::query {
 namespace {
@@ -93,20 +95,36 @@ class Index {
   bool has_repeated_key_ = false;
 };
 
+// The planner leaves an equality in the condition if it can fail on rows that earlier terms rule out. Such
+// equalities serve as further keys until one does fail.
+Join with_tentative_keys(Join join, uint32_t width) {
+  if (join.kind == Kind::kAny) return join;
+  for (const Expr& term : expr::conjuncts(join.condition)) {
+    if (const auto sides = as_join_key(term.is_call(expr::kUnlessFailing) ? term.args[0] : term, width)) {
+      join.left_keys.push_back(sides->first);
+      join.right_keys.push_back(sides->second);
+    }
+  }
+  return join;
+}
+
 class JoinStage : public Stage {
  public:
   JoinStage(const Join& join, std::span<const Type> input)
-      : join_(join),
+      : join_(with_tentative_keys(join, input.size())),
+        sure_keys_(join.left_keys.size()),
         left_types_(input.begin(), input.end()),
-        left_keys_(join.left_keys),
-        index_(join, input.size()),
+        left_keys_(join_.left_keys),
+        index_(join_, input.size()),
         right_matched_(join.keeps_unmatched_right() ? join.right_rows.rows : 0) {
     if (join.condition != expr::boolean(true)) condition_.emplace(join.condition);
   }
 
   void push(Chunk input) override {
     left_ = std::move(input).dense();
-    keys_ = left_keys_.evaluate(*left_);
+    while (!try_keys([&] { keys_ = left_keys_.evaluate(*left_); })) {
+      while (!index_.built()) index_.build_some();
+    }
     candidates_ = index_.find(keys_);
     found_.assign(left_->rows, Found::kNothing);
     left_row_ = 0;
@@ -116,7 +134,7 @@ class JoinStage : public Stage {
 
   std::optional<Chunk> pull() override {
     if (!index_.built()) {
-      index_.build_some();
+      try_keys([&] { index_.build_some(); });
       return Chunk();
     }
     if (left_ && is_lookup()) return look_up();
@@ -133,6 +151,22 @@ class JoinStage : public Stage {
 
  private:
   enum class Found : uint8_t { kNothing, kUnknown, kMatch };
+
+  // Returns false if `compute` has failed, and the index must be built again without the tentative keys.
+  template <class Compute>
+  bool try_keys(Compute compute) {
+    try {
+      compute();
+      return true;
+    } catch (const Error& error) {
+      if (join_.left_keys.size() == sure_keys_ || error.is(sqlstate::kCancelled)) throw;
+    }
+    join_.left_keys.resize(sure_keys_);
+    join_.right_keys.resize(sure_keys_);
+    left_keys_ = expr::Projection(join_.left_keys);
+    index_ = Index(join_, left_types_.size());
+    return false;
+  }
 
   // The usual join with a reference table, where no row has two partners and the left columns need no copy.
   bool is_lookup() const {
@@ -245,6 +279,7 @@ class JoinStage : public Stage {
   }
 
   Join join_;
+  size_t sure_keys_;
   std::vector<Type> left_types_;
   expr::Projection left_keys_;
   std::optional<expr::Evaluator> condition_;

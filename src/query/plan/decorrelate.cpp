@@ -51,8 +51,8 @@ std::optional<Cut> cut_at_last_filter(const Join& join) {
     if (is_correlated(join, term)) cut.correlated.push_back(term);
     (expr::can_fail(term) ? fallible : safe).push_back(std::move(term));
   }
+  std::ranges::move(fallible, std::back_inserter(safe));
   cut.rows.add(Filter{expr::conjunction(std::move(safe))});
-  cut.rows.add(Filter{expr::conjunction(std::move(fallible))});
   return cut;
 }
 
@@ -76,8 +76,14 @@ std::optional<Join> join_on_groups(const Join& join, uint32_t width, Cut cut,
   for (const Expr& term : cut.correlated) {
     const std::optional<std::pair<Expr, Expr>> sides = as_equality(join, term);
     if (!sides) return std::nullopt;
-    grouped.left_keys.push_back(guarded(join.guard, on_join(join, width, sides->second)));
-    grouped.right_keys.push_back(expr::column(width + aggregate.keys.size(), sides->first.type));
+    Expr outer = guarded(join.guard, on_join(join, width, sides->second));
+    Expr inner = expr::column(width + aggregate.keys.size(), sides->first.type);
+    if (!aggregate.keys.empty() && expr::can_fail(outer)) {  // The keys before it guard it.
+      grouped.condition = expr::conjunction({grouped.condition, expr::call("=", {outer, inner})});
+    } else {
+      grouped.left_keys.push_back(std::move(outer));
+      grouped.right_keys.push_back(std::move(inner));
+    }
     aggregate.keys.push_back(sides->first);
   }
   if (aggregate.keys.empty()) return std::nullopt;
@@ -90,7 +96,11 @@ std::optional<Join> join_on_groups(const Join& join, uint32_t width, Cut cut,
 }
 
 // The state's value when there are no rows.
-Expr empty_state(const expr::State& state) {
+Expr empty_state(expr::State state) {
+  // Its inputs make no difference then, and may have parameters, which cannot be compiled.
+  for_each_expr(state, [](Expr& value) {
+    if (!value.is_constant()) value = expr::null(value.type);
+  });
   expr::Accumulator none(state);
   none.grow(1);
   return expr::constant(none.finish());
@@ -104,7 +114,7 @@ bool add_aggregate_subquery(Plan& plan, const Join& join, const Cut& cut) {
   std::optional<Join> grouped = join_on_groups(join, width, cut, aggregate->states);
   if (!grouped) return false;
   grouped->kind = Join::Kind::kLeft;
-  const uint32_t first_state = width + grouped->left_keys.size();
+  const uint32_t first_state = width + cut.correlated.size();
   Project extended{plan.columns()};
   plan.add(std::move(*grouped));
 

@@ -91,6 +91,15 @@ Expr guarded(const Expr& guard, Expr value) {
   return expr::assign(expr::call("case", {guard, std::move(value)}), type);
 }
 
+std::optional<std::pair<Expr, Expr>> as_join_key(const Expr& term, uint32_t width) {
+  if (!term.is_call("=") || term.args[0].type != term.args[1].type) return std::nullopt;
+  for (const size_t left : {0, 1}) {
+    if (uses_only(term.args[left], 0, width) && uses_only(term.args[1 - left], width, UINT32_MAX))
+      return std::pair(term.args[left], term.args[1 - left]);
+  }
+  return std::nullopt;
+}
+
 Expr shift_columns(const Expr& value, int64_t distance) {
   return expr::remap_columns(value, [&](uint32_t index) { return static_cast<uint32_t>(index + distance); });
 }

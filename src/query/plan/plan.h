@@ -100,6 +100,9 @@ bool has_spellings(const Expr& value);
 // `value` where `guard` is true, and never an error elsewhere.
 Expr guarded(const Expr& guard, Expr value);
 
+// The left and the right side of a term that could be a key of a join whose input has `width` columns.
+std::optional<std::pair<Expr, Expr>> as_join_key(const Expr& term, uint32_t width);
+
 // Adds `distance` to the number of every column.
 Expr shift_columns(const Expr& value, int64_t distance);
 

@@ -10,15 +10,49 @@ namespace {
 struct Term {
   Expr value;
   bool is_past_barrier = false;
+  // The terms of one AND have the same number, and each guards those after it against errors.
+  std::optional<size_t> conjunction;
 
   bool may_move_as(const Expr& form) const { return !is_past_barrier || !expr::can_fail(form); }
 };
 
 using Terms = std::vector<Term>;
 
-void append(Terms& to, const Expr& condition, bool is_past_barrier) {
-  for (Expr& term : expr::conjuncts(condition)) to.push_back({std::move(term), is_past_barrier});
+// Adds the terms of `condition`, which stands for `origin`.
+void append(Terms& to, const Expr& condition, const Term& origin) {
+  for (Expr& term : expr::conjuncts(condition))
+    to.push_back({std::move(term), origin.is_past_barrier, origin.conjunction});
 }
+
+// Where the terms so far have gone. One that can fail may only go where all its guards have.
+class Guards {
+ public:
+  enum class Place : uint8_t { kHere, kInput, kRightSide };
+
+  bool has_any(const Term& term) const { return term.conjunction && places_.contains(*term.conjunction); }
+
+  // Moves a term, in the given form. If it must stay, a weaker form goes ahead, and this returns false.
+  bool move(const Term& term, const Expr& form, Place place, Terms& to) {
+    if (has_any(term) && places_.at(*term.conjunction) != place && expr::can_fail(form)) {
+      to.push_back({expr::unless_failing(form)});
+      return false;
+    }
+    append(to, form, term);
+    note(term, place);
+    return true;
+  }
+
+  void note(const Term& term, Place place) {
+    if (!term.conjunction || term.value.is_call(expr::kUnlessFailing)) return;
+    Place& all = places_.try_emplace(*term.conjunction, place).first->second;
+    if (all != place) all = Place::kHere;
+  }
+
+ private:
+  std::map<size_t, Place> places_;
+};
+
+using Place = Guards::Place;
 
 Filter filter_of(const Terms& terms) {
   std::vector<Expr> values;
@@ -89,41 +123,64 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   return expr::conjunction(std::move(implied));
 }
 
-bool take_as_key(Join& join, uint32_t width, const Expr& term) {
-  if (!term.is_call("=") || term.args[0].type != term.args[1].type) return false;
-  for (const size_t left : {0, 1}) {
-    if (uses_only(term.args[left], 0, width) && uses_only(term.args[1 - left], width, UINT32_MAX)) {
-      join.left_keys.push_back(term.args[left]);
-      join.right_keys.push_back(term.args[1 - left]);
-      return true;
+// A key is computed for every row of its side. So one that can fail takes its guards among `kept` along,
+// which is not enough if they act through other terms that link the sides. See also JoinStage's tentative
+// keys.
+bool take_as_key(Join& join, uint32_t width, const Term& term, bool has_guards, const Terms& kept) {
+  std::optional<std::pair<Expr, Expr>> sides = as_join_key(term.value, width);
+  if (!sides) return false;
+  if (has_guards && expr::can_fail(term.value)) {
+    if (!join.left_keys.empty()) return false;
+    std::vector<Expr> left;
+    std::vector<Expr> right;
+    for (const Term& earlier : kept) {
+      const bool is_left = uses_only(earlier.value, 0, width);
+      if (expr::can_fail(earlier.value) || (!is_left && !uses_only(earlier.value, width, UINT32_MAX)))
+        return false;
+      (is_left ? left : right).push_back(earlier.value);
     }
+    sides = {guarded(expr::conjunction(left), sides->first),
+             guarded(expr::conjunction(right), sides->second)};
   }
-  return false;
+  join.left_keys.push_back(std::move(sides->first));
+  join.right_keys.push_back(std::move(sides->second));
+  return true;
 }
 
-void move_right(Join& join, uint32_t width, const Term& term) {
-  join.right->add(Filter{shift_columns(term.value, -int64_t{width}), term.is_past_barrier});
+void move_right(Join& join, uint32_t width, const Terms& terms) {
+  if (terms.empty()) return;
+  Filter filter = filter_of(terms);
+  filter.condition = shift_columns(filter.condition, -int64_t{width});
+  join.right->add(std::move(filter));
 }
 
 // Spreads a join's condition, and then `more`, over its two sides and its keys. Returns the terms for its
 // left side.
-Terms spread_condition(Join& join, uint32_t width, Terms more) {
+Terms spread_condition(Join& join, size_t position, uint32_t width, Terms more) {
   if (join.kind == Join::Kind::kAny) return {};  // It must tell false from NULL.
   Terms terms;
-  append(terms, join.condition, false);
+  append(terms, join.condition, {.conjunction = position});
   std::ranges::move(more, std::back_inserter(terms));
+  Guards guards;
+  // Keys that it has already come before its condition.
+  if (!join.left_keys.empty()) guards.note({.conjunction = position}, Place::kHere);
   Terms left;
+  Terms right;
   Terms kept;
   for (Term& term : terms) {
     const bool may_move = term.may_move_as(term.value);
+    bool is_taken = false;
     if (may_move && !join.keeps_unmatched_right() && uses_only(term.value, width, UINT32_MAX)) {
-      move_right(join, width, term);
+      if (guards.move(term, term.value, Place::kRightSide, right)) continue;
     } else if (may_move && !join.keeps_unmatched_left() && uses_only(term.value, 0, width)) {
-      left.push_back(std::move(term));
-    } else if (!may_move || !take_as_key(join, width, term.value)) {
-      kept.push_back(std::move(term));
+      if (guards.move(term, term.value, Place::kInput, left)) continue;
+    } else if (may_move) {
+      is_taken = take_as_key(join, width, term, guards.has_any(term), kept);
     }
+    guards.note(term, Place::kHere);
+    if (!is_taken) kept.push_back(std::move(term));
   }
+  move_right(join, width, right);
   join.condition = filter_of(kept).condition;
   return left;
 }
@@ -135,29 +192,31 @@ bool reads_cursor(const Join& join, const Expr& term) {
 }
 
 // Moves what it can of `terms` from after `op` to before it. Returns those that must stay.
-Terms pass(Op& op, uint32_t width, Terms& terms) {
+Terms pass(Op& op, size_t position, uint32_t width, Terms& terms) {
   auto* join = std::get_if<Join>(&op);
   const auto follows_join = [&](const Term& term) { return join && reads_cursor(*join, term.value); };
   const bool joins_in = join && join->kind == Join::Kind::kInner && std::ranges::none_of(terms, follows_join);
-  Terms moved =
-      join ? spread_condition(*join, width, joins_in ? std::exchange(terms, {}) : Terms()) : Terms();
+  Terms moved = join ? spread_condition(*join, position, width, joins_in ? std::exchange(terms, {}) : Terms())
+                     : Terms();
+  Guards guards;
+  Terms right;
   Terms staying;
   for (Term& term : terms) {
-    std::optional<Expr> earlier = follows_join(term) ? std::nullopt : before(op, width, term.value);
-    if (earlier && !term.may_move_as(*earlier)) earlier.reset();
-    if (earlier) {
-      append(moved, *earlier, term.is_past_barrier);
+    const std::optional<Expr> earlier = follows_join(term) ? std::nullopt : before(op, width, term.value);
+    if (earlier && term.may_move_as(*earlier)) {
+      if (guards.move(term, *earlier, Place::kInput, moved)) continue;
     } else if (join && join->kind == Join::Kind::kRight && term.may_move_as(term.value) &&
                uses_only(term.value, width, UINT32_MAX)) {
-      move_right(*join, width, term);
-    } else {
-      const auto* hop = std::get_if<Hop>(&op);
-      const std::optional<Expr> implied =
-          hop ? implied_by_window_bound(*hop, width, term.value) : std::nullopt;
-      if (implied && term.may_move_as(*implied)) append(moved, *implied, term.is_past_barrier);
-      staying.push_back(std::move(term));
+      if (guards.move(term, term.value, Place::kRightSide, right)) continue;
+    } else if (const auto* hop = std::get_if<Hop>(&op)) {
+      const std::optional<Expr> implied = implied_by_window_bound(*hop, width, term.value);
+      if (implied && term.may_move_as(*implied))
+        append(moved, *implied, {.is_past_barrier = term.is_past_barrier});
     }
+    guards.note(term, Place::kHere);
+    staying.push_back(std::move(term));
   }
+  if (join) move_right(*join, width, right);
   terms = std::move(moved);
   return staying;
 }
@@ -181,12 +240,12 @@ void push_down_filters(Plan& plan) {
     if (const auto* filter = std::get_if<Filter>(&plan.ops[i])) {
       // Earlier terms come first, since they may guard later ones against errors.
       const Terms later = std::exchange(terms, {});
-      append(terms, filter->condition, filter->is_barrier);
+      append(terms, filter->condition, {.is_past_barrier = filter->is_barrier, .conjunction = i});
       for (const Term& term : later)
-        terms.push_back({term.value, term.is_past_barrier || filter->is_barrier});
+        terms.push_back({term.value, term.is_past_barrier || filter->is_barrier, term.conjunction});
       continue;
     }
-    place(pass(plan.ops[i], widths[i], terms));
+    place(pass(plan.ops[i], i, widths[i], terms));
     reversed.push_back(std::move(plan.ops[i]));
   }
   if (const auto* inputs = std::get_if<Append>(&plan.source); inputs && !terms.empty()) {

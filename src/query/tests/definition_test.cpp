@@ -1,4 +1,5 @@
 // What must hold of the catalog holds whatever else is committed meanwhile, and on every node.
+#include "query/bind/stored_query.h"
 #include "query/tests/statement_test.h"
 
 namespace millrace::query {
@@ -149,6 +150,14 @@ TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
         "SELECT FROM TUMBLE(other.public.t, ts, '1 s')", "CREATE ROLE r PASSWORD 'a'"})
     EXPECT_EQ(code_of(sql), "0A000") << sql;
   run({"DROP TABLE millrace.public.t", "CREATE ROLE r LOGIN PASSWORD 'a'"});
+}
+
+TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {
+  run({"CREATE VIEW p AS SELECT t.id FROM t, TUMBLE(t, ts, '1 s') w"});
+  Binder binder{{.catalog = cluster[0].catalog.state()}};
+  catalog::PlainView view = *binder.environment.catalog->plain_views.at("p");
+  view.sql = "CREATE VIEW p AS SELECT t.id FROM grid.public.t, TUMBLE(grid.public.t, ts, '1 s') w";
+  EXPECT_EQ(bind_plain_view(binder, view).width(), 1);
 }
 
 }  // namespace

@@ -139,3 +139,22 @@ SELECT n FROM v WINDOW w AS (), w AS ();
 > ERROR 42P20: window "w" is already defined
 SELECT n FROM v WINDOW w AS (ORDER BY nothing);
 > ERROR 42703: column "nothing" does not exist
+
+-- An aggregate in a correlated subquery can use parameters, and values from further out.
+PREPARE scaled (int) AS SELECT (SELECT sum(k * $1) FROM q WHERE k = id), (SELECT count(*) FILTER (WHERE k >= $1) FROM q WHERE k = id) FROM plans ORDER BY id;
+> PREPARE
+EXECUTE scaled (2);
+> 2 | 0
+> 4 | 1
+PREPARE middle (float8) AS SELECT (SELECT percentile_cont($1) WITHIN GROUP (ORDER BY k) FROM q WHERE k = n) FROM v ORDER BY n;
+> PREPARE
+EXECUTE middle (0.5);
+> NULL
+> 2
+> NULL
+SELECT (SELECT (SELECT sum(k * o.id) FROM q WHERE k = p.id) FROM plans p WHERE id = 2) FROM plans o ORDER BY id;
+> 2
+> 4
+SELECT (SELECT max(k + (SELECT max(n) FROM v)) FROM q WHERE k = id) FROM plans ORDER BY id;
+> 3
+> 4

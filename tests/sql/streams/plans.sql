@@ -87,3 +87,22 @@ EXPLAIN SELECT count(*), max(kw), count(DISTINCT id) FROM r;
 >   Partial aggregate: sum(count(*)), max(max(kw)), count(id)
 > Merge aggregates: sum(count(*)), max(max(kw)), count(id)
 > Project: sum(count(*))::bigint, max(max(kw)), count(id)
+
+-- A mention as the table of TUMBLE or HOP counts, however it is written.
+EXPLAIN WITH c AS (SELECT ts FROM r WHERE kw > 0) SELECT FROM TUMBLE(c, ts, '1 hour') a, HOP('c', ts, '1 hour', '2 hours') b;
+> Read c, which runs once:
+>   On the leaders of 4 of 4 partitions:
+>     Scan r (ts, kw)
+>     Filter: (kw > 0.000)
+> Windows: 3600 s long, every 3600 s
+> Join:
+>   Read c, which runs once
+>   Windows: 7200 s long, every 3600 s
+EXPLAIN WITH c AS (SELECT ts FROM r WHERE kw > 0) SELECT FROM c, TUMBLE(size => '1 hour', "table" => lower('C'), "time" => ts) b;
+> Read c, which runs once:
+>   On the leaders of 4 of 4 partitions:
+>     Scan r (ts, kw)
+>     Filter: (kw > 0.000)
+> Join:
+>   Read c, which runs once
+>   Windows: 3600 s long, every 3600 s
