@@ -96,6 +96,13 @@ std::optional<uint64_t> size_of(const std::string& path) {
   return S_ISREG(status.st_mode) ? std::optional<uint64_t>(status.st_size) : std::nullopt;
 }
 
+bool is_standard_input(const std::string& path) { return path == "-" || path == "/dev/stdin"; }
+
+// As a shell gives for <(xzcat FILE). Other processes have the same path for other data.
+bool is_descriptor(const std::string& path) {
+  return path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
+}
+
 // The same files get the same name, so that running a failed load again takes over the feed that it left
 // open.
 std::string default_feed_name(const std::vector<std::string>& files) {
@@ -103,9 +110,15 @@ std::string default_feed_name(const std::vector<std::string>& files) {
   ::gethostname(host.data(), host.size() - 1);
   uint32_t id = checksum(host.data());
   for (const std::string& file : files) {
-    id = checksum(file == "-" ? std::to_string(::getpid()) : std::filesystem::absolute(file).string(), id);
+    const bool is_own = is_standard_input(file) || is_descriptor(file);
+    id = checksum(is_own ? std::to_string(::getpid()) : std::filesystem::absolute(file).string(), id);
   }
   return fmt::format("load-{:08x}", id);
+}
+
+bool is_live(const Options& options) {
+  return options.files.size() == 1 && !options.hold && !is_descriptor(options.files[0]) &&
+         !size_of(options.files[0]);
 }
 
 class Feeder {
@@ -195,8 +208,7 @@ class Feeder {
     if (!options_.resend) co_await tell_clock(&Feeder::open_feed);
     for (const std::string& file : options_.files) {
       const auto input = std::make_shared<const Input>(file);
-      const bool endless = options_.files.size() == 1 && file == "-" && !total_bytes_ && !options_.hold;
-      if (const auto error = co_await server::failure_of(send(input, endless))) {
+      if (const auto error = co_await server::failure_of(send(input, is_live_))) {
         throw Error(error->code(), "{}: {}", input->name(), error->message());
       }
     }
@@ -295,6 +307,7 @@ class Feeder {
 
   const Options& options_;
   Client& client_;
+  bool is_live_ = is_live(options_);
   catalog::RemoteTable table_{client_.rpc, client_.seeds};
   partition::TablePtr read_under_;
   feed::Client feeds_{table_.router()};
@@ -312,6 +325,8 @@ class Feeder {
 
 int run_feed(Options options) {
   if (options.files.empty()) options.files = {"-"};
+  // That a live pipe has ended does not say that its sender is done: it may only be restarting.
+  options.keep_open |= !options.name.empty() && is_live(options);
   if (options.name.empty()) options.name = default_feed_name(options.files);
   Client client(options.client);
   Feeder feeder(options, client);
@@ -356,9 +371,10 @@ const Command kCommand(
           ->check(CLI::IsMember({"error", "aside"}))
           ->capture_default_str();
       app.add_flag("--hold", options->hold,
-                   "Hold progress until standard input ends, as for a file that is not in time order");
+                   "Hold progress until a pipe ends, as for a file that is not in time order");
       app.add_flag("--keep-open", options->keep_open,
-                   "Leave the feed open, so that the watermark waits for its next load");
+                   "Leave the feed open, so that the watermark waits for its next load. A live pipe with "
+                   "--name always does");
       app.add_flag("--resend", options->resend,
                    "For records that were sent before: open no feed, so that the watermark does not wait")
           ->excludes("--hold", "--keep-open");

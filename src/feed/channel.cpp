@@ -49,7 +49,10 @@ Task<> Channel::announce(uint64_t request) {
   accounts_.at(request).announced = true;
 }
 
-std::shared_ptr<void> Channel::note_write() {
+std::shared_ptr<void> Channel::note_write(uint64_t request, std::span<const int64_t> event_times) {
+  std::optional<Timestamp>& earliest = accounts_.at(request).earliest;
+  if (!named() && !event_times.empty())
+    earliest = std::min(earliest.value_or(kEndOfTime), timestamp(std::ranges::min(event_times)));
   next_.active = true;
   ++writes_;
   return {this, [](Channel* channel) { --channel->writes_; }};
@@ -161,7 +164,7 @@ Task<> Channel::keep_reporting() {
   // The clock's leader answers from memory, and commits a little later. So that a failover cannot lose a
   // feed's last word, that is said again, durably, when the feed falls quiet.
   std::optional<FeedReport> uncommitted;
-  while (urgent_ || uncommitted || !accounts_.empty() || next_.active) {
+  while (urgent_ || uncommitted || holding_ || !accounts_.empty() || next_.active) {
     if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
     urgent_ = false;
     if (!waiters_.empty()) reported_at_ = runtime_.now();
@@ -173,6 +176,7 @@ Task<> Channel::keep_reporting() {
       report.times = std::exchange(uncommitted, std::nullopt)->times;
       report.repeats = true;
     }
+    holding_ = false;
     const bool durable = report.repeats || !report.stated.empty() || caught_up_at_;
 
     const Result<ReportReceipt> receipt =
@@ -192,7 +196,13 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
   const auto make_request = [&] {
     if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
     report.running.clear();
-    if (!named()) std::ranges::copy(std::views::keys(accounts_), std::back_inserter(report.running));
+    report.earliest.clear();
+    for (const auto& [number, account] : accounts_) {
+      report.running.push_back(number);
+      if (named()) break;  // The others count after it.
+      if (account.earliest) report.earliest[number] = *account.earliest;
+    }
+    holding_ = !report.running.empty();
     return ReportFeed{table_, report, durable};
   };
   try {

@@ -21,7 +21,7 @@ class Channel {
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
   // Keeps the feed from being taken for silent while the result lives.
-  [[nodiscard]] std::shared_ptr<void> note_write();
+  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request, std::span<const int64_t> event_times);
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);
@@ -33,6 +33,7 @@ class Channel {
   struct Account {
     Instant began_at;
     partition::TimeSample times;
+    std::optional<Timestamp> earliest;
     bool announced = false;
     // Rows of an earlier request were left unacknowledged while this one ran.
     bool overtakes = false;
@@ -72,6 +73,7 @@ class Channel {
   partition::FeedReport next_;
   std::optional<Instant> caught_up_at_;
   bool urgent_ = false;
+  bool holding_ = false;  // The last report had requests under way.
   std::vector<Waiter> waiters_;
 
   Instant reported_at_ = Instant::min();  // On a request.

@@ -67,17 +67,20 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
                                          Origin origin) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
-  const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
+  const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
+  const std::shared_ptr<void> writing = number_ ? channel->note_write(*number_, times) : nullptr;
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
   std::vector<Outcome> outcomes =
       co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
-  if (number_ && !aside_as) channel->note_outcomes(*number_, event_times.as<int64_t>(), outcomes);
+  if (number_ && !aside_as) channel->note_outcomes(*number_, times, outcomes);
   co_return outcomes;
 }
+
+Task<> Request::hold() { return channel_->announce(number_.value()); }
 
 Task<> Request::finish(Progress progress) {
   const std::shared_ptr<Channel> channel = std::move(channel_);

@@ -77,6 +77,9 @@ class Request {
   // Sets records aside without judging them, as a restore does. It needs an administrator.
   Task<std::vector<Outcome>> write_aside(Batch records, Outcome reason, Duration patience);
 
+  // For a request that is to hold the watermark without writing: returns once it does. It must be no resend.
+  Task<> hold();
+
   // Of all writes so far.
   const Tally& tally() const { return tally_; }
 

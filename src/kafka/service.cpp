@@ -82,16 +82,21 @@ void Service::place_readers(Subscription& subscription) {
 // Otherwise they would hold the watermark until they timed out.
 Task<> Service::close_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
   co_await sleep(runtime_, kClosingDelay);
-  const auto is_wanted = [&] {
-    const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
-    return successor && successor->table == dropped->table;
-  };
+  const std::string prefix = feed_prefix(dropped->name);
   try {
     const auto feeds = co_await partition::list_feeds(feeds_.router(), dropped->table);
+    const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
+    const std::vector<std::string> wanted = successor && successor->table == dropped->table
+                                                ? settings_of(*successor, *catalog_.state()).topics
+                                                : std::vector<std::string>();
+    std::vector<std::string> unwanted;
     for (const partition::FeedStatus& feed : feeds) {
-      if (feed.state != "closed" && feed.feed.starts_with(feed_prefix(dropped->name)) && !is_wanted())
-        co_await partition::close_feed(feeds_.router(), dropped->table, feed.feed);
+      const auto is_of = [&](const std::string& topic) {
+        return feed.feed.starts_with(prefix + topic + '/');
+      };
+      if (feed.feed.starts_with(prefix) && std::ranges::none_of(wanted, is_of)) unwanted.push_back(feed.feed);
     }
+    co_await partition::retire_feeds(feeds_.router(), dropped->table, std::move(unwanted));
   } catch (const Error& error) {
     if (catalog::find(catalog_.state()->tables, dropped->table))
       spdlog::warn("the feeds of the dropped subscription {} stay open: {}", dropped->name, error.message());

@@ -134,6 +134,7 @@ NodeReport HostedTable::describe() const {
     const Header& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
+    report.cutoff = std::max(report.cutoff, header.cutoff);
     if (header.cutoff >= edge) continue;
     if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);

@@ -124,16 +124,22 @@ void Leader::request_beat() {
   if (!std::exchange(beat_requested_, true)) context_.pacer.at_next_beat(on_beat_);
 }
 
+Timestamp Leader::expired_before(Timestamp now) const {
+  // A window is saved however old it is, since its records may outlast the retention.
+  if (context_.table->rollup) return header_.cutoff;
+  const Marks& marks = context_.clock->reading().marks;
+  return std::max({header_.cutoff, marks.rollups.frozen_before(marks.cutoff),
+                   header_.retention ? now - *header_.retention : kBeginningOfTime});
+}
+
 void Leader::propose() {
   beat_requested_ = false;
   store_.records().prefetch();
   if (!group_.leading()) return;
 
   const Timestamp now = context_.clock->now();
-  const Limits limits{
-      context_.clock->sure_time().has_value(),
-      std::max(header_.cutoff, header_.retention ? now - *header_.retention : kBeginningOfTime),
-      now + context_.table->options.max_ahead + 1us};
+  const Limits limits{context_.clock->sure_time().has_value(), expired_before(now),
+                      now + context_.table->options.max_ahead + 1us};
   // After a loss was accepted, the log may end before the trees do. They would take new rows at those
   // positions for ones that they hold, so entries without rows fill the gap.
   const bool in_gap = group_.next_index() <= store_.seen_through();

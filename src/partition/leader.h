@@ -60,6 +60,7 @@ class Leader {
 
   void follow_retention(const Marks& marks);
   void request_beat();
+  Timestamp expired_before(Timestamp now) const;
   void propose();
   std::vector<Part> take_waiting();
   Bytes admit(consensus::LogIndex index, std::span<const Part> parts, const Limits& limits);

@@ -18,7 +18,7 @@ inline bool is_restated(TimeRange window, const partition::Marks& marks) {
 // Adds to a closed window what the clock knows of it. The marks' watermark has reached its end.
 inline void annotate(WindowResult& result, const partition::Marks& marks) {
   if (!is_closed(result.status)) return;
-  result.missing_feeds = marks.missing_feeds(result.window.end);
+  result.missing_feeds = marks.missing_feeds(result.window);
   if (result.status == Status::kFinal && is_restated(result.window, marks)) result.status = Status::kRestated;
 }
 

@@ -231,6 +231,43 @@ TEST_F(FeedTest, AClockThatGivesUpReplicasTellsOfTheLossByItself) {
   }
 }
 
+TEST_F(FeedTest, AClockThatGoesBackAfterALossKeepsThePartitionsCutoff) {
+  auto table = std::make_shared<partition::TableDef>(*table_);
+  table->id = 2;
+  table->clock = {"d:1", "e:1", "f:1"};
+  table_ = table;
+  for (const auto& [node, host] : hosts_) host->update(table_);
+  for (const Address& node : table->clock) start(world_.add_node(node), true);
+  ASSERT_THAT(write(all_meters(10)), Each(kSaved));
+  world_.machine("f:1").kill();
+  world_.run(partition::expire(*router_, 2, at(50)));
+  world_.run_for(2s);
+  world_.machine("d:1").kill();
+  world_.machine("e:1").kill();
+  start(world_.machine("f:1"));
+  world_.run_for(5s);
+  ASSERT_TRUE(
+      world_.run(router_->rpc().call("f:1", consensus::AcceptLoss{{2, partition::kClock}, {"f:1"}}, 4s)));
+  world_.run_for(5s);
+  EXPECT_EQ(world_.run(partition::read_clock(*router_, 2)).marks.cutoff, at(50));
+}
+
+TEST_F(FeedTest, ARunningWriteHoldsTheWatermarkWhileTheClockFailsOver) {
+  write({}, {Progress::Kind::kStated, at(10)});
+  Request upload = client_->begin(table_, "");
+  world_.run(upload.write(batch_of(*table_, all_meters(20)), 4s));
+  write({}, {Progress::Kind::kStated, at(100)});
+  for (const Address& node : table_->clock) {
+    world_.machine(node).kill();
+    world_.run_for(8s);
+    EXPECT_EQ(clock().marks.watermark, at(10));
+    start(world_.machine(node));
+    world_.run_for(8s);
+  }
+  world_.run(upload.finish());
+  EXPECT_EQ(clock().marks.watermark, at(100));
+}
+
 TEST_F(FeedTest, ATableWithoutViewsHasNoLateRecords) {
   write({{1, 500}}, {Progress::Kind::kStated, at(500)});
   EXPECT_EQ(clock().marks.watermark, at(500));

@@ -45,6 +45,10 @@ Task<> close_feed(Router& router, TableId table, std::string feed) {
   co_await command(router, table, ClockCommand::CloseFeed{std::move(feed)});
 }
 
+Task<> retire_feeds(Router& router, TableId table, std::vector<std::string> feeds) {
+  co_await command(router, table, ClockCommand::RetireFeeds{std::move(feeds)});
+}
+
 Task<> announce_views(Router& router, TableId table, ViewDemands views) {
   co_await command(router, table, ClockCommand::FollowViews{std::move(views)});
 }
@@ -60,6 +64,10 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
 
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
+}
+
+Task<> note_outlived(Router& router, TableId saved_in, Timestamp before) {
+  co_await command(router, saved_in, ClockCommand::NoteOutlived{before});
 }
 
 Task<> restate(Router& router, TableId table, TimeRange period) {

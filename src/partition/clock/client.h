@@ -20,6 +20,8 @@ void check_feed_name(std::string_view feed);
 
 Task<> open_feed(Router& router, TableId table, std::string feed);
 Task<> close_feed(Router& router, TableId table, std::string feed);
+// Closes them in one step, for senders that were stopped with records perhaps left to send.
+Task<> retire_feeds(Router& router, TableId table, std::vector<std::string> feeds);
 
 // Tells the clock now what its nodes' reports would tell it within a second. A view turns sealing on, and
 // keeps retention out of its unfinished windows.
@@ -33,6 +35,9 @@ Task<> expire(Router& router, TableId table, Timestamp before);
 
 // Lets retention take the records of the windows that a roll-up has saved.
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved);
+// Lets retention take the saved windows that end before `before`, since their records could not give them
+// again.
+Task<> note_outlived(Router& router, TableId saved_in, Timestamp before);
 
 // Moves the period's late records into the table, and returns once every partition has done so.
 Task<> restate(Router& router, TableId table, TimeRange period);

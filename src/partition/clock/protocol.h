@@ -19,8 +19,9 @@ struct FeedReport {
   bool opens = false;
   // The sender has written, or is waiting for the cluster to take a write.
   bool active = false;
-  // The unnamed requests under way, by the sender's numbers.
+  // The requests under way, by the sender's numbers, and the earliest record of each that has sent any.
   std::vector<uint64_t> running;
+  std::map<uint64_t, Timestamp> earliest;
 
   // From requests whose every row has an outcome.
   TimeSample times;
@@ -53,6 +54,7 @@ struct NodeReport {
   Epoch epoch = 0;  // The table's, in the same catalog as `views`.
   // Just past the newest record of `leads` that is to be deleted, or a little later.
   Timestamp expiring_end = kBeginningOfTime;
+  Timestamp cutoff = kBeginningOfTime;  // The latest that `leads` have logged.
   std::vector<Slowdown> slowdowns;
 };
 
@@ -96,6 +98,10 @@ struct ClockCommand {
   struct CloseFeed {
     std::string feed;
   };
+  // Closes feeds whose senders were stopped, and so have not said that they are done.
+  struct RetireFeeds {
+    std::vector<std::string> feeds;
+  };
   struct FollowViews {
     ViewDemands views;
   };
@@ -119,7 +125,12 @@ struct ClockCommand {
     TableId saved_in;
     SavedWindows saved;
   };
-  using Action = std::variant<Read, OpenFeed, CloseFeed, FollowViews, Seal, Restate, Expire, Lose, NoteSaved>;
+  // To the clock of a roll-up's saved windows: those that end before this have lost records.
+  struct NoteOutlived {
+    Timestamp before;
+  };
+  using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
+                              Lose, NoteSaved, NoteOutlived>;
 
   struct Answer {
     ClockReading reading;

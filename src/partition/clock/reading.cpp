@@ -39,12 +39,13 @@ const Restatement* Marks::running_restatement() const {
   return done == restatements_issued() ? nullptr : &restatement_after(done);
 }
 
-std::vector<std::string> Marks::missing_feeds(Timestamp end) const {
+std::vector<std::string> Marks::missing_feeds(TimeRange window) const {
   std::vector<std::string> feeds;
   for (const Absence& absence : absences) {
-    if (absence.after < end && end <= absence.through) feeds.push_back(absence.feed);
+    if (window.overlaps({absence.after, absence.through})) feeds.push_back(absence.feed);
   }
   std::ranges::sort(feeds);
+  feeds.erase(std::ranges::unique(feeds).begin(), feeds.end());
   return feeds;
 }
 

@@ -8,12 +8,12 @@
 
 namespace millrace::partition {
 
-// A stretch that the watermark crossed without a silent feed. A window is closed without that feed if its
-// end lies in (after, through].
+// A stretch that the watermark crossed without waiting for a feed, whose records from `after` and before
+// `through` may therefore be missing.
 struct Absence {
   std::string feed;
   Timestamp after;
-  Timestamp through = kEndOfTime;  // While the feed is still silent.
+  Timestamp through = kEndOfTime;  // While the feed is still not waited for.
 
   bool operator==(const Absence&) const = default;
 };
@@ -81,8 +81,8 @@ struct Marks {
   const Restatement& restatement_after(uint32_t number) const;
   // The first that is not done, or null.
   const Restatement* running_restatement() const;
-  // The feeds that a final window ending at `end` was closed without.
-  std::vector<std::string> missing_feeds(Timestamp end) const;
+  // The feeds that were not waited for in some part of a final window.
+  std::vector<std::string> missing_feeds(TimeRange window) const;
 
   bool operator==(const Marks&) const = default;
 };

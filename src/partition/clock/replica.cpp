@@ -117,8 +117,15 @@ std::optional<Moment> ClockReplica::moment() const {
   const size_t clocks_min = members.voters.size() == 1 ? 1 : 2;
   const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_min);
   if (!time) return std::nullopt;
-  return Moment{now,        time->time,  table_->options, term_->census.unavailable(now).empty(),
-                time->sure, time->doubt, views_,          members.last_loss};
+  return Moment{now,
+                time->time,
+                table_->options,
+                term_->census.unavailable(now).empty(),
+                time->sure,
+                time->doubt,
+                views_,
+                members.last_loss,
+                table_->rollup.has_value()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

@@ -30,6 +30,15 @@ Timestamp RollupMarks::needed_from(Timestamp due) const {
   return std::max(from, kBeginningOfTime);
 }
 
+Timestamp RollupMarks::frozen_before(Timestamp cutoff) const {
+  Timestamp before = kBeginningOfTime;
+  for (const RollupMark& rollup : all_) {
+    if (rollup.from < cutoff)
+      before = std::max(before, std::min(cutoff + rollup.window_size, rollup.saved.through));
+  }
+  return before;
+}
+
 const RollupMark* RollupMarks::behind(uint32_t restated, Timestamp through) const {
   const auto found = std::ranges::find_if(all_, [&](const RollupMark& rollup) {
     return rollup.saved.restated < restated || rollup.saved.through < through;

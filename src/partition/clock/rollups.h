@@ -38,6 +38,9 @@ class RollupMarks {
   // The time from which records are needed, if those before `due` are past retention. A window's records
   // stay until it is saved and the last of them is due, so a record that the table takes always counts.
   Timestamp needed_from(Timestamp due) const;
+  // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
+  // so cannot be computed again.
+  Timestamp frozen_before(Timestamp cutoff) const;
   // One that has yet to save the windows that end by `through`, or what restatement `restated` changed.
   const RollupMark* behind(uint32_t restated, Timestamp through = kBeginningOfTime) const;
   const RollupMark* longest() const;

@@ -7,9 +7,7 @@ namespace {
 
 using FeedState = ClockRecord::FeedState;
 
-// A sender with a request under way reports four times a second.
-constexpr Duration kSenderLifetime = 3s;
-// Holds are not replicated, so a new leader gives senders this long to renew them.
+// The newest holds may not have been replicated, so a new leader gives senders this long to renew them.
 constexpr Duration kHoldRenewal = 600ms;
 // A sender's clock may be this far ahead of the cluster's before its stated progress is refused.
 constexpr Duration kSkewTolerated = 1s;
@@ -17,6 +15,8 @@ constexpr Duration kSkewTolerated = 1s;
 // Retention keeps out of a window for this long after the watermark has passed it, so that its final can be
 // computed even across a failover.
 constexpr Duration kPublishingTime = 20s;
+// Or for this long in all, if faults keep cutting that time short.
+constexpr Duration kBrokenPublishingTime = 90s;
 
 // An empty time is before every other, so std::max never moves back and std::min waits for a first word.
 void raise(std::optional<Timestamp>& time, std::optional<Timestamp> to) { time = std::max(time, to); }
@@ -28,6 +28,14 @@ Result<Timestamp> not_ahead(Timestamp time, const Moment& moment, std::string_vi
   const bool may_pass = ahead <= kSkewTolerated + moment.time_doubt;
   return fail(may_pass ? sqlstate::kUnavailable : sqlstate::kInvalidParameter,
               "{} is {} s ahead of the cluster's clock", what, ahead / 1s);
+}
+
+bool has_median(std::span<const Timestamp> times) { return times.size() >= TimeSample::kRecordsMin; }
+
+TimeSample sample_of(std::span<const Timestamp> times) {
+  TimeSample sample;
+  for (const Timestamp time : times) sample.points.push_back({time, 1});
+  return sample;
 }
 
 // A reader that had followed neither is then sent the windows of both, and some that lie between.
@@ -69,13 +77,19 @@ std::vector<FeedStatus> ClockRecord::feed_status() const {
 Timekeeper::Timekeeper(ClockRecord record, Instant now)
     : record_(std::move(record)),
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
+      holds_(record_.holding_senders, now),
       delivered_at_(now),
-      expired_at_(now) {}
+      expired_at_(now) {
+  // Nothing tells how long the clock had no leader, so a long outage is taken for a leap too.
+  if (record_.believed_time) believed_ = {now - record_.doubted_for, *record_.believed_time};
+}
 
 Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
+  if (report.feed.empty() || moment.options.idle_advance)
+    holds_.hear(report, moment.now, record_.marks.watermark,
+                report.feed.empty() ? least_progress() : std::nullopt);
   if (report.feed.empty()) {
     if (!record_.unnamed) record_.unnamed = ClockRecord::Feed{};
-    note_holds(report, moment);
   } else if (const auto known = record_.feeds.find(report.feed);
              !report.opens && known != record_.feeds.end()) {
     const FeedState state = known->second.state;
@@ -122,7 +136,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   ClockRecord::Feed& feed = place->second;
   if (!is_new && feed.state == FeedState::kOpen) return feed;
 
-  end_absence(name);
+  end_absences([&](const std::string& absent) { return absent == name; });
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
   feed.state = FeedState::kOpen;
@@ -132,14 +146,45 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   return feed;
 }
 
-void Timekeeper::end_absence(const std::string& name) {
+// Each starts where the feed, or else the watermark, has come, so no window that is final already gains a
+// name.
+void Timekeeper::add_absences(const std::vector<std::string>& names, Timestamp through) {
+  if (names.empty()) return;
+  std::vector<Absence>& absences = record_.marks.absences;
+  std::set<std::string> absent;
+  for (const Absence& absence : absences) {
+    if (absence.through == kEndOfTime) absent.insert(absence.feed);
+  }
+  for (const std::string& name : names) {
+    const Timestamp after =
+        std::max(record_.feeds.at(name).progress, record_.marks.watermark).value_or(kBeginningOfTime);
+    if (after < through && !absent.contains(name)) absences.push_back({name, after, through});
+  }
+  if (absences.size() <= kAbsencesMax) return;
+  std::ranges::sort(absences, std::greater(), &Absence::through);
+  absences.resize(kAbsencesMax);
+}
+
+void Timekeeper::end_absences(const std::function<bool(const std::string& feed)>& is_back) {
+  const Timestamp watermark = record_.marks.watermark.value_or(kBeginningOfTime);
   std::vector<Absence>& absences = record_.marks.absences;
   for (Absence& absence : absences) {
-    if (absence.feed == name && absence.through == kEndOfTime) {
-      absence.through = record_.marks.watermark.value_or(kBeginningOfTime);
-    }
+    if (absence.through > watermark && is_back(absence.feed)) absence.through = watermark;
   }
   std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
+}
+
+void Timekeeper::move_watermark(std::optional<Timestamp> to) {
+  if (to <= record_.marks.watermark) return;
+  end_absences([&](const std::string& name) {
+    return record_.is_open(name) && record_.feeds.at(name).progress >= record_.marks.watermark;
+  });
+  std::vector<std::string> passed;
+  for (const auto& [name, feed] : record_.feeds) {
+    if (feed.state == FeedState::kOpen && feed.progress < to) passed.push_back(name);
+  }
+  add_absences(passed);
+  record_.marks.watermark = to;
 }
 
 void Timekeeper::note_delivery(const Moment& moment) {
@@ -149,17 +194,6 @@ void Timekeeper::note_delivery(const Moment& moment) {
   // sparse one would be waited for without end.
   const Duration timeout = *moment.options.feed_timeout;
   delivery_ += gap <= std::max<Duration>(timeout / 5, 1200ms) ? gap : timeout / 20;
-}
-
-void Timekeeper::note_holds(const FeedReport& report, const Moment& moment) {
-  Sender& sender = senders_[report.sender];
-  sender.heard_at = moment.now;
-  std::map<uint64_t, Hold> holds;
-  for (const uint64_t request : report.running) {
-    const auto known = sender.holds.find(request);
-    holds[request] = known != sender.holds.end() ? known->second : Hold{moment.now, least_progress()};
-  }
-  sender.holds = std::move(holds);
 }
 
 void Timekeeper::perform(const ClockCommand::Action& action, const Moment& moment) {
@@ -172,24 +206,62 @@ void Timekeeper::apply(const ClockCommand::OpenFeed& command, const Moment& /*mo
   open(command.feed);
 }
 
-void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& /*moment*/) {
-  const auto known = record_.feeds.find(command.feed);
-  if (known == record_.feeds.end()) {
+void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& moment) {
+  if (!record_.feeds.contains(command.feed))
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
+  take_small_load(command.feed, moment);
+  close(command.feed);
+  end_absences([&](const std::string& absent) { return absent == command.feed; });
+}
+
+void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& /*moment*/) {
+  std::set<std::string> retired;
+  for (const std::string& name : command.feeds) {
+    const auto known = record_.feeds.find(name);
+    if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
+    close(name);
+    retired.insert(name);
   }
-  known->second.state = FeedState::kClosed;
-  end_absence(command.feed);
-  activity_.erase(command.feed);
-  with_new_times_.erase(command.feed);
+  if (retired.empty()) return;
+  end_absences([&](const std::string& absent) { return retired.contains(absent); });
+  // Other feeds may now take the watermark over records that these had yet to send.
+  add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
+  // Earlier unnamed writes must not.
+  if (record_.unnamed)
+    record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
+}
+
+void Timekeeper::close(const std::string& name) {
+  record_.feeds.at(name).state = FeedState::kClosed;
+  activity_.erase(name);
+  with_new_times_.erase(name);
+}
+
+// A load with too few records for a median of its own takes one together with the loads before it.
+void Timekeeper::take_small_load(const std::string& name, const Moment& moment) {
+  const std::vector<Timestamp> own = activity_[name].last_records.latest;
+  last_loaded_.add({.latest = own});
+  if (own.empty() || has_median(own) || !has_median(last_loaded_.latest) || !moment.partitions_available)
+    return;
+  const Timestamp median =
+      std::min({sample_of(last_loaded_.latest).median(), std::ranges::max(own), moment.cluster_time});
+  raise(record_.feeds.at(name).progress, median - moment.options.lateness);
+  advance(moment);
 }
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
   follow_views(report.views);
   Marks& marks = record_.marks;
+  // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
+  raise_cutoff(report.cutoff);
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   marks.retention_epoch = report.epoch;
-  const Timestamp cutoff = std::min(report.expiring_end, marks.expiring_before);
+  raise_cutoff(std::min(report.expiring_end, marks.expiring_before));
+}
+
+void Timekeeper::raise_cutoff(Timestamp cutoff) {
+  Marks& marks = record_.marks;
   if (cutoff <= marks.cutoff) return;
   marks.cutoff = cutoff;
   std::erase_if(marks.absences, [&](const Absence& absence) { return absence.through < cutoff; });
@@ -213,7 +285,7 @@ void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment
 }
 
 void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) {
-  raise(record_.marks.watermark, or_throw(not_ahead(command.through, moment, "the time to seal")));
+  move_watermark(or_throw(not_ahead(command.through, moment, "the time to seal")));
   record_.marks.sealing = true;
 }
 
@@ -257,17 +329,19 @@ void Timekeeper::advance(const Moment& moment) {
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss)
     add_loss(kEndOfTime, UINT32_MAX, moment);
   follow_views(moment.views);
+  holds_.expire(moment.now, moment.options.feed_timeout);
+  record_.holding_senders = holds_.senders();
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     take_medians(moment);
     give_up_on_silent_feeds(moment);
     const std::optional<Duration> idle_advance = moment.options.idle_advance;
-    if (idle_advance && moment.now - delivered_at_ >= *idle_advance) {
+    if (idle_advance && moment.now - delivered_at_ >= *idle_advance && !holds_.any_named()) {
       watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
     }
   }
   raise(watermark, least_progress());
-  raise(record_.marks.watermark, limited_by_holds(watermark, moment));
+  if (moment.now >= holds_renewed_at_) move_watermark(holds_.limited(watermark));
   follow_retention(moment);
 }
 
@@ -291,10 +365,7 @@ void Timekeeper::take_medians(const Moment& moment) {
     const Activity& activity = activity_.at(name);
     TimeSample times;
     for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
-    if (times.records() < TimeSample::kRecordsMin - 0.5) {
-      times = {};
-      for (const Timestamp time : activity.last_records.latest) times.points.push_back({time, 1});
-    }
+    if (times.records() < TimeSample::kRecordsMin - 0.5) times = sample_of(activity.last_records.latest);
     if (times.empty()) continue;
     const Timestamp median = std::min(times.median(), moment.cluster_time);
     raise(record_.event_time, median);
@@ -308,7 +379,7 @@ void Timekeeper::give_up_on_silent_feeds(const Moment& moment) {
   if (!moment.options.feed_timeout || delivery_ - delivery_at_oldest_word_ <= *moment.options.feed_timeout)
     return;
   delivery_at_oldest_word_ = delivery_;
-  std::vector<Absence>& absences = record_.marks.absences;
+  std::vector<std::string> silent;
   for (auto& [name, feed] : record_.feeds) {
     if (feed.state != FeedState::kOpen) continue;
     if (const Duration word = activity_[name].delivery_at_last_word;
@@ -317,10 +388,9 @@ void Timekeeper::give_up_on_silent_feeds(const Moment& moment) {
       continue;
     }
     feed.state = FeedState::kSilent;
-    absences.push_back({name, std::max(feed.progress, record_.marks.watermark).value_or(kBeginningOfTime)});
-    if (absences.size() > kAbsencesMax)
-      absences.erase(std::ranges::min_element(absences, {}, &Absence::through));
+    silent.push_back(name);
   }
+  add_absences(silent);
 }
 
 std::optional<Timestamp> Timekeeper::least_progress() const {
@@ -332,20 +402,6 @@ std::optional<Timestamp> Timekeeper::least_progress() const {
   return record_.unnamed ? record_.unnamed->progress : std::nullopt;
 }
 
-std::optional<Timestamp> Timekeeper::limited_by_holds(std::optional<Timestamp> watermark,
-                                                      const Moment& moment) {
-  if (moment.now < holds_renewed_at_) return std::nullopt;
-  std::erase_if(senders_,
-                [&](const auto& sender) { return moment.now - sender.second.heard_at > kSenderLifetime; });
-  const Duration hold_max = moment.options.feed_timeout.value_or(Duration::max());
-  for (const auto& [id, sender] : senders_) {
-    for (const auto& [request, hold] : sender.holds) {
-      if (moment.now - hold.began_at <= hold_max) watermark = std::min(watermark, hold.limit);
-    }
-  }
-  return watermark;
-}
-
 // What retention deletes cannot be brought back, and most clocks may share one bad source. So when the
 // cluster's clock leaps ahead, there is time to set it right first.
 bool Timekeeper::doubts_time(const Moment& moment) const {
@@ -353,6 +409,16 @@ bool Timekeeper::doubts_time(const Moment& moment) const {
   constexpr Duration kDoubtMax = 1h;
   const Duration since = believed_ ? moment.now - believed_->first : kDoubtMax;
   return since < kDoubtMax && moment.cluster_time - believed_->second > since + kLeapMin;
+}
+
+// The record has it coarsely, or every round would be a log entry.
+bool Timekeeper::believe_time(const Moment& moment) {
+  const bool believes = !doubts_time(moment);
+  if (believes) believed_ = {moment.now, moment.cluster_time};
+  const bool matters = moment.options.retention.has_value();
+  record_.believed_time = matters ? std::optional(floor_to(believed_->second, 1min)) : std::nullopt;
+  record_.doubted_for = matters ? (moment.now - believed_->first) / 5s * 5s : 0s;
+  return believes;
 }
 
 std::string Timekeeper::retention_held_by(const Moment& moment) const {
@@ -377,33 +443,47 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
          (feed == record_.feeds.end() ? "the watermark" : "feed " + feed->first);
 }
 
+// A watermark whose finals there has been time to publish. Call it once a `step`.
+Timestamp Timekeeper::published_through(const Moment& moment, Duration step) {
+  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  if (watermark) recent_watermarks_.emplace_back(moment.now, *watermark);
+  Timestamp published = kBeginningOfTime;
+  while (!recent_watermarks_.empty() && moment.now - recent_watermarks_.front().first >= kPublishingTime) {
+    published = recent_watermarks_.front().second;
+    recent_watermarks_.pop_front();
+  }
+  if (moment.partitions_available) record_.publishing_for += step;
+  if (record_.publishing_for >= kBrokenPublishingTime)
+    published = std::max(published, record_.publishing.value_or(published));
+  if (record_.publishing <= published) {
+    record_.publishing = watermark;
+    record_.publishing_for = {};
+  }
+  return published;
+}
+
 void Timekeeper::follow_retention(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
   const std::optional<Duration> retention = moment.options.retention;
   Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
   Marks& marks = record_.marks;
   due = marks.rollups.needed_from(due);
+  // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
+  if (moment.saves_windows) due = std::min(due, record_.outlived_before);
   // Which windows a restatement changes is known only when it is done.
   if (marks.rollups.behind(marks.restatements_issued()) != nullptr)
     due = std::min(due, marks.expiring_before);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
-  if (doubts_time(moment)) return;
-  believed_ = {moment.now, moment.cluster_time};
+  if (!believe_time(moment)) return;
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
-  if (moment.now - expired_at_ < std::clamp<Duration>(*retention / 20, 1s, 10s)) return;
+  const Duration step = std::clamp<Duration>(*retention / 20, 1s, 10s);
+  if (moment.now - expired_at_ < step) return;
   expired_at_ = moment.now;
 
-  if (record_.window_size_max > Duration::zero()) {
-    if (marks.watermark) recent_watermarks_.emplace_back(moment.now, *marks.watermark);
-    Timestamp published = kBeginningOfTime;
-    while (!recent_watermarks_.empty() && moment.now - recent_watermarks_.front().first >= kPublishingTime) {
-      published = recent_watermarks_.front().second;
-      recent_watermarks_.pop_front();
-    }
-    due = std::min(due, published - record_.window_size_max);
-  }
+  if (record_.window_size_max > Duration::zero())
+    due = std::min(due, published_through(moment, step) - record_.window_size_max);
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "partition/clock/census.h"
+#include "partition/clock/holds.h"
 
 namespace millrace::partition {
 
@@ -34,6 +35,17 @@ struct ClockRecord {
   std::string longest_view;
   consensus::Term last_loss = 0;  // The last of Moment's that `marks` tell of.
 
+  Since<3> since_3;
+  HoldingSenders holding_senders;
+  // With a retention: about the last time that was believed, and for how long a leap from it has been
+  // doubted.
+  std::optional<Timestamp> believed_time;
+  Duration doubted_for{};
+  // A watermark, and for how long in all, between faults, the windows that it closed could be published.
+  std::optional<Timestamp> publishing;
+  Duration publishing_for{};
+  Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
+
   static ClockRecord from_saved(Bytes saved);
 
   bool is_open(const std::string& feed) const;
@@ -54,6 +66,7 @@ struct Moment {
   Duration time_doubt{};          // See ClusterTime.
   ViewDemands views;              // From the same catalog as `options`.
   consensus::Term last_loss = 0;  // In which the clock's own group gave replicas up.
+  bool saves_windows = false;     // The table is a roll-up's.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
@@ -91,25 +104,20 @@ class Timekeeper {
     Duration delivery_at_last_word{};  // delivery_ when it was last heard.
   };
 
-  // An unnamed request under way keeps the watermark where the feeds had it when the request began.
-  struct Hold {
-    Instant began_at;
-    std::optional<Timestamp> limit;
-  };
-  struct Sender {
-    Instant heard_at;
-    std::map<uint64_t, Hold> holds;
-  };
-
   ClockRecord::Feed& open(const std::string& name);
-  void end_absence(const std::string& name);
+  void close(const std::string& name);
+  void take_small_load(const std::string& name, const Moment& moment);
+  void move_watermark(std::optional<Timestamp> to);
+  void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
+  void end_absences(const std::function<bool(const std::string& feed)>& is_back);
   void note_delivery(const Moment& moment);
-  void note_holds(const FeedReport& report, const Moment& moment);
   void take_medians(const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);
   std::optional<Timestamp> least_progress() const;
-  std::optional<Timestamp> limited_by_holds(std::optional<Timestamp> watermark, const Moment& moment);
+  void raise_cutoff(Timestamp cutoff);
   bool doubts_time(const Moment& moment) const;
+  bool believe_time(const Moment& moment);
+  Timestamp published_through(const Moment& moment, Duration step);
   void follow_views(const ViewDemands& views);
   void follow_retention(const Moment& moment);
 
@@ -118,11 +126,15 @@ class Timekeeper {
   void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
   void apply(const ClockCommand::CloseFeed& command, const Moment& moment);
+  void apply(const ClockCommand::RetireFeeds& command, const Moment& moment);
   void apply(const ClockCommand::FollowViews& command, const Moment& /*moment*/) {
     follow_views(command.views);
   }
   void apply(const ClockCommand::NoteSaved& command, const Moment& /*moment*/) {
     record_.marks.rollups.note_saved(command.saved_in, command.saved);
+  }
+  void apply(const ClockCommand::NoteOutlived& command, const Moment& /*moment*/) {
+    record_.outlived_before = std::max(record_.outlived_before, command.before);
   }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
@@ -133,7 +145,8 @@ class Timekeeper {
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
-  std::map<uint64_t, Sender> senders_;
+  Holds holds_;
+  TimeSample last_loaded_;  // The last records of feeds that have closed.
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
   Duration delivery_{};

@@ -31,6 +31,15 @@ class TimekeeperTest : public testing::Test {
   }
   void state(const std::string& feed, int64_t seconds) { hear({.feed = feed, .stated = {at(seconds)}}); }
   void perform(const ClockCommand::Action& action) { keeper_.perform(action, moment_); }
+  void wait(Duration time) {
+    for (; time > 0s; time -= 1s) {
+      pass(1s);
+      keeper_.advance(moment_);
+    }
+  }
+  void fail_over() {
+    keeper_ = Timekeeper(ClockRecord::from_saved(to_stored(keeper_.record())), moment_.now);
+  }
   const Marks& marks() const { return keeper_.record().marks; }
 
   Moment moment_{.cluster_time = at(10'000), .options = {.lateness = 30s, .feed_timeout = 10s}};
@@ -105,9 +114,124 @@ TEST_F(TimekeeperTest, ASilentFeedIsGivenUpOnlyWhileOthersDeliver) {
 
   state("south", 120);
   state("north", 130);
-  EXPECT_THAT(marks().missing_feeds(at(100)), IsEmpty());
-  EXPECT_THAT(marks().missing_feeds(at(110)), ElementsAre("south"));
-  EXPECT_THAT(marks().missing_feeds(at(120)), IsEmpty());
+  EXPECT_THAT(marks().missing_feeds({at(90), at(100)}), IsEmpty());
+  EXPECT_THAT(marks().missing_feeds({at(100), at(110)}), ElementsAre("south"));
+  EXPECT_THAT(marks().missing_feeds({at(113), at(120)}), IsEmpty());
+}
+
+TEST_F(TimekeeperTest, AWindowNamesAFeedThatWasAwayForAnyPartOfIt) {
+  for (const int64_t start : {100, 200}) {
+    state("south", start);
+    for (int64_t second = 0; second <= 20; ++second, pass(1s)) state("north", start + second);
+  }
+  state("south", 1'000);
+  state("north", 1'000);
+  EXPECT_THAT(marks().missing_feeds({at(0), at(1'000)}), ElementsAre("south"));
+  EXPECT_THAT(marks().missing_feeds({at(219), at(300)}), ElementsAre("south"));
+  EXPECT_THAT(marks().missing_feeds({at(220), at(300)}), IsEmpty());
+}
+
+TEST_F(TimekeeperTest, WindowsNameTheFeedsThatASealOrIdleAdvanceHasPassed) {
+  perform(ClockCommand::OpenFeed{"south"});
+  state("north", 300);
+  state("south", 100);
+  perform(ClockCommand::Seal{at(200)});
+  EXPECT_THAT(marks().missing_feeds({at(90), at(100)}), IsEmpty());
+  EXPECT_THAT(marks().missing_feeds({at(190), at(200)}), ElementsAre("south"));
+  state("south", 400);
+  EXPECT_THAT(marks().missing_feeds({at(200), at(300)}), IsEmpty());
+
+  moment_.options.idle_advance = 2s;
+  wait(3s);
+  EXPECT_THAT(marks().missing_feeds({at(300), at(400)}), ElementsAre("north"));
+  EXPECT_THAT(marks().missing_feeds({at(400), at(500)}), ElementsAre("north", "south"));
+}
+
+TEST_F(TimekeeperTest, RetiringFeedsReleasesNoTimeThatOneHadNotReached) {
+  state("slow", 100);
+  send("fast", {930, 930, 930, 930, 930});
+  send("", {800, 800, 800, 800, 800});
+  perform(ClockCommand::RetireFeeds{{"slow", "fast"}});
+  EXPECT_EQ(marks().watermark, at(100));
+
+  state("other", 500);
+  perform(ClockCommand::OpenFeed{"slow"});
+  state("other", 600);
+  state("slow", 600);
+  EXPECT_THAT(marks().missing_feeds({at(400), at(500)}), ElementsAre("slow"));
+  EXPECT_THAT(marks().missing_feeds({at(500), at(600)}), IsEmpty());
+}
+
+TEST_F(TimekeeperTest, SmallLoadsTakeAMedianTogether) {
+  for (const int64_t time : {100, 200, 300}) {
+    const std::string feed = fmt::format("load-{}", time);
+    send(feed, {time, time, time, time});
+    perform(ClockCommand::CloseFeed{feed});
+  }
+  EXPECT_EQ(marks().watermark, at(300 - 30));
+  send("wrong", {9'000});
+  perform(ClockCommand::CloseFeed{"wrong"});
+  EXPECT_EQ(marks().watermark, at(300 - 30));
+}
+
+TEST_F(TimekeeperTest, ARunningWriteHoldsTheWatermarkAcrossAFailoverAndAPause) {
+  moment_.options.feed_timeout = 5min;
+  state("north", 100);
+  for (int second = 0; second < 4; ++second, pass(1s)) hear({.sender = 7, .running = {1}});
+  state("north", 200);
+  fail_over();
+  wait(10s);
+  hear({.sender = 7, .running = {1}});
+  wait(1s);
+  EXPECT_EQ(marks().watermark, at(100));
+  hear({.sender = 7});
+  EXPECT_EQ(marks().watermark, at(200));
+}
+
+TEST_F(TimekeeperTest, AShortWriteWhoseSenderHasDiedSoonHoldsNothing) {
+  state("north", 100);
+  hear({.sender = 7, .running = {1}});
+  state("north", 200);
+  wait(4s);
+  EXPECT_EQ(marks().watermark, at(200));
+}
+
+TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere) {
+  state("north", 100);
+  hear({.sender = 1, .running = {1}});
+  state("north", 900);
+  hear({.sender = 2, .running = {1}, .earliest = {{1, at(950)}}});
+  hear({.sender = 1});
+  EXPECT_EQ(marks().watermark, at(100));
+  hear({.sender = 3, .running = {1}, .earliest = {{1, at(300)}}});
+  hear({.sender = 2});
+  EXPECT_EQ(marks().watermark, at(300));
+}
+
+TEST_F(TimekeeperTest, OverlappingWritesDoNotStopTheWatermark) {
+  for (const bool has_a_stale_record : {false, true}) {
+    const uint64_t start = has_a_stale_record ? 200 : 100;
+    for (uint64_t request = start; request < start + 10; ++request) {
+      FeedReport report{.sender = 7, .running = {request, request + 1}};
+      if (has_a_stale_record) report.earliest = {{request, at(150)}, {request + 1, at(150)}};
+      hear(report);
+      state("north", static_cast<int64_t>(request));
+    }
+    EXPECT_EQ(marks().watermark, at(static_cast<int64_t>(start) + 7));
+  }
+}
+
+TEST_F(TimekeeperTest, IdleAdvanceWaitsForANamedFeedsRunningRequest) {
+  moment_.options.idle_advance = 2s;
+  hear({.feed = "load", .sender = 7, .running = {1}});
+  for (int second = 0; second < 8; ++second) {
+    keeper_.hear({.feed = "load", .sender = 7, .running = {1}}, moment_);
+    wait(1s);
+  }
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  hear({.feed = "load", .sender = 7});
+  wait(2s);
+  EXPECT_EQ(marks().watermark, moment_.cluster_time - 30s);
 }
 
 TEST_F(TimekeeperTest, ADelayedReportDoesNotReopenAClosedFeed) {
@@ -262,6 +386,38 @@ TEST_F(TimekeeperTest, RetentionWaitsAnHourAfterTheClockLeapsAhead) {
   moment_.cluster_time += 24h;
   EXPECT_EQ(edge_after(59min), at(9'300));
   EXPECT_EQ(edge_after(1min), at(9'300) + 25h);
+}
+
+TEST_F(TimekeeperTest, FailoversNeitherShortenNorRestartTheWaitAfterALeap) {
+  moment_.options.retention = 1'000s;
+  wait(100s);
+  moment_.cluster_time += 24h;
+  for (int minute = 0; minute < 59; ++minute) {
+    fail_over();
+    wait(1min);
+  }
+  EXPECT_EQ(marks().expiring_before, at(9'100));
+  EXPECT_EQ(keeper_.retention_held_by(moment_), "a leap of the cluster's clock");
+  wait(2min);
+  EXPECT_GT(marks().expiring_before, at(9'100) + 24h);
+}
+
+TEST_F(TimekeeperTest, RetentionMovesThoughTheClockKeepsFailingOver) {
+  moment_.options.retention = 1min;
+  moment_.views = {1, "load", 10s};
+  state("north", 1'000);
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_TRUE(round > 5 || marks().expiring_before < at(0));
+    fail_over();
+    wait(15s);
+  }
+  EXPECT_EQ(marks().expiring_before, at(990));
+}
+
+TEST_F(TimekeeperTest, AClockThatHasLostItsCutoffTakesThePartitions) {
+  keeper_.hear_of_node({.cutoff = at(2'000)});
+  keeper_.hear_of_node({.cutoff = at(1'000)});
+  EXPECT_EQ(marks().cutoff, at(2'000));
 }
 
 TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {

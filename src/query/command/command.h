@@ -85,6 +85,8 @@ struct Session::State {
   uint64_t cursors_declared = 0;
   uint64_t commits = 0;  // See Session::commits().
   uint64_t blocks_ended = 0;
+  // On the watermarks of the tables that the transaction has written to. See hold_watermark().
+  std::map<partition::TableId, feed::Request> holds;
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};

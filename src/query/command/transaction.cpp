@@ -1,6 +1,7 @@
 // Transactions. Changes to the catalog and to reference tables wait in the session's draft until COMMIT.
 // Records are saved at once.
 #include "query/command/rowset.h"
+#include "query/command/writer.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -53,6 +54,7 @@ Settings roll_back_settings(SessionState& session) {
 }
 
 Task<> commit_with_settings(SessionState& session) {
+  if (!session.holds.empty()) co_await release_watermarks(session);
   if (!session.settings_after) co_return co_await session.commit();
   Settings settings = roll_back_settings(session);
   co_await session.commit();
@@ -64,6 +66,7 @@ std::string roll_back(SessionState& session) {
   roll_back_settings(session);
   session.take_draft();
   if (block) close_cursors_since(session, block->cursors_declared);
+  session.holds.clear();
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
 }
@@ -225,6 +228,7 @@ void Session::note_failure() {
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
   } else {
     roll_back_settings(*state_);
+    state_->holds.clear();
   }
   state_->take_draft();
 }

@@ -120,7 +120,26 @@ class ReferenceWriter : public Writer {
   BatchBuilder added_;
 };
 
+// A driver sends one load as many statements. If each moved the watermark, it would make the next one late.
+Task<> hold_watermark(SessionState& session, partition::TablePtr table) {
+  if (!session.in_transaction() || session.settings.resends() || session.holds.contains(table->id)) co_return;
+  feed::Request& request =
+      session.holds.emplace(table->id, session.engine.feeds.begin(table, "")).first->second;
+  // An unnamed write's own first report tells of it.
+  if (!session.settings.show("millrace.feed").empty()) co_await request.hold();
+}
+
 }  // namespace
+
+Task<> release_watermarks(SessionState& session) {
+  for (auto& [table, request] : std::exchange(session.holds, {})) {
+    try {
+      co_await request.finish({feed::Progress::Kind::kUnchanged});
+    } catch (const Error&) {
+      continue;  // The table is gone, or the hold lapses by itself. Neither fails the transaction.
+    }
+  }
+}
 
 Target::Target(Binder& binder, const PgQuery__RangeVar& relation, Right right)
     : catalog(binder.environment.catalog) {
@@ -138,8 +157,11 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
 }
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {
-  if (target.stream)
-    co_return std::make_unique<StreamWriter>(session, co_await ready_for_records(session, target.stream));
+  if (target.stream) {
+    const partition::TablePtr table = co_await ready_for_records(session, target.stream);
+    co_await hold_watermark(session, table);
+    co_return std::make_unique<StreamWriter>(session, table);
+  }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));
 }

@@ -28,6 +28,8 @@ class Writer {
 };
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
+// A transaction holds the watermark of each table that it writes to. Call this when it ends.
+Task<> release_watermarks(SessionState& session);
 
 // Records are saved at once, so first this saves what the transaction has changed of their table's
 // definition.

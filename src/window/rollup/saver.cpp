@@ -60,6 +60,16 @@ class Savers::Saver {
     if (saved_.restated > marks.restatements_done()) co_return;
     if (saved_.restated < marks.restatements_done()) co_await save_restated(marks);
     while (saved_.through < marks.seal()) co_await save_newer(marks);
+    co_await report_outlived(marks);
+  }
+
+  // It is repeated now and then, since that clock too may lose it.
+  Task<> report_outlived(const Marks& marks) {
+    const Timestamp before = first_whole_end(view_->windows, marks.cutoff);
+    if (before == outlived_before_ && context_.runtime.now() < repeat_outlived_at_) co_return;
+    co_await partition::note_outlived(context_.router, saved_in_, before);
+    outlived_before_ = before;
+    repeat_outlived_at_ = context_.runtime.now() + kRetryDelayMax;
   }
 
   // Of the windows that have all their records.
@@ -124,12 +134,20 @@ class Savers::Saver {
     return view_->windows.last_starting_by(std::min(time, kUsableTime.end)).end + 1us;
   }
 
+  // If the clock and every partition were lost whole, so was the cutoff. The retention then stands in for it.
+  TimeRange surely_unexpired(TimeRange ends, const Marks& marks) const {
+    const std::optional<Duration> retention = context_.router.table(view_->table())->options.retention;
+    if (!retention || marks.cutoff > kBeginningOfTime || ends.begin > kUsableTime.begin) return ends;
+    const Timestamp due = context_.partitions.clock(view_->table())->now() - *retention;
+    return intersection(ends, {.begin = first_whole_end(view_->windows, std::max(due, kUsableTime.begin))});
+  }
+
   // A loss can leave a saved window with no records at all, which no reader then comes across.
   Task<> void_stale(std::span<const TimeRange> changed, const Marks& marks, SavedWindows next) {
     WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated) - 1);
     SavedReader reader(context_, view_, false);
     for (const TimeRange range : changed) {
-      for (TimeRange ends = whole(range, marks); !is_empty(ends);) {
+      for (TimeRange ends = whole(surely_unexpired(range, marks), marks); !is_empty(ends);) {
         const SavedReader::Stretch stretch = co_await reader.take(saved_in_, ends);
         for (const Edition& edition : stretch.editions) {
           if (edition.basis.restated < next.restated)
@@ -152,6 +170,8 @@ class Savers::Saver {
   SharedView view_;
   partition::TableId saved_in_;
   SavedWindows saved_;
+  Timestamp outlived_before_ = kBeginningOfTime;
+  Instant repeat_outlived_at_ = Instant::max();
   TaskScope tasks_;
 };
 

@@ -8,8 +8,13 @@ namespace {
 constexpr Duration kWritePatience = 30s;
 constexpr size_t kWaitingBytesMax = 2 << 20;
 constexpr size_t kRowsAtOnce = 8 * Piece::kPageRows;
-// A table's clock finds what has expired at least every 10 s.
-constexpr Duration kExpiryPatience = 15s;
+
+WindowResult failed(const WindowResult& window, Error error) {
+  return {.window = window.window,
+          .status = Status::kFailed,
+          .error = std::move(error),
+          .missing_feeds = window.missing_feeds};
+}
 
 }  // namespace
 
@@ -22,17 +27,24 @@ WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedVi
       charge_(context) {}
 
 Task<> WindowWriter::add(SharedEdition edition) {
-  const WindowResult& result = edition->result;
-  // With more memory it would have had rows, so its records must stay.
-  if (result.error && result.error->is(sqlstate::kOutOfMemory)) throw Error(*result.error);
   SavedPages pages{.revision = static_cast<int64_t>(context_.runtime.random())};
   if (edition->is_paged()) {
-    for (PageReader reader(context_, view_, edition); reader.has_more();)
-      co_await add_pages(co_await reader.next(), pages);
-  } else if (!fits_in_head(result)) {
-    co_await add_pages(result, pages);
+    for (PageReader reader(context_, view_, edition); !edition->result.error && reader.has_more();) {
+      const WindowResult part = co_await reader.next();
+      if (part.error) {
+        edition = std::make_shared<Edition>(failed(edition->result, *part.error));
+        pages = {};
+      } else {
+        co_await add_pages(part, pages);
+      }
+    }
+  } else if (!fits_in_head(edition->result)) {
+    co_await add_pages(edition->result, pages);
   }
-  if (pages.count > 0) edition = std::make_shared<Edition>(slice_of(result, 0, 0));
+  // With more memory it would have had rows, so its records must stay.
+  if (const auto& error = edition->result.error; error && error->is(sqlstate::kOutOfMemory))
+    throw Error(*error);
+  if (pages.count > 0) edition = std::make_shared<Edition>(slice_of(edition->result, 0, 0));
   charge_.set(waiting_bytes_ += edition->memory_bytes());
   waiting_.emplace_back(std::move(edition), pages.count > 0 ? pages : SavedPages());
   if (waiting_bytes_ >= kWaitingBytesMax) co_await flush();
@@ -67,34 +79,17 @@ Task<> WindowWriter::flush() {
 
 Task<> WindowWriter::finish(Timestamp through) {
   co_await flush();
-  if (expired_through_) co_await give_up_expired();
   co_await request_.finish({feed::Progress::Kind::kStated, through});
 }
 
 Task<> WindowWriter::write(std::vector<SavedRecord> records) {
   using enum partition::Outcome;
   const std::vector<partition::Outcome> outcomes = co_await request_.write(as_batch(records), kWritePatience);
-  for (size_t i = 0; i < records.size(); ++i) {
-    if (outcomes[i] == kExpired) {
-      expired_through_ = std::max(expired_through_, {records[i].window_end});
-    } else if (outcomes[i] != kSaved && outcomes[i] != kDuplicate && outcomes[i] != kConflict) {
-      throw Error(sqlstate::kUnavailable, "a window came back {}", name_of(outcomes[i]));
-    }
+  for (const partition::Outcome outcome : outcomes) {
+    // Only the cutoff makes one expired, and retention alone moves that.
+    if (outcome != kSaved && outcome != kDuplicate && outcome != kConflict && outcome != kExpired)
+      throw Error(sqlstate::kUnavailable, "a window came back {}", name_of(outcome));
   }
-}
-
-// A leader goes by the time alone. Only the table's clock can tell that the time has not leapt.
-Task<> WindowWriter::give_up_expired() {
-  const partition::TableId table = request_.table()->id;
-  for (const Instant deadline = context_.runtime.now() + kExpiryPatience;
-       context_.runtime.now() < deadline;) {
-    const partition::Marks marks = (co_await partition::read_clock(context_.router, table)).marks;
-    if (marks.cutoff > *expired_through_) co_return;
-    if (marks.expiring_before > *expired_through_)
-      co_return co_await partition::expire(context_.router, table, *expired_through_ + 1us);
-    co_await sleep(context_.runtime, 1s);
-  }
-  throw Error(sqlstate::kUnavailable, "a window came back expired, and the table's clock does not agree");
 }
 
 }  // namespace millrace::window

@@ -24,7 +24,6 @@ class WindowWriter {
   Task<> add_pages(WindowResult part, SavedPages& pages);
   Task<> flush();
   Task<> write(std::vector<SavedRecord> records);
-  Task<> give_up_expired();
 
   const Context& context_;
   SharedView view_;
@@ -32,7 +31,6 @@ class WindowWriter {
   feed::Request request_;
   std::vector<std::pair<SharedEdition, SavedPages>> waiting_;  // For their heads.
   size_t waiting_bytes_ = 0;
-  std::optional<Timestamp> expired_through_;  // The newest window's end that the table refused.
   Charge charge_;
 };
 

@@ -1,4 +1,5 @@
 // Views whose windows outlive the table's records.
+#include "catalog/rollups.h"
 #include "partition/clock/client.h"
 #include "window/demands.h"
 #include "window/rollup/records.h"
@@ -204,6 +205,49 @@ TEST_F(Rollups, AViewThatGetsARetentionLaterSavesAllThatIsStillWhole) {
   outlive_records();
   EXPECT_EQ(finals(0, view).begin()->first, first);
   expect_all(view, first - 1us);
+}
+
+TEST_F(Rollups, ALongerRetentionKeepsEveryWindowThatStillHadItsRecords) {
+  form(3, 1, {.retention = 20s});
+  const TestView& view = create({.window = {10s, 10s}});
+  const ViewPtr holder = create({.window = {24h, 24h}}).def;
+  keep(view, 40s);
+  feed_for(3min, 2);
+
+  partition::TableDef saved = *catalog::saved_windows_of(*catalog->state(), view.def->id);
+  saved.rollup->retention = 24h;
+  or_throw(world->run(catalog->change(catalog::AlterTable{saved})));
+  or_throw(world->run(catalog->change(catalog::DropView{holder->name})));
+  outlive_records();
+  expect_all(view);
+}
+
+TEST_F(Rollups, ALongerRetentionTakesNoRecordForAWindowThatHasLostOthers) {
+  form(3, 1, {.retention = 30s});
+  const TestView& view = create({.window = {1min, 1min}});
+  keep(view);
+  const Timestamp start = floor_to(world->wall_time(), 1min);
+  write(std::vector<Record>{{1, start + 1s}, {2, start + 50s}}, {});
+  world->run_for(61s);
+  write({}, start + 1min);
+  ASSERT_TRUE(world->run_until([&] { return metric("window_finals_saved_total") == 1; }, 20s));
+  for (int second = 0; clock().marks.cutoff < start; ++second) {
+    ASSERT_LT(second, 100);
+    write({}, world->wall_time());
+    world->run_for(1s);
+  }
+  ASSERT_LT(clock().marks.cutoff, start + 50s);
+
+  partition::TableDef longer = *catalog::find(catalog->state()->tables, table->id);
+  longer.options.retention = 24h;
+  or_throw(world->run(catalog->change(catalog::AlterTable{longer})));
+  world->run_for(5s);
+  const auto count = [&](std::string_view outcome) {
+    return metric(fmt::format(R"(records_total{{outcome="{}"}})", outcome));
+  };
+  write(std::vector<Record>{{3, start + 55s}}, {});
+  EXPECT_EQ(count("expired"), 1);
+  EXPECT_EQ(count("late"), 0);
 }
 
 }  // namespace

@@ -1,0 +1,85 @@
+#include "partition/clock/holds.h"
+
+#include <algorithm>
+
+namespace millrace::partition {
+namespace {
+
+// A sender with a request under way reports four times a second. Nearly every node that dies has short
+// requests, and all finals wait for it. A long one is rarer, and has more to lose if its node has only
+// paused.
+constexpr Duration kPatience = 3s;
+constexpr Duration kLongRequest = 2s;
+constexpr Duration kLongPatience = 30s;
+
+// The depths from which a write gives way. One that has sent nothing has yet to show what it needs.
+constexpr uint64_t kYieldingDepth = 2;
+constexpr uint64_t kYieldingDepthWithoutRecords = 4;
+
+}  // namespace
+
+auto Holds::in_force(bool named) const {
+  return senders_ | std::views::values |
+         std::views::filter([named](const Sender& sender) { return sender.named == named; }) |
+         std::views::transform(&Sender::holds) | std::views::join | std::views::values |
+         std::views::filter([](const Hold& hold) { return !hold.expired; });
+}
+
+Holds::Holds(const HoldingSenders& senders, Instant now) {
+  for (const auto& [id, patience] : senders) senders_[id] = {now, patience, false, {{0, Hold{now}}}};
+}
+
+void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp> watermark,
+                 std::optional<Timestamp> progress) {
+  if (report.running.empty()) {
+    senders_.erase(report.sender);
+    return;
+  }
+  uint64_t depth = 0;
+  for (const Hold& hold : in_force(false))
+    depth = depth == 0 ? hold.depth + 1 : std::min(depth, hold.depth + 1);
+
+  Sender& sender = senders_[report.sender];
+  const auto known = std::exchange(sender, {now, kPatience, !report.feed.empty()}).holds;
+  for (const uint64_t request : report.running) {
+    Hold& hold = sender.holds[request] =
+        known.contains(request) ? known.at(request) : Hold{now, depth, progress};
+    if (now - hold.began_at >= kLongRequest) sender.patience = kLongPatience;
+    // A named feed is waited for until it has been silent for the timeout.
+    if (sender.named && report.active) hold = {now};
+    const auto earliest = report.earliest.find(request);
+    if (earliest == report.earliest.end()) continue;
+    hold.has_records = true;
+    // Or one stale record in every request would stop the watermark.
+    if (earliest->second > watermark) hold.limit = std::min(hold.limit, {earliest->second});
+  }
+}
+
+void Holds::expire(Instant now, std::optional<Duration> timeout) {
+  std::erase_if(senders_,
+                [&](const auto& known) { return now - known.second.heard_at > known.second.patience; });
+  for (Sender& sender : std::views::values(senders_)) {
+    for (Hold& hold : std::views::values(sender.holds))
+      hold.expired |= timeout && now - hold.began_at > *timeout;
+  }
+}
+
+HoldingSenders Holds::senders() const {
+  HoldingSenders holding;
+  for (const auto& [id, sender] : senders_) {
+    if (!std::ranges::all_of(std::views::values(sender.holds), &Hold::expired)) holding[id] = sender.patience;
+  }
+  return holding;
+}
+
+bool Holds::any_named() const { return std::ranges::distance(in_force(true)) > 0; }
+
+std::optional<Timestamp> Holds::limited(std::optional<Timestamp> watermark) const {
+  for (const Hold& hold : in_force(false)) {
+    if (hold.depth < (hold.has_records ? kYieldingDepth : kYieldingDepthWithoutRecords)) return std::nullopt;
+    watermark = std::min(watermark, hold.limit);
+  }
+  return watermark;
+}
+
+}  // namespace millrace::partition

@@ -1,0 +1,84 @@
+"""A sender that does nothing odd never has its records turn late, nor keeps windows from closing."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import MILLRACE, Cluster, eventually
+from meters import Meters, at, ndjson, reading
+
+
+def start_feed(cluster: Cluster, meters: Meters, *arguments: object) -> subprocess.Popen[bytes]:
+    command = [MILLRACE, "feed", meters.table, *arguments, "--cluster", cluster.addresses]
+    return subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, bufsize=0)
+
+
+def readings(second: int, meters: range = range(5)) -> bytes:
+    return ndjson(reading(meter, second) for meter in meters).encode()
+
+
+def feeds(meters: Meters) -> list[tuple[object, ...]]:
+    return meters.node.sql(f"""SELECT feed, state FROM millrace.feeds
+                               WHERE table_name = '{meters.table}' AND feed <> ''""")
+
+
+@pytest.mark.parametrize("feed", ["", "north"])
+@pytest.mark.parametrize("in_block", [False, True])
+def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed: str, in_block: bool) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts, kw) VALUES (%s, %s, 1)".encode()
+    with meters.node.connect() as connection:
+        connection.execute(f"SET millrace.feed = '{feed}'".encode())
+        with connection.transaction() if in_block else connection.pipeline():
+            for meter in range(10):
+                connection.cursor().executemany(insert, [(meter, at(10 * step)) for step in range(101)])
+                eventually(lambda: meters.count() == 101 * (meter + 1), 10)
+                assert meters.watermark() is None
+        assert meters.watermark() is not None
+    assert meters.aside() == []
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK", None])
+def test_a_transaction_that_does_not_commit_lets_the_watermark_go(shared_cluster: Cluster, ending: str | None) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect() as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
+        meters.send(feed="north", progress=at(50))
+        assert meters.watermark() is None
+        if ending:
+            with pytest.raises(Exception, match="cannot undo"):
+                connection.execute(ending.encode())
+        else:
+            connection.close()
+        eventually(lambda: meters.watermark() == at(50), 20)
+
+
+def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with start_feed(shared_cluster, meters, "/dev/fd/0") as slow:
+        assert slow.stdin
+        slow.stdin.write(readings(10))
+        eventually(lambda: meters.count() == 5)
+        shared_cluster.run("feed", meters.table, "/dev/fd/0", input=readings(500).decode())
+        assert meters.watermark() is None
+        slow.stdin.write(readings(0))
+    assert slow.returncode == 0 and meters.count() == 15
+
+
+def test_a_named_pipe_is_live(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    os.mkfifo(tmp_path / "pipe")
+    with start_feed(shared_cluster, meters, tmp_path / "pipe"), open(tmp_path / "pipe", "wb", 0) as pipe:
+        pipe.write(readings(100))
+        eventually(lambda: meters.watermark() == at(95), 20)
+
+
+def test_a_named_live_feed_is_waited_for_while_its_sender_restarts(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    shared_cluster.run("feed", meters.table, "--name", "south", input=readings(10).decode())
+    meters.send(feed="north", progress=at(500))
+    shared_cluster.run("feed", meters.table, "--name", "south", "--hold", input=readings(20).decode())
+    assert meters.count() == 10 and feeds(meters) == [("north", "open"), ("south", "closed")]
