@@ -6,12 +6,12 @@ from pathlib import Path
 
 import pytest
 
-from cluster import MILLRACE, Cluster, eventually
+from cluster import PROGRAM, Cluster, eventually
 from meters import Meters, at, ndjson, reading
 
 
 def start_feed(cluster: Cluster, meters: Meters, *arguments: object) -> subprocess.Popen[bytes]:
-    command = [MILLRACE, "feed", meters.table, *arguments, "--cluster", cluster.addresses]
+    command = [PROGRAM, "feed", meters.table, *arguments, "--cluster", cluster.addresses]
     return subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, bufsize=0)
 
 
@@ -26,7 +26,8 @@ def feeds(meters: Meters) -> list[tuple[object, ...]]:
 
 @pytest.mark.parametrize("feed", ["", "north"])
 @pytest.mark.parametrize("in_block", [False, True])
-def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed: str, in_block: bool) -> None:
+def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed: str,
+                                                   in_block: bool) -> None:
     meters = Meters(shared_cluster[0])
     insert = f"INSERT INTO {meters.table} (meter, ts, kw) VALUES (%s, %s, 1)".encode()
     with meters.node.connect() as connection:
@@ -41,7 +42,7 @@ def test_a_batch_holds_the_watermark_until_it_ends(shared_cluster: Cluster, feed
 
 
 @pytest.mark.parametrize("ending", ["ROLLBACK", None])
-def test_a_transaction_that_does_not_commit_lets_the_watermark_go(shared_cluster: Cluster, ending: str | None) -> None:
+def test_an_undone_transaction_lets_the_watermark_go(shared_cluster: Cluster, ending: str | None) -> None:
     meters = Meters(shared_cluster[0])
     with meters.node.connect() as connection:
         connection.execute("BEGIN")

@@ -37,6 +37,8 @@ struct Options {
   std::string on_error = "error";
   bool hold = false;
   bool keep_open = false;
+  // That a named, live pipe has ended does not say that its sender is done.
+  bool may_restart = false;
   bool resend = false;
   ClientOptions client;
 };
@@ -144,7 +146,8 @@ class Feeder {
       const bool holds = co_await settle_feed_after(*error, all_answered && tally_[Outcome::kSaved] == 0);
       throw Error(error->code(), "{}{}", error->message(), holds ? how_to_release() : "");
     }
-    if (!options_.keep_open && !options_.resend) co_await tell_clock(&Feeder::close_feed);
+    if (!options_.keep_open && !options_.may_restart && !options_.resend)
+      co_await tell_clock(&Feeder::close_feed);
     co_return tally_.set_aside() > 0 && options_.on_error != "aside" ? 1 : 0;
   }
 
@@ -325,8 +328,7 @@ class Feeder {
 
 int run_feed(Options options) {
   if (options.files.empty()) options.files = {"-"};
-  // That a live pipe has ended does not say that its sender is done: it may only be restarting.
-  options.keep_open |= !options.name.empty() && is_live(options);
+  options.may_restart = !options.name.empty() && is_live(options);
   if (options.name.empty()) options.name = default_feed_name(options.files);
   Client client(options.client);
   Feeder feeder(options, client);

@@ -36,6 +36,7 @@ uint64_t Channel::begin() {
   const bool known_open = named() && opened_at_ && runtime_.now() - *opened_at_ < kOpenLifetime;
   accounts_[++last_number_] = {.began_at = runtime_.now(), .announced = known_open};
   next_.opens = true;
+  last_began_at_ = runtime_.now();
   wake();
   return last_number_;
 }
@@ -195,6 +196,7 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
                                              bool durable) {
   const auto make_request = [&] {
     if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
+    report.opened_ago = runtime_.now() - last_began_at_;
     report.running.clear();
     report.earliest.clear();
     for (const auto& [number, account] : accounts_) {

@@ -72,6 +72,7 @@ class Channel {
   // What the next report will say, and who waits for it.
   partition::FeedReport next_;
   std::optional<Instant> caught_up_at_;
+  Instant last_began_at_;
   bool urgent_ = false;
   bool holding_ = false;  // The last report had requests under way.
   std::vector<Waiter> waiters_;

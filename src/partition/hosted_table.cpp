@@ -77,6 +77,8 @@ void HostedTable::update(TablePtr table) {
 
 void HostedTable::follow_views(ViewDemands views) {
   views_ = std::move(views);
+  // A few nodes with wrong clocks may be most of a small table's, so all tell it the time.
+  if (views_.nodes > 0 && views_.nodes <= Census::kFewNodes) clock();
   if (clock_replica_) clock_replica_->follow_views(views_);
 }
 

@@ -30,6 +30,8 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     demands[view->table].rollups.push_back({view->plan_id(), view->name, table->id, window_size_of(*view),
                                             table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});
   }
+  const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
+  for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
   return demands;
 }
 

@@ -8,18 +8,17 @@ namespace {
 // Nodes report about twice a second.
 constexpr Duration kReportLifetime = 1500ms;
 constexpr Duration kAgreement = 1s;
-constexpr size_t kClocksMax = 9;
+// Many clocks are too much work for each request.
+constexpr Duration kWeighingPeriod = 100ms;
 
 }  // namespace
 
 void Census::hear(const NodeReport& report, Instant now) {
-  std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
-  if (nodes_.size() < kClocksMax || nodes_.contains(report.node))
-    nodes_[report.node] = {now, report.wall_time, report.remembered_time};
-  hear_of_partitions(report, now);
-}
-
-void Census::hear_of_partitions(const NodeReport& report, Instant now) {
+  if (nodes_.size() <= kFewNodes || now - swept_at_ >= kWeighingPeriod) {
+    swept_at_ = now;
+    std::erase_if(nodes_, [&](const auto& known) { return now - known.second.heard_at > kReportLifetime; });
+  }
+  nodes_[report.node] = {now, report.wall_time, report.remembered_time};
   slowed_.erase(report.node);
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
@@ -34,7 +33,18 @@ void Census::hear_of_partitions(const NodeReport& report, Instant now) {
   coalesce(changed);
 }
 
-std::optional<ClusterTime> Census::cluster_time(Instant now, size_t clocks_min) const {
+std::optional<ClusterTime> Census::cluster_time(Instant now, size_t clocks) const {
+  if (nodes_.size() > kFewNodes && last_weighed_ && now - last_weighed_->first < kWeighingPeriod) {
+    ClusterTime cluster = last_weighed_->second;
+    cluster.time += now - last_weighed_->first;
+    return cluster;
+  }
+  const std::optional<ClusterTime> cluster = weigh_clocks(now, clocks);
+  if (cluster) last_weighed_ = {now, *cluster};
+  return cluster;
+}
+
+std::optional<ClusterTime> Census::weigh_clocks(Instant now, size_t clocks) const {
   std::vector<Timestamp> times;
   Timestamp remembered = kEndOfTime;
   for (const auto& [address, node] : nodes_) {
@@ -44,14 +54,28 @@ std::optional<ClusterTime> Census::cluster_time(Instant now, size_t clocks_min) 
   }
   std::ranges::sort(times);
 
-  if (times.size() < clocks_min) return std::nullopt;
-  ClusterTime cluster{times[(times.size() - 1) / 2]};
-  if (times.size() == 2 && times[1] - times[0] > kAgreement) {
-    // What the nodes remember stands in for a third clock.
-    cluster.sure = remembered != kEndOfTime;
-    if (cluster.sure) cluster.time = std::clamp(remembered, times[0], times[1]);
+  if (times.size() < (clocks == 1 ? 1 : 2)) return std::nullopt;
+  const size_t last = times.size() - 1;
+  const size_t wrong_max = (std::max(clocks, times.size()) - 1) / 2;
+  const bool remembers = remembered != kEndOfTime;
+  ClusterTime cluster{times[last / 2]};
+  if (last >= wrong_max) {
+    // A right clock shows no less than the one, and a right clock no more than the other.
+    const Timestamp earliest = times[std::min(last / 2, last - wrong_max)];
+    const Timestamp latest = times[std::max(last / 2, wrong_max)];
+    cluster.time = earliest;
+    if (latest - earliest > kAgreement) {
+      // What the nodes remember stands in for the clocks that are missing.
+      cluster.sure = remembers;
+      if (remembers) cluster.time = std::clamp(remembered, earliest, latest);
+    }
+  } else if (remembers) {
+    if (std::chrono::abs(cluster.time - remembered) > kAgreement) cluster.time = remembered;
+  } else {
+    if (now - start_ < kReportLifetime) return std::nullopt;
+    cluster = {.time = times.front(), .sure = false, .may_be_ahead = true};
   }
-  cluster.doubt = times.back() - cluster.time;
+  cluster.doubt = std::max(times.back(), cluster.time) - cluster.time;
   return cluster;
 }
 

@@ -13,20 +13,24 @@ struct ClusterTime {
   // How far the latest clock is ahead of it. Reports that were held up on their way make `time` too early.
   Duration doubt{};
   bool sure = true;
+  // So few clocks were heard that all of them may be wrong.
+  bool may_be_ahead = false;
 };
 
 class Census {
  public:
+  // In a cluster of up to so many, every node tells every table's clock the time.
+  static constexpr size_t kFewNodes = 32;
+
   // Every partition is presumed to have a leader at `start`.
-  Census(size_t partitions, Instant start) : partitions_(partitions, {start, 0}) {}
+  Census(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
 
   void hear(const NodeReport& report, Instant now);
-  // For a report that has waited at another node, and so no longer tells the time.
-  void hear_of_partitions(const NodeReport& report, Instant now);
 
-  // The lower median of the nodes' clocks, so that one wrong clock cannot put it ahead. Empty until
-  // `clocks_min` have reported.
-  std::optional<ClusterTime> cluster_time(Instant now, size_t clocks_min = 2) const;
+  // The lower median of the `clocks` that should report. Those that have not may be the right ones, so wrong
+  // clocks on a minority cannot put it ahead, whichever are heard first. Empty until two have reported,
+  // unless there is only one.
+  std::optional<ClusterTime> cluster_time(Instant now, size_t clocks = 3) const;
   std::vector<PartitionId> unavailable(Instant now) const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
@@ -48,9 +52,13 @@ class Census {
     std::vector<Slowdown> slowdowns;
   };
 
+  std::optional<ClusterTime> weigh_clocks(Instant now, size_t clocks) const;
   uint32_t restated_by_all() const;
 
+  Instant start_;
   std::map<Address, Node> nodes_;
+  Instant swept_at_;
+  mutable std::optional<std::pair<Instant, ClusterTime>> last_weighed_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<TimeRange>> changed_;
   std::map<Address, Slowed> slowed_;

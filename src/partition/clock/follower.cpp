@@ -68,7 +68,12 @@ FollowClock ClockFollower::make_request() {
   request.report.node = router_.rpc().self();
   request.report.wall_time = router_.runtime().wall_time();
   request.report.remembered_time = sure_time();
-  for (auto& [node, report] : std::exchange(to_pass_on_, {})) request.passed_on.push_back(std::move(report));
+  for (auto& [node, held] : std::exchange(to_pass_on_, {})) {
+    NodeReport& report = request.passed_on.emplace_back(std::move(held.second));
+    const Duration waited = router_.runtime().now() - held.first;
+    report.wall_time += waited;
+    if (report.remembered_time) *report.remembered_time += waited;
+  }
   return request;
 }
 
@@ -83,7 +88,8 @@ Task<std::optional<ClockReading>> ClockFollower::next_reading() {
 Task<FollowHead::Reply> ClockFollower::serve(FollowHead request) {
   FollowClock& follow = request.follow;
   follow.passed_on.push_back(std::move(follow.report));
-  for (const NodeReport& report : follow.passed_on) to_pass_on_[report.node] = report;
+  for (const NodeReport& report : follow.passed_on)
+    to_pass_on_[report.node] = {router_.runtime().now(), report};
 
   const Instant deadline = router_.runtime().now() + kHeadWaitMax;
   is_head_until_ = deadline + kHeadWaitMax;

@@ -50,7 +50,7 @@ class ClockFollower {
   std::optional<Timestamp> sure_time_at_start_;
   std::optional<Instant> behind_since_;
   Instant is_head_until_;
-  std::map<Address, NodeReport> to_pass_on_;
+  std::map<Address, std::pair<Instant, NodeReport>> to_pass_on_;  // With when each came.
   Signal changed_;
   TaskScope tasks_;
 };

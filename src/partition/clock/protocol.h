@@ -17,6 +17,7 @@ struct FeedReport {
   uint64_t sender = 0;
   // A request has begun. Only this reopens a closed feed, so a report that was delayed cannot.
   bool opens = false;
+  Duration opened_ago{};  // Since the sender's latest request began.
   // The sender has written, or is waiting for the cluster to take a write.
   bool active = false;
   // The requests under way, by the sender's numbers, and the earliest record of each that has sent any.

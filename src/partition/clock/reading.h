@@ -47,6 +47,7 @@ struct ViewDemands {
   std::string longest_view;  // Empty if the table has no view.
   Duration window_size{};    // That view's.
   std::vector<RollupMark> rollups;
+  size_t nodes = 0;  // Of the cluster, without those that are lost.
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "partition/branches.h"
 #include "partition/pacer.h"
 #include "partition/placement.h"
 
@@ -39,6 +40,7 @@ ClockReplica::ClockReplica(consensus::Host& groups, Pacer& pacer, TablePtr table
 
 void ClockReplica::follow_table(TablePtr table) {
   table_ = std::move(table);
+  table_nodes_ = Branches(*table_).node_count();
   group_->group().set_voters(table_->clock);
 }
 
@@ -110,22 +112,27 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
   co_return term == term_;
 }
 
+size_t ClockReplica::clocks_expected() const {
+  // After an accepted loss the group may be one node, and its clock the only one there is.
+  const size_t voters = group_->group().members().voters.size();
+  if (voters < 3) return voters;
+  return std::max(voters, views_.nodes <= Census::kFewNodes ? views_.nodes : table_nodes_);
+}
+
 std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
-  // After an accepted loss the group may be one node, and its clock the only one there is.
-  const consensus::Membership& members = group_->group().members();
-  const size_t clocks_min = members.voters.size() == 1 ? 1 : 2;
-  const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_min);
+  const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_expected());
   if (!time) return std::nullopt;
-  return Moment{now,
-                time->time,
-                table_->options,
-                term_->census.unavailable(now).empty(),
-                time->sure,
-                time->doubt,
-                views_,
-                members.last_loss,
-                table_->rollup.has_value()};
+  return Moment{.now = now,
+                .cluster_time = time->time,
+                .options = table_->options,
+                .partitions_available = term_->census.unavailable(now).empty(),
+                .time_is_sure = time->sure,
+                .time_may_be_ahead = time->may_be_ahead,
+                .time_doubt = time->doubt,
+                .views = views_,
+                .last_loss = group_->group().members().last_loss,
+                .saves_windows = table_->rollup.has_value()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -165,11 +172,11 @@ Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
 Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   const std::shared_ptr<Term> term = term_;
   if (!term) co_return redirect<FollowClock::Reply>();
-  const bool knew_time = term->census.cluster_time(runtime_.now()).has_value();
+  const bool knew_time = term->census.cluster_time(runtime_.now(), clocks_expected()).has_value();
   term->census.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
   for (const NodeReport& report : request.passed_on) {
-    term->census.hear_of_partitions(report, runtime_.now());
+    term->census.hear(report, runtime_.now());
     term->timekeeper.hear_of_node(report);
   }
   if (!knew_time) progress_.notify();

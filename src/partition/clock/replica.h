@@ -44,6 +44,7 @@ class ClockReplica : private consensus::SmallMachine {
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
   Task<bool> commit_soon(std::shared_ptr<Term> term);
 
+  size_t clocks_expected() const;
   std::optional<Moment> moment() const;
   ClockReading reading(const Moment& moment) const;
   template <class Reply>
@@ -55,6 +56,7 @@ class ClockReplica : private consensus::SmallMachine {
   Pacer& pacer_;
   Runtime& runtime_;
   TablePtr table_;
+  size_t table_nodes_ = 0;
   ViewDemands views_;
   ClockRecord committed_;
   std::shared_ptr<Term> term_;

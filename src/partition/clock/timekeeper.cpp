@@ -85,6 +85,10 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
 }
 
 Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
+  // A report can be overtaken by the close that follows its requests.
+  if (const auto closed = closed_at_.find(report.feed);
+      closed != closed_at_.end() && moment.now - report.opened_ago < closed->second)
+    return {};
   if (report.feed.empty() || moment.options.idle_advance)
     holds_.hear(report, moment.now, record_.marks.watermark,
                 report.feed.empty() ? least_progress() : std::nullopt);
@@ -109,7 +113,7 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     with_new_times_.insert(report.feed);
   }
   raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
-  if (report.caught_up_ago) {
+  if (report.caught_up_ago && !moment.time_may_be_ahead) {
     const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
     raise(feed.progress, arrival - moment.options.lateness);
     raise(record_.event_time, arrival);
@@ -128,6 +132,7 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
 ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
+    closed_at_.clear();
     if (record_.feeds.size() >= kFeedsMax) {
       throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
     }
@@ -140,6 +145,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
   feed.state = FeedState::kOpen;
+  closed_at_.erase(name);
   raise(feed.progress, record_.marks.watermark);
   activity_[name] = {.delivery_at_last_word = delivery_};
   with_new_times_.erase(name);
@@ -210,16 +216,16 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& mom
   if (!record_.feeds.contains(command.feed))
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
   take_small_load(command.feed, moment);
-  close(command.feed);
+  close(command.feed, moment.now);
   end_absences([&](const std::string& absent) { return absent == command.feed; });
 }
 
-void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& /*moment*/) {
+void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
   std::set<std::string> retired;
   for (const std::string& name : command.feeds) {
     const auto known = record_.feeds.find(name);
     if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
-    close(name);
+    close(name, moment.now);
     retired.insert(name);
   }
   if (retired.empty()) return;
@@ -231,7 +237,8 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& /
     record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
 }
 
-void Timekeeper::close(const std::string& name) {
+void Timekeeper::close(const std::string& name, Instant now) {
+  closed_at_[name] = now;
   record_.feeds.at(name).state = FeedState::kClosed;
   activity_.erase(name);
   with_new_times_.erase(name);
@@ -336,7 +343,8 @@ void Timekeeper::advance(const Moment& moment) {
     take_medians(moment);
     give_up_on_silent_feeds(moment);
     const std::optional<Duration> idle_advance = moment.options.idle_advance;
-    if (idle_advance && moment.now - delivered_at_ >= *idle_advance && !holds_.any_named()) {
+    if (idle_advance && !moment.time_may_be_ahead && moment.now - delivered_at_ >= *idle_advance &&
+        !holds_.any_named()) {
       watermark = floor_to(moment.cluster_time - moment.options.lateness, 500ms);
     }
   }
@@ -423,6 +431,7 @@ bool Timekeeper::believe_time(const Moment& moment) {
 
 std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
+  if (moment.time_may_be_ahead) return "too few nodes to tell the time";
   if (doubts_time(moment)) return "a leap of the cluster's clock";
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
@@ -475,7 +484,7 @@ void Timekeeper::follow_retention(const Moment& moment) {
     due = std::min(due, marks.expiring_before);
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
-  if (!believe_time(moment)) return;
+  if (moment.time_may_be_ahead || !believe_time(moment)) return;
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
   const Duration step = std::clamp<Duration>(*retention / 20, 1s, 10s);

@@ -63,7 +63,8 @@ struct Moment {
   TableOptions options;
   bool partitions_available = true;
   bool time_is_sure = true;
-  Duration time_doubt{};          // See ClusterTime.
+  bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
+  Duration time_doubt{};
   ViewDemands views;              // From the same catalog as `options`.
   consensus::Term last_loss = 0;  // In which the clock's own group gave replicas up.
   bool saves_windows = false;     // The table is a roll-up's.
@@ -105,7 +106,7 @@ class Timekeeper {
   };
 
   ClockRecord::Feed& open(const std::string& name);
-  void close(const std::string& name);
+  void close(const std::string& name, Instant now);
   void take_small_load(const std::string& name, const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
@@ -145,6 +146,7 @@ class Timekeeper {
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
+  std::map<std::string, Instant> closed_at_;
   Holds holds_;
   TimeSample last_loaded_;  // The last records of feeds that have closed.
 

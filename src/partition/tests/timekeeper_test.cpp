@@ -402,6 +402,26 @@ TEST_F(TimekeeperTest, FailoversNeitherShortenNorRestartTheWaitAfterALeap) {
   EXPECT_GT(marks().expiring_before, at(9'100) + 24h);
 }
 
+TEST_F(TimekeeperTest, NothingGoesByATimeThatMayBeAhead) {
+  moment_.options.retention = 1min;
+  moment_.options.idle_advance = 1s;
+  moment_.time_may_be_ahead = true;
+  hear({.feed = "north", .caught_up_ago = 0s});
+  wait(1min);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  EXPECT_EQ(marks().expiring_before, kBeginningOfTime);
+}
+
+TEST_F(TimekeeperTest, OnlyARequestThatBeganAfterTheCloseOpensAFeedAgain) {
+  state("north", 100);
+  perform(ClockCommand::CloseFeed{"north"});
+  pass(100ms);
+  hear({.feed = "north", .opened_ago = 200ms});
+  EXPECT_FALSE(keeper_.record().is_open("north"));
+  hear({.feed = "north", .opened_ago = 50ms});
+  EXPECT_TRUE(keeper_.record().is_open("north"));
+}
+
 TEST_F(TimekeeperTest, RetentionMovesThoughTheClockKeepsFailingOver) {
   moment_.options.retention = 1min;
   moment_.views = {1, "load", 10s};
@@ -431,6 +451,31 @@ TEST(CensusTest, OneWrongClockCannotPutTheClustersTimeAhead) {
   census.hear({"c", at(102)}, now);
   EXPECT_EQ(census.cluster_time(now)->time, at(102));
   EXPECT_TRUE(census.cluster_time(now)->sure);
+}
+
+TEST(CensusTest, AFastMinorityThatIsHeardFirstCannotPutTheTimeAhead) {
+  const Instant now;
+  Census census(1, now);
+  census.hear({"a", at(400)}, now);
+  census.hear({"b", at(400)}, now);
+  EXPECT_EQ(census.cluster_time(now, 5), std::nullopt);
+  EXPECT_TRUE(census.cluster_time(now + 2s, 5)->may_be_ahead);
+  census.hear({"b", at(400), at(100)}, now);
+  EXPECT_EQ(census.cluster_time(now, 5)->time, at(100));
+  for (const Address node : {"c", "d", "e"}) {
+    census.hear({"b", at(400)}, now);
+    census.hear({node, at(100)}, now);
+    EXPECT_EQ(census.cluster_time(now, 5)->time, at(100));
+    EXPECT_EQ(census.cluster_time(now, 5)->sure, node == "e");
+  }
+}
+
+TEST(CensusTest, EveryClockOfALargeClusterCounts) {
+  const Instant now;
+  Census census(1, now);
+  for (int node = 0; node < 81; ++node) census.hear({std::to_string(node), at(node < 40 ? 400 : 100)}, now);
+  EXPECT_EQ(census.cluster_time(now, 81)->time, at(100));
+  EXPECT_EQ(census.cluster_time(now + 10ms, 81)->time, at(100) + 10ms);
 }
 
 TEST(CensusTest, WhatNodesRememberDecidesBetweenTwoClocks) {
