@@ -62,7 +62,6 @@ def test_a_portal_ends_with_its_transaction(shared_cluster: Cluster) -> None:
     assert node.sql("TABLE undone") == []
 
 
-@pytest.mark.xfail(reason="sql-7: a commit in doubt is made after a query has shown it unmade", strict=False)
 def test_what_a_query_shows_of_a_commit_in_doubt_stays_so(make_cluster: Callable[..., Cluster],
                                                           tmp_path: Path) -> None:
     cluster = make_cluster()

@@ -42,11 +42,17 @@ void Keeper::erase(consensus::Host& groups) {
 }
 
 Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
+  pending_.emplace(proposal.id, proposal.expiry.at);
   const Result<Bytes> outcome =
       co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
+  if (const auto own = pending_.find(proposal.id); own != pending_.end()) pending_.erase(own);
   if (outcome) co_return from_bytes<std::optional<Error>>(*outcome);
   if (outcome.error().is(sqlstate::kUnavailable)) co_return std::unexpected(outcome.error());
   co_return outcome.error();
+}
+
+bool Keeper::has_overdue_proposal() const {
+  return std::ranges::any_of(pending_, [&](const auto& each) { return each.second <= rpc_.runtime().now(); });
 }
 
 Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
@@ -62,6 +68,7 @@ Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
 }
 
 std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
+  pending_.erase(id);
   for (const auto& [earlier, outcome] : stored_.outcomes) {
     if (earlier == id) return outcome;
   }
@@ -82,6 +89,7 @@ void Keeper::load(Bytes saved) {
 
 void Keeper::on_leading(bool leading) {
   leading_.cancel();
+  pending_.clear();
   if (leading) leading_.spawn(lead());
 }
 

@@ -24,6 +24,8 @@ class Keeper : private consensus::SmallMachine {
 
   // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
   Task<Result<std::optional<Error>>> propose(Proposal proposal);
+  // Whether the log may yet commit a proposal whose sender has been told that it is in doubt.
+  bool has_overdue_proposal() const;
 
  private:
   struct Stored {
@@ -50,6 +52,7 @@ class Keeper : private consensus::SmallMachine {
   Copy& copy_;
   Announcer& announcer_;
   Stored stored_;
+  std::multimap<uint64_t, Instant> pending_;  // The expiries of this leader's proposals, by id.
   consensus::SmallGroup group_;
   TaskScope leading_;
 };

@@ -30,10 +30,18 @@ struct PassOn {
   std::vector<Address> to;
 };
 
+// A moment by the steady clock of one process that leads the catalog.
+struct LeaderTime {
+  uint64_t run = 0;
+  Instant at;
+};
+
 // The id is random, and lets a change be sent again safely.
 struct Proposal {
   uint64_t id = 0;
   Change change;
+  // Only that leader takes it, and only until then, which is before its sender gives up.
+  LeaderTime expiry;
 };
 
 // Any node answers with what it knows. Only the leader makes the change, and confirms that there is no more.
@@ -41,9 +49,10 @@ struct Consult {
   struct Reply {
     Update update;
     bool confirmed = false;
-    uint64_t version = 0;          // The newest, if confirmed.
-    std::optional<Error> refusal;  // Of the change.
-    Address leader;                // A hint, if not confirmed.
+    uint64_t version = 0;            // The newest, if confirmed.
+    std::optional<Error> refusal;    // Of the change.
+    Address leader;                  // A hint, if not confirmed.
+    std::optional<LeaderTime> time;  // If this node leads.
   };
 
   static constexpr std::string_view kName = "catalog.consult";

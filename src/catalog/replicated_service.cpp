@@ -233,8 +233,15 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     const bool was_empty = copy_.newest()->cluster == 0;
     const Address asked = leader_.empty() ? next_to_ask() : leader_;
     if (asked.empty() || (was_empty && (tries >= kJoinTries || runtime_.now() < founding_until_))) break;
+    // Machines' clocks run at slightly different rates.
+    if (proposal)
+      proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
     const Result<Consult::Reply> reply =
         co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal}, patience);
+    if (reply && reply->time) {
+      leader_time_ = *reply->time;
+      leader_time_heard_at_ = runtime_.now();
+    }
     const bool absorbed = reply && copy_.absorb(reply->update);
     if (!absorbed || !reply->confirmed) {
       leader_ = absorbed && reply->leader != asked ? reply->leader : "";
@@ -271,11 +278,13 @@ Address ReplicatedService::next_to_ask() {
 Task<Consult::Reply> ReplicatedService::answer(Consult request) {
   const uint64_t version = request.version;
   const Result<std::optional<Error>> outcome = co_await decide(std::move(request));
-  co_return Consult::Reply{.update = copy_.update_from(version),
-                           .confirmed = outcome.has_value(),
-                           .version = copy_.newest()->version,
-                           .refusal = outcome.value_or(std::nullopt),
-                           .leader = keeper_ ? keeper_->group().leader().value_or("") : leader_};
+  co_return Consult::Reply{
+      .update = copy_.update_from(version),
+      .confirmed = outcome.has_value(),
+      .version = copy_.newest()->version,
+      .refusal = outcome.value_or(std::nullopt),
+      .leader = keeper_ ? keeper_->group().leader().value_or("") : leader_,
+      .time = keeper_ && keeper_->leading() ? std::optional(LeaderTime{run_, runtime_.now()}) : std::nullopt};
 }
 
 Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
@@ -289,6 +298,10 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
   }
   steward_->hear_from(request.from);
 
+  // Once a read has shown that a change in doubt was not made, it must never be.
+  if (request.proposal ? request.proposal->expiry.run != run_ || request.proposal->expiry.at <= runtime_.now()
+                       : keeper_->has_overdue_proposal())
+    co_return fail(sqlstate::kUnavailable, "a proposal is overdue");
   if (!request.proposal) {
     const Result<consensus::LogIndex> confirmed = co_await keeper_->group().read_index();
     if (!confirmed) co_return std::unexpected(confirmed.error());

@@ -99,7 +99,9 @@ class ReplicatedService final : public Service {
   std::optional<Identity> identity_ = Identity::read(runtime_.disk());  // As on the disk.
   Instant founding_until_;
   Instant in_touch_until_;
-  Address leader_;  // A guess.
+  Address leader_;          // A guess.
+  LeaderTime leader_time_;  // The last that was heard, and when.
+  Instant leader_time_heard_at_;
   size_t guesses_ = 0;
   uint64_t first_version_ = 0;  // That this process began with.
   Instant doubted_until_;

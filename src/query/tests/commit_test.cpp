@@ -95,6 +95,29 @@ TEST_F(CommitTest, ATimeoutCoversACopy) {
   EXPECT_THAT(cluster.sql("SELECT count(*) FROM n"), ElementsAre("0"));
 }
 
+TEST_F(CommitTest, WhatAQueryShowsOfACommitInDoubtStaysSo) {
+  run({"CREATE TABLE ledger (turn int)"});
+  // Each node takes its turn, since one of them leads the catalog.
+  for (size_t turn = 0; turn < 6; ++turn) {
+    const size_t node = turn % 3;
+    const bool is_cut = turn < 3;
+    const auto slow_down_others = [&](Duration latency) {
+      for (const size_t other : {node + 1, node + 2})
+        cluster.machine(other % 3).disk_faults.latency = latency;
+    };
+    run(cluster[node].session, {"BEGIN", fmt::format("INSERT INTO ledger VALUES ({})", turn)});
+    if (is_cut) cluster.world.isolate(SqlCluster::address(node));
+    if (!is_cut) slow_down_others(12s);
+    EXPECT_EQ(code_of(cluster[node].session, "COMMIT"), "57P03") << turn;
+    const std::string query = fmt::format("SELECT count(*) FROM ledger WHERE turn = {}", turn);
+    const Lines first = cluster.sql(query, is_cut ? (node + 1) % 3 : node);
+    cluster.world.heal();
+    slow_down_others(0s);
+    cluster.world.run_for(90s);
+    if (code_in(first) != "57P03") EXPECT_EQ(cluster.sql(query), first) << turn;
+  }
+}
+
 TEST_F(CommitTest, ARollbackOwnsUpToWritesThatWereCutShort) {
   run({kStream, "BEGIN"});
   EXPECT_EQ(code_of("INSERT INTO t SELECT i + 0 / (20000 - i), now() FROM generate_series(1, 30000) i"),
