@@ -27,8 +27,11 @@ std::map<partition::TableId, Placements> moving_groups(const State& state) {
   return moving;
 }
 
-Transfers running_transfers(const State& state, const std::set<consensus::GroupId>& stalled) {
-  const auto is_lost = [&](const Address& node) { return state.find_node(node)->state == NodeState::kLost; };
+Transfers running_transfers(const State& state, const std::vector<NodeDef>& nodes,
+                            const std::set<consensus::GroupId>& stalled) {
+  const auto is_lost = [&](const Address& node) {
+    return std::ranges::find(nodes, node, &NodeDef::address)->state == NodeState::kLost;
+  };
   Transfers transfers;
   for (const auto& [name, table] : state.tables) {
     for (const auto& [partition, history] : table->relocations) {
@@ -84,11 +87,15 @@ Duration Steward::silence(const Address& node) const {
   return rpc_.runtime().now() - (heard == heard_at_.end() ? started_at_ : heard->second);
 }
 
+bool Steward::is_overdue(const NodeDef& node, const State& state) const {
+  return silence(node.address) > 3 * heartbeat_interval(state);
+}
+
 std::vector<NodeDef> Steward::nodes_in_touch() const {
   const auto state = catalog_.state();
   std::vector<NodeDef> nodes = state->nodes;
   for (NodeDef& node : nodes) {
-    if (silence(node.address) > 3 * heartbeat_interval(*state)) node.state = NodeState::kLost;
+    if (is_overdue(node, *state)) node.state = NodeState::kLost;
   }
   return nodes;
 }
@@ -187,11 +194,16 @@ Task<std::optional<consensus::EntryId>> Steward::floor_after_move(consensus::Gro
 std::vector<Relocate> Steward::next_moves(const State& state) const {
   auto moving = moving_groups(state);
   const bool is_still = moving.empty();
+  // A node that is being drained is never marked as lost, but no move can wait for a dead one.
+  std::vector<NodeDef> nodes = state.nodes;
+  for (NodeDef& node : nodes) {
+    if (node.state == NodeState::kDraining && is_overdue(node, state)) node.state = NodeState::kLost;
+  }
   const auto plan = [&](partition::TableId table, const std::vector<Replicas>& groups, Transfers& transfers) {
-    return Relocate{table, plan_moves(state.nodes, groups, moving[table], transfers)};
+    return Relocate{table, plan_moves(nodes, groups, moving[table], transfers)};
   };
   Transfers none;
-  Transfers transfers = running_transfers(state, stalled_);
+  Transfers transfers = running_transfers(state, nodes, stalled_);
   std::vector<Relocate> plans = {plan(kKeepers, {state.keepers}, none)};
   for (const auto& [name, table] : state.tables) {
     plans.push_back(plan(table->id, table->partitions, transfers));

@@ -35,6 +35,7 @@ class Steward {
   Task<bool> start_moves();
   bool knows_all_sizes(const State& state) const;
   Duration silence(const Address& node) const;
+  bool is_overdue(const NodeDef& node, const State& state) const;
 
   Rpc& rpc_;
   Service& catalog_;
