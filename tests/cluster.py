@@ -190,6 +190,11 @@ class Node:
         if (old / "witness").exists():
             shutil.move(old / "witness", self.witness)
 
+    def await_log_release(self) -> None:
+        """Until what its log has now is in other files. That is soon only under a short --scrub-every."""
+        segments = [path for path in (self.data / "log").iterdir() if not path.suffix]
+        eventually(lambda: not any(segment.exists() for segment in segments))
+
     def http(self, path: str, body: str | bytes | None = None,
              headers: dict[str, str] | None = None) -> Response:
         return fetch(self.url + path, body, headers)

@@ -53,3 +53,27 @@ def test_each_node_in_turn_repairs_its_files(make_cluster: Callable[..., Cluster
         assert up.sql(f"SELECT count(*), sum(kw) FROM {meters.table}") == [(METERS, sum(range(METERS)))]
         down.start()
         cluster.await_health()
+
+
+def test_a_disk_that_lacks_files_is_healthy_only_once_it_has_them_again(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])   # So that records soon leave the log for files.
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=1)
+    body = "meter,ts,kw\n" + "".join(f"{meter},{at(-86400 * (meter % 3))},1\n" for meter in range(METERS))
+    assert meters.post(body, "text/csv", feed="north", progress=at(60)).status == 200
+    cluster.await_health()
+    for node in cluster.nodes:
+        node.await_log_release()
+    for node in cluster.nodes:
+        node.kill()
+        node.arguments[node.arguments.index("--scrub-every") + 1] = 86400
+    for path in components(cluster[2]):
+        path.unlink()
+
+    cluster.restart()
+    assert components(cluster[2])
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    assert cluster[2].sql(f"SELECT count(*) FROM {meters.table}") == [(METERS,)]

@@ -39,6 +39,11 @@ void Folder::prepare_to_write() {
   made_ = true;
 }
 
+bool Folder::has(uint64_t file) {
+  const std::shared_lock lock(mutex_);
+  return disk().exists(path_of(file));
+}
+
 std::shared_ptr<File> Folder::open(uint64_t file, bool direct) {
   const std::shared_lock lock(mutex_);
   try {

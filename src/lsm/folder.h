@@ -54,6 +54,7 @@ class Folder : public std::enable_shared_from_this<Folder> {
   static std::string name_of(uint64_t file);
   Storage& storage() const { return *storage_; }
 
+  bool has(uint64_t file);
   // A missing file is kDamaged. With `direct`, aligned reads skip the page cache.
   std::shared_ptr<File> open(uint64_t file, bool direct = false);
   std::shared_ptr<File> create(uint64_t file, OpenMode mode);

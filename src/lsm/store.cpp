@@ -55,6 +55,15 @@ void Store::load() {
   }
   show(std::move(manifest), std::move(components));
   discard_strangers();
+  // All are marked, since a rebuild fetches only those that are known to be bad.
+  size_t missing = 0;
+  for (const ComponentPtr& component : *components_) {
+    if (folder_->has(component->info.file)) continue;
+    component->failed_check = true;
+    ++missing;
+  }
+  if (missing > 0)
+    throw Error(sqlstate::kDamaged, "{} of the files that its manifest names are missing", missing);
 }
 
 // Those that a crash left behind, or that only a damaged manifest named.

@@ -22,7 +22,7 @@ Replica::Replica(TableContext& context, consensus::Host& groups, PartitionId par
     return leader == self ? std::nullopt : leader;
   });
   store_.records().set_log(std::bind_front(&Replica::reread, this));
-  if (store_.damaged()) group_->rebuild("its manifest is damaged");
+  if (store_.damaged()) group_->rebuild("its manifest is damaged, or names files that are missing");
   follow_table();
 }
 
