@@ -39,8 +39,7 @@ def test_a_lost_table_is_not_taken_for_a_later_one(make_cluster: Callable[..., C
     cluster[2].kill()
     older = Meters(cluster[0], view=False)
     older.save(*(reading(meter, 1) for meter in range(100)))
-    manifest = eventually(lambda: next(cluster[0].data.glob("tables/*/*/manifest"), None), 20)
-    assert manifest
+    manifest = eventually(lambda: list(cluster[0].data.glob("tables/*/*/manifest")), 20)[0]
     carry_on_without_two(cluster)
     newer = Meters(cluster[2], view=False)
     newer.save(*(reading(meter, 1) for meter in range(1000, 1200)))

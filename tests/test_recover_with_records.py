@@ -1,5 +1,7 @@
 """What `millrace recover --accept-loss` leaves of a table, and what is written to it afterwards."""
 
+import shutil
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -181,3 +183,39 @@ def test_views_lose_what_their_table_has_lost(tmp_path: Path, partition: int) ->
         assert total == meters.count()
         for view in meters.view, "hopping":
             cluster.run("verify", view)
+
+
+@pytest.mark.parametrize("others", ["gone", "empty"])
+def test_a_survivor_that_awaits_a_snapshot_goes_on_from_its_files(
+        make_cluster: Callable[..., Cluster], tmp_path: Path, others: str) -> None:
+    """Its files are older than its log, as they are while it catches up."""
+    cluster = make_cluster(3, ["--scrub-every", 2])   # So that the log is soon let go.
+    cluster.form()
+    survivor = cluster[2]
+    meters = create(survivor)
+
+    def write_and_store(seconds: range) -> None:
+        write(meters, seconds)
+        cluster.await_health()
+        survivor.await_log_release()
+
+    write_and_store(range(10))
+    survivor.kill()
+    shutil.copytree(survivor.data / "tables", tmp_path / "early")
+    survivor.start()
+    write_and_store(range(10, 20))
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    survivor.kill()
+    shutil.rmtree(survivor.data / "tables")
+    shutil.move(tmp_path / "early", survivor.data / "tables")
+    for node in cluster.nodes if others == "empty" else [survivor]:
+        node.start()
+
+    assert "have resumed" in cluster.run("recover", "--accept-loss").stdout
+    assert meters.count() == 10 * METERS
+    assert write(meters, range(30))["duplicate"] >= 10 * METERS
+    for node in cluster.nodes[:2] if others == "gone" else []:
+        node.start()
+    cluster.await_health()
+    assert_holds_everywhere(cluster, meters, 30)

@@ -35,7 +35,39 @@ struct Stuck {
   std::vector<Address> survivors;  // Empty unless the group cannot elect a leader.
   std::vector<Address> gone;       // Neither this command nor any survivor can reach them.
   bool has_trusted_survivor = false;
+  std::vector<Address> damaged;
+  // If there are any, a survivor awaits a snapshot that none can give. The best then goes on alone.
+  std::optional<std::vector<Address>> yielding;
 };
+
+// How far a replica could carry its group by itself.
+consensus::LogIndex reach_of(const GroupStatus& status) {
+  return status.lacking ? status.durable_index : std::max(status.last_index, status.durable_index);
+}
+
+// An election goes by logs alone, and so may be won by one that is of no use. Returns whether it can be.
+bool single_out_best_copy(Stuck& stuck, const node::Survey& survey) {
+  const auto status_on = [&](const Address& node) { return *survey.status_on(node, stuck.group); };
+  std::optional<consensus::LogIndex> logged;
+  consensus::LogIndex needed = 0;
+  for (const Address& node : stuck.survivors) {
+    const GroupStatus status = status_on(node);
+    if (!status.lacking) logged = std::max(logged.value_or(0), status.last_index);
+    needed = std::max({needed, status.lacking.value_or(0), status.durable_index});
+    if (status.damaged) stuck.damaged.push_back(node);
+  }
+  if (stuck.survivors.empty() || logged >= needed) return false;
+  const Address best = std::ranges::max(stuck.survivors, {}, [&](const Address& node) {
+    return std::pair(!status_on(node).damaged, reach_of(status_on(node)));
+  });
+  stuck.yielding = std::exchange(stuck.survivors, {best});
+  std::erase(*stuck.yielding, best);
+  return true;
+}
+
+bool has_no_sound_copy(const Stuck& stuck) {
+  return stuck.yielding && std::ranges::count(stuck.damaged, stuck.survivors.front()) > 0;
+}
 
 std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey& survey) {
   Stuck stuck{group.id, group.name};
@@ -57,8 +89,13 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
       }
     }
   }
+  const auto is_starting = [&](const Address& node) {
+    return survey.nodes.contains(node) && survey.status_on(node, group.id) == nullptr;
+  };
   const bool waits =
-      !group.leader && stuck.diverged.empty() && !some_are_heard && (!silent.empty() || all_behind_floor);
+      !group.leader && stuck.diverged.empty() && !some_are_heard &&
+      ((std::ranges::none_of(group.holders, is_starting) && single_out_best_copy(stuck, survey)) ||
+       !silent.empty() || all_behind_floor);
   if (!waits) stuck.survivors.clear();
   stuck.gone.assign(silent.begin(), silent.end());
   return stuck.survivors.empty() && stuck.diverged.empty() ? std::nullopt : std::optional(stuck);
@@ -95,21 +132,50 @@ void describe(const Stuck& stuck) {
         "{} has gone on without saved writes that are kept on {}.\n  Will be lost: those writes.\n",
         stuck.name, fmt::join(stuck.diverged, " and "));
   }
-  const std::string risk = stuck.has_trusted_survivor
+  if (has_no_sound_copy(stuck)) {
+    return fmt::print(
+        "{} cannot carry on, as it is damaged on {}.\n  Once another of its nodes is back, even empty, it "
+        "can go "
+        "on from that.\n",
+        stuck.name, fmt::join(stuck.damaged, " and "));
+  }
+  const std::string risk = stuck.has_trusted_survivor && !stuck.yielding
                                ? "writes that the survivors had not yet received"
                                : "all writes that are missing from the survivors' old or empty disks";
   fmt::print(
       "{} waits for {}; {} can carry on.\n  May be lost: {}.\n", stuck.name,
       stuck.gone.empty() ? "a disk that has its writes" : fmt::format("{}", fmt::join(stuck.gone, " and ")),
       fmt::join(stuck.survivors, " and "), risk);
+  if (stuck.yielding && !stuck.damaged.empty())
+    fmt::print("  Will be lost: the damaged copy on {}.\n", fmt::join(stuck.damaged, " and "));
   if (stuck.survivors.size() == 1)
     fmt::print("  Until other nodes join it, new writes will be on one disk only.\n");
 }
 
 Task<> let_carry_on(Client& client, const Stuck& group) {
   for (const Address& node : group.diverged.empty() ? group.survivors : group.diverged) {
-    or_throw(
-        co_await client.rpc.call(node, consensus::AcceptLoss{group.group, group.survivors}, kCallTimeout));
+    const consensus::AcceptLoss request{group.group, group.survivors, group.yielding.has_value()};
+    or_throw(co_await client.rpc.call(node, request, kCallTimeout));
+  }
+}
+
+// Those that yield diverge once they hear from the one that has gone on alone.
+Task<> rebuild_yielding(Client& client, std::span<const Stuck> stuck) {
+  const Instant deadline = client.runtime.now() + kResumeWait;
+  for (bool done = false; !done && client.runtime.now() < deadline;) {
+    const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
+    done = true;
+    for (const Stuck& group : stuck) {
+      if (!group.yielding || has_no_sound_copy(group)) continue;
+      for (const Address& node : *group.yielding) {
+        const GroupStatus* status = survey.status_on(node, group.group);
+        if (status == nullptr) continue;
+        done &= !status->lacking && status->leader && status->standing == GroupStatus::Standing::kRecognised;
+        if (status->standing == GroupStatus::Standing::kDiverged)
+          or_throw(co_await client.rpc.call(node, consensus::AcceptLoss{group.group}, kCallTimeout));
+      }
+    }
+    if (!done) co_await sleep(client.runtime, kPollInterval);
   }
 }
 
@@ -141,7 +207,9 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
     bool is_needed = false;
     for (const Stuck& group : stuck) {
       if (group.group.table != table->id) continue;
-      if (is_partition(group.group, state)) survivors[group.group.index] = group.survivors;
+      // A replica that falls back on its files may have logged later watermarks than those have.
+      if (is_partition(group.group, state))
+        survivors[group.group.index] = group.yielding ? partition::Replicas() : group.survivors;
       is_needed |= must_be_announced(group, state);
     }
     // Nobody knows which windows those were, so all that still have their records are saved again.
@@ -209,6 +277,7 @@ Task<int> recover(Client& client, bool accept_loss) {
   for (const Stuck& group : stuck) {
     if (must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
+  co_await rebuild_yielding(client, stuck);
   const std::vector<Stuck> left = (co_await investigate(client, kResumeWait)).stuck;
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
   if (!lost_tables.empty()) fmt::print("The records of the lost tables have been deleted.\n");

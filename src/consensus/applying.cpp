@@ -107,6 +107,14 @@ void Replica::discard_if_diverged() {
   if (raft_.discard_if_diverged()) rebuild("the loss of what it alone held has been accepted");
 }
 
+void Replica::carry_on_alone() {
+  if (leading() || machine_.damaged()) return;
+  spdlog::warn("group {}.{} gives up all replicas but this one", id_.table, id_.index);
+  falling_back_ = !has_state();
+  if (!falling_back_) raft_.carry_on_alone(true);
+  after_event();
+}
+
 // The leader is the most likely to be recent enough. After a failure the others take turns.
 Address Replica::snapshot_source(size_t failures) const {
   std::vector<Address> sources;
@@ -123,20 +131,25 @@ Task<> Replica::restore_machine() {
   spdlog::debug("group {}.{} needs a snapshot: it has applied {}, and its log starts after {}", id_.table,
                 id_.index, applied_, log_.base().last.index);
   for (size_t failures = 0;; ++failures) {
+    // The machine may have applied commands that it has left to a log which no longer has them.
+    const bool own = falling_back_;
+    const auto need = [this, own] { return Snapshots::Need{own ? Base{} : log_.base(), term(), own}; };
     try {
-      ReceivedSnapshot snapshot = co_await services_.snapshots.fetch(
-          id_, snapshot_source(failures), [this] { return Snapshots::Need{log_.base(), term()}; }, machine_);
+      ReceivedSnapshot snapshot =
+          co_await services_.snapshots.fetch(id_, own ? self() : snapshot_source(failures), need, machine_);
       const LogIndex index = snapshot.index;
       installing_ = true;
       co_await machine_.install(std::move(snapshot));
       applied_ = index;
       known_durable_ = 0;
       if (unreadable_ > applied_) unreadable_ = 0;  // The machine needs that part of the log again.
+      if (own) raft_.carry_on_alone(false);
       break;
     } catch (const Error& error) {
       snapshot_failure_ = error.message();
       count("raft_snapshots_failed_total");
     }
+    falling_back_ &= !machine_.damaged();
     installing_ = false;
     co_await sleep(runtime_, kSnapshotRetry);
   }
@@ -146,16 +159,16 @@ Task<> Replica::restore_machine() {
   snapshot_failure_.clear();
   origin_ = runtime_.random();
   co_await services_.snapshots.discard(id_);
-  restoring_ = installing_ = false;
+  restoring_ = installing_ = falling_back_ = false;
   wake();
 }
 
 // A machine that has restarted persists nothing until it is back where it was, and a leader whose followers
 // all await its snapshot can commit nothing. But what the machine once saw was committed, and so is in the
-// log of every later leader, unless a loss was accepted.
+// log of every later leader. After an accepted loss it need not be, so a quorum's logs must then have it.
 void Replica::commit_what_machine_has_seen() {
   const Leadership* leadership = raft_.leadership();
-  if (leadership == nullptr || raft_.members().last_loss != 0) return;
+  if (leadership == nullptr || (raft_.members().last_loss != 0 && !leadership->is_logged_by_quorum())) return;
   const LogIndex seen = std::min(machine_.awaited_index(), leadership->first_index() - 1);
   if (seen <= log_.commit()) return;
   count("raft_commits_recalled_total");
@@ -165,6 +178,7 @@ void Replica::commit_what_machine_has_seen() {
 
 std::optional<Snapshots::Taken> Replica::take_snapshot(const Snapshots::Need& need) {
   const Base& base = need.base;
+  if (falling_back_ && need.is_own) return Snapshots::Taken{machine_.snapshot(), origin_};
   if (restoring_ || needs_snapshot() || diverged())
     throw Error(sqlstate::kUnavailable, "{} needs a snapshot itself", self());
   // A base is committed. Those that await a snapshot count toward no majority, so if they are most of the

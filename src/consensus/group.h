@@ -29,8 +29,11 @@ struct GroupStatus {
   LogIndex last_index = 0;
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
-  std::string waiting;           // Why this replica is not at work, for people. Empty if it is.
-  std::vector<Address> missing;  // The voters, present or wanted, that it cannot hear.
+  LogIndex durable_index = 0;       // The machine's.
+  std::optional<LogIndex> lacking;  // While it awaits a snapshot, the command that this must have.
+  bool damaged = false;             // The machine's files.
+  std::string waiting;              // Why this replica is not at work, for people. Empty if it is.
+  std::vector<Address> missing;     // The voters, present or wanted, that it cannot hear.
   bool has_majority = false;
   bool behind_floor = false;  // Its log is older than the group's last move.
   bool needs_floor = false;
@@ -98,6 +101,9 @@ class Group {
   // Gives up all replicas but the `survivors`, though saved commands may have been only on them. Call it on
   // every survivor. It does nothing while the group has a leader.
   virtual void carry_on_with(std::vector<Address> survivors) = 0;
+  // Gives up all other replicas, for when no survivor can give another the snapshot that it awaits. If this
+  // one awaits one too, it gives up its log and goes on from what its machine has stored. The others diverge.
+  virtual void carry_on_alone() = 0;
   // If the replica has diverged, it gives up what it holds and is rebuilt from its peers.
   virtual void discard_if_diverged() = 0;
 };

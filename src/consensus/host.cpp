@@ -136,7 +136,11 @@ class Host::Impl {
     Replica* replica = find(request.group);
     if (replica == nullptr) co_return {};
     replica->discard_if_diverged();
-    if (!request.survivors.empty()) replica->carry_on_with(std::move(request.survivors));
+    if (request.alone) {
+      replica->carry_on_alone();
+    } else if (!request.survivors.empty()) {
+      replica->carry_on_with(std::move(request.survivors));
+    }
     co_return {};
   }
 

@@ -51,6 +51,7 @@ class Replica final : public Group, private Surroundings {
   bool transfer_leadership(const Address& to) override;
   void rebuild(std::string why) override;
   void carry_on_with(std::vector<Address> survivors) override;
+  void carry_on_alone() override;
   void discard_if_diverged() override;
 
   // These may call the machine.
@@ -97,6 +98,7 @@ class Replica final : public Group, private Surroundings {
   uint64_t random() override { return runtime_.random(); }
   bool hears(const Address& peer) const override { return services_.peers.hears(peer); }
   Fitness fitness() const override;
+  LogIndex awaited() const override { return machine_.awaited_index(); }
   bool has_state() const override { return !restoring_ && !needs_snapshot() && !outruns_disk(); }
   bool is_full() const override;
   bool confirm_wanted_voters(Instant since) override;
@@ -122,7 +124,9 @@ class Replica final : public Group, private Surroundings {
   std::string why_waiting(const std::vector<Address>& missing) const;
 
   // applying.cpp
-  bool needs_snapshot() const { return !damage_.empty() || applied_ < log_.base().last_command; }
+  bool needs_snapshot() const {
+    return !damage_.empty() || falling_back_ || applied_ < log_.base().last_command;
+  }
   // After a rebase that skipped no command, what the machine has applied may be neither on disk nor in the
   // log.
   bool outruns_disk() const;
@@ -148,6 +152,7 @@ class Replica final : public Group, private Surroundings {
   bool loading_ = false;
   bool restoring_ = false;
   bool installing_ = false;
+  bool falling_back_ = false;     // It is to install its own snapshot, and go on from that alone.
   std::string damage_;            // Why the machine must be rebuilt.
   std::string snapshot_failure_;  // The last, for status.
   uint64_t origin_;

@@ -21,6 +21,7 @@ class Snapshots {
   struct Need {
     Base base;
     Term term = 0;
+    bool is_own = false;  // The replica asks itself.
   };
   // Empty if the replica has nothing durable yet for such a log. Throws if waiting will not help.
   using Source = std::function<std::optional<Taken>(GroupId group, const Need& need)>;

@@ -60,6 +60,9 @@ class StateMachine {
   // While true, the replica leads only if no other can.
   virtual bool cannot_persist() const { return false; }
 
+  // Whether its own snapshot() is of no use.
+  virtual bool damaged() const { return false; }
+
   // The state as of durable_index(). It must be cheap.
   virtual Snapshot snapshot() = 0;
 

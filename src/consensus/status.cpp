@@ -60,6 +60,9 @@ GroupStatus Replica::status() const {
                      .last_index = log_.last_index(),
                      .commit_index = log_.commit(),
                      .applied_index = applied_,
+                     .durable_index = machine_.durable_index(),
+                     .lacking = has_state() ? std::nullopt : std::optional(log_.base().last_command),
+                     .damaged = machine_.damaged(),
                      .has_majority = has_majority(),
                      .behind_floor = raft_.is_behind_floor(),
                      .needs_floor = needs_floor()};

@@ -38,6 +38,7 @@ class Replica : private consensus::StateMachine {
   consensus::LogIndex awaited_index() const override { return store_.seen_through(); }
   bool short_of_memory() const override { return context_.scheduler.overflows(); }
   bool cannot_persist() const override { return context_.scheduler.is_stuck(); }
+  bool damaged() const override { return store_.damaged(); }
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
   bool holds(const std::string& file) const override { return store_.holds(file); }
   Task<> install(consensus::ReceivedSnapshot snapshot) override;

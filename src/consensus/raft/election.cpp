@@ -2,6 +2,7 @@
 // or slow loop deposes nobody.
 #include <set>
 
+#include "base/codec.h"
 #include "consensus/raft/raft.h"
 
 namespace millrace::consensus {
@@ -158,6 +159,9 @@ void Raft::win() {
     world_.count("raft_logs_outrun_total");
     log_.reset({{term(), world_.applied()}, world_.applied(), members()});
   }
+  // The machine would take a new command at the index of a lost one for one that it has stored.
+  while (forced_members_ && log_.last_index() < world_.awaited())
+    log_.append({term(), Entry::Kind::kMembership, to_stored(members())});
   leadership_.emplace(world_, log_, Membership(members()), lineage());
   leader_ = world_.self();
   elected_at_ = majority_at_ = world_.now();

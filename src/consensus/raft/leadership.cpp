@@ -209,6 +209,16 @@ uint64_t Leadership::quorum_value(uint64_t own, uint64_t Follower::* field) cons
   return quorum.value();
 }
 
+bool Leadership::is_logged_by_quorum() const {
+  const Instant expired = world_.now() - kAnswerLifetime;
+  Quorum quorum = start_quorum(log_.synced());
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes)
+      quorum.add({follower.asked_at > expired ? follower.synced : 0, follower.is_recognised()});
+  }
+  return quorum.value() >= first_index_;
+}
+
 uint64_t Leadership::start_round() { return ++round_; }
 
 uint64_t Leadership::confirmed_round() const { return quorum_value(round_, &Follower::round_confirmed); }

@@ -18,6 +18,9 @@ class Leadership {
   void prefetch() const;
 
   LogIndex first_index() const { return first_index_; }
+  // Whether a quorum has synced that entry, counting those that await a snapshot. Every later leader then
+  // has all before it.
+  bool is_logged_by_quorum() const;
   void change_members(const Membership& members);
 
   void on_reply(const Address& from, const AppendReply& reply);

@@ -23,6 +23,12 @@ void Raft::carry_on_with(std::vector<Address> survivors) {
   stand_soon();
 }
 
+void Raft::carry_on_alone(bool keep_log) {
+  adopt_term(term() + 1);
+  if (!keep_log) log_.reset({});
+  carry_on_with({world_.self()});
+}
+
 // Terms never fall along a log, so a later term cannot lie before the base.
 bool Raft::contradicts_committed(EntryId id) const {
   if (id.index > log_.commit()) return false;

@@ -28,6 +28,8 @@ class Raft {
   // The log is unreadable from `index`. The replica gives that part up, and takes a new lineage.
   void lose_from(LogIndex index);
   void carry_on_with(std::vector<Address> survivors);
+  // Even while another leads. Without its log, it goes on from where the machine stands.
+  void carry_on_alone(bool keep_log);
   // Empties the log if it has diverged(), and returns whether it had.
   bool discard_if_diverged();
   void set_voters(std::vector<Address> voters) { wanted_voters_ = std::move(voters); }

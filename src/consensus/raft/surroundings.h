@@ -26,6 +26,8 @@ class Surroundings {
   virtual bool hears(const Address& peer) const = 0;
   virtual Fitness fitness() const = 0;
   virtual LogIndex applied() const = 0;
+  // The machine has effects of commands up to here, which may be beyond applied().
+  virtual LogIndex awaited() const { return 0; }
   // False while the machine awaits a snapshot. The log is then no copy of anything: it is not kept for the
   // machine.
   virtual bool has_state() const = 0;

@@ -93,7 +93,7 @@ void Ledger::adopt(Manifest manifest) {
 }
 
 void Ledger::persist_through(LogIndex /*index*/) {
-  if (flush_ || jammed) return;
+  if (flush_ || jammed || group_->applied() < awaited) return;
   flush_ = host_.runtime().after(5ms, [this] {
     flush_.reset();
     if (commands_.empty() || commands_.rbegin()->first <= manifest_.index) return;

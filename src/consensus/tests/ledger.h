@@ -31,8 +31,10 @@ class Ledger : public StateMachine {
 
   bool jammed = false;  // It does not persist.
   bool cramped = false;
+  LogIndex awaited = 0;  // It does not persist until it has applied this.
 
   bool short_of_memory() const override { return cramped; }
+  LogIndex awaited_index() const override { return awaited; }
   void apply(LogIndex index, Bytes command) override;
   void on_leading(bool leading) override;
   LogIndex durable_index() const override { return manifest_.index; }
