@@ -277,3 +277,166 @@ def test_it_works_over_tls_with_a_login(make_cluster: Callable[..., Cluster], tm
     page.draws(2)
     eventually(lambda: "sql=INSERT" in page.browser.current_url)
     assert page.browser.get_log("browser") == []
+
+
+def shown_view(meters: Meters, columns: str = "meter, sum(kw) AS kw", where: str = "true",
+               group: str = "meter", name: str = "shown") -> str:
+    return f"""CREATE OR REPLACE MATERIALIZED VIEW {name} WITH (revise_every = '100 ms') AS
+               SELECT window_end, {columns} FROM TUMBLE({meters.table}, ts, INTERVAL '10 seconds')
+               WHERE {where} GROUP BY window_start, window_end, {group}"""
+
+
+def test_a_replaced_view_is_read_again(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters))
+    meters.save(reading(1, 1, 2), reading(2, 1, 3), reading(2, 11, 4), feed="north", progress=at(10))
+    page.browser.get(node.url)
+    page.draws(5, 4)
+    node.sql(shown_view(meters, where="meter = 2"))
+    page.draws(3, 4)
+    page.shows("#change", "was replaced")
+
+
+def test_an_alarm_that_cleared_while_the_node_was_away_goes(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[1], view=False)
+    meters.node.sql(shown_view(meters, group="meter HAVING sum(kw) < 5"))
+    meters.save(reading(1, 1, 2), feed="north")
+    page.browser.get(cluster[0].url)
+    page.draws(2)
+    cluster[0].kill()
+    meters.save(reading(1, 2, 9), feed="north")
+    cluster[0].start()
+    page.draws()
+    page.shows("#window", "No window has rows")
+
+
+def test_a_table_that_is_made_anew_has_none_of_the_old_windows(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters))
+    meters.save(reading(1, 1, 2), feed="north", progress=at(10))
+    page.browser.get(node.url)
+    page.draws(2)
+    node.sql(f"""DROP TABLE {meters.table} CASCADE;
+                 CREATE TABLE {meters.table} (meter bigint, ts timestamptz, kw numeric(9,3),
+                   PRIMARY KEY (meter, ts)) WITH (event_time = 'ts'); {shown_view(meters)}""")
+    page.draws()
+    page.shows("#change", "View shown")
+
+
+def test_a_right_to_a_view_alone_shows_it(node: Node, page: Page) -> None:
+    meters = Meters(node)
+    meters.save(reading(1, 1, 2), feed="north", progress=at(10))
+    node.sql(f"""CREATE USER admin SUPERUSER PASSWORD 'adm1n'; CREATE USER ana PASSWORD 'pw';
+                 GRANT SELECT ON {meters.view} TO ana""")
+    page.browser.get(f"http://ana:pw@{node.http_address}/")
+    page.draws(2)
+    page.shows("#holding", "You may not read this table")
+
+
+def test_an_open_window_that_fails_says_so_until_it_is_mended(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, "meter, 100 / sum(kw) AS share"))
+    meters.save(reading(1, 1, 2), reading(2, 1, 4), feed="north")
+    page.browser.get(node.url)
+    page.draws(75)
+    meters.save(reading(1, 2, -2), feed="north")
+    page.shows("#window", "division by zero")
+    page.shows("#window", "failed so far")
+    page.draws(0)
+    page.browser.refresh()
+    page.shows("#window", "division by zero")
+    meters.save(reading(1, 3, 10), feed="north")
+    page.draws(35)
+    page.shows("#window", "provisional")
+
+
+def test_a_search_compares_numbers_and_names_its_faults(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(shown_view(meters, "kw, note, count(*) AS n", group="kw, note"))
+    meters.save(reading(1, 1, 3, note="St Ives"), reading(2, 1, 30), reading(3, 1, 30), feed="north")
+    page.browser.get(node.url)
+    page.draws(3)
+    for text, found in [("3", 1), ("kw = 30", 2), ("note = 'St Ives'", 1), ("30.0", 2), ("kw=3.00", 1)]:
+        page.search(text)
+        page.draws(found)
+    page.search("kv=3")
+    page.shows("#window", "there is no column kv")
+    page.search("kw > 3")
+    page.shows("#window", "column=value")
+
+
+def test_numbers_in_json_are_shown_as_numbers(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    meters.send(reading(1, 1, 1.5), on_error="aside")
+    page.browser.get(node.url)
+    page.run_sql("""SELECT '{"a": 9007199254740993, "b": 1.50}'::jsonb, '"1.50"'::jsonb""")
+    page.shows("#answer", '{"a":9007199254740993,"b":1.50}\t"1.50"')
+    page.shows("#aside", "late")
+    page.find("#aside summary").click()
+    page.shows("#aside", '"kw":1.500')
+
+
+def test_what_is_being_read_does_not_stay_under_another_table(node: Node, page: Page) -> None:
+    first, second = sorted((Meters(node), Meters(node)), key=lambda meters: meters.table)
+    first.send(reading(1, 1, 2), "x" * 100, feed="north", on_error="aside")
+    second.save(reading(1, 1, 7), feed="south")
+    page.browser.get(node.url)
+    page.shows("#aside", "invalid")
+    page.shows("#rows", "2.000")
+    page.find("#aside summary").click()
+    page.browser.execute_script("""getSelection().selectAllChildren(document.querySelector('#rows td'));
+                                   const choice = document.querySelector('#table');
+                                   choice.value = arguments[0];
+                                   choice.dispatchEvent(new Event('change'));""", second.table)
+    page.shows("#reasons", "nothing")
+    page.shows("#rows", "7.000")
+    assert page.text("#aside") == ""
+
+
+def test_the_page_says_what_it_left_out_and_what_changed(node: Node, page: Page) -> None:
+    meters = Meters(node, view=False)
+    for name in "other", "shown":
+        node.sql(shown_view(meters, name=name))
+    meters.save(reading(1, 1, 2), reading(1, 11, 3), feed="north", progress=at(20))
+    page.browser.get(f"{node.url}/#view=shown")
+    page.draws(2, 3)
+    page.find("#chart canvas").send_keys(Keys.ARROW_LEFT)
+    page.shows("#rows", "2.000")
+    meters.save(*(reading(1, 10 * window) for window in range(2, 31)), feed="north", progress=at(310))
+    page.shows("#window", "no longer on the chart")
+
+    node.sql("ALTER MATERIALIZED VIEW shown RENAME TO renamed")
+    page.shows("#change", "View shown was renamed to renamed")
+    assert page.find("#view").get_property("value") == "renamed"
+    node.sql("DROP MATERIALIZED VIEW renamed")
+    page.shows("#change", "View renamed is gone")
+
+    node.sql("; ".join(f"CALL open_feed('{meters.table}', 'feed {number}')" for number in range(231)))
+    page.shows("#holding", "The first 200 of 232 feeds")
+    page.run_sql(f"SELECT {','.join('n' * 100)} FROM generate_series(1, 1000) AS n")
+    page.shows("#outcome", "The first 300 rows")
+
+
+def test_an_event_source_outlasts_a_node_that_cannot_serve_it(cluster: Cluster, page: Page) -> None:
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1, 2), feed="north")
+    page.browser.get(f"{cluster[0].url}/health")
+    page.browser.execute_script("""window.got = [];
+        new EventSource(arguments[0]).onmessage = ({data}) => got.push(JSON.parse(data));""",
+                                f"/v1/subscribe?view={meters.view}&emit=final")
+
+    def got(kind: str) -> bool:
+        return any(message["type"] == kind for message in page.browser.execute_script("return got"))
+
+    eventually(lambda: got("progress"))
+    for node in cluster.nodes:
+        node.kill()
+    cluster[0].wipe()
+    cluster[0].start()
+    eventually(lambda: got("error"))
+    for node in cluster.nodes[1:]:
+        node.start()
+    cluster.await_health()
+    meters.save(feed="north", progress=at(10))
+    eventually(lambda: got("window"))

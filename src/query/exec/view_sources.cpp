@@ -102,7 +102,8 @@ class SubscriptionStream : public Stream {
 
  private:
   void add(const window::Event& event) {
-    if (event.error) return add_rows(event, window_alone(event.window), false, true);
+    if (event.error && is_closed(event.status))
+      return add_rows(event, window_alone(event.window), false, true);
     // Only a row can say that the rows which were sent for this window no longer hold.
     if (is_closed(event.status) && event.rows.rows == 0)
       return add_rows(event, window_alone(event.window), true, true);

@@ -9,11 +9,21 @@ export class Refusal extends Error {
   }
 }
 
-// A number that a double would change stays the text that it came as.
-const parse = (json) => JSON.parse(json, (_, value, context) =>
-  typeof value === 'number' && context && context.source !== String(value) ? context.source : value);
+// A number that a double would change. It keeps the digits that it came with.
+export class Exact {
+  #digits;
+
+  constructor(digits) { this.#digits = digits; }
+
+  toString() { return this.#digits; }
+  toJSON() { return JSON.rawJSON(this.#digits); }
+}
+
+const parse = (json) => JSON.parse(json, (_, value, {source}) =>
+  (typeof value === 'number' && source !== String(value) ? new Exact(source) : value));
 
 async function request(path, options) {
+  if (!JSON.rawJSON) throw new Refusal({error: {code: '0A000', message: 'This browser would round numbers. Use a newer one.'}});
   // A relative address would inherit a password from the page's own, which fetch() refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), options);
   if (!response.ok) throw new Refusal(await response.json());

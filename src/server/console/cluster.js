@@ -1,10 +1,11 @@
 // The panels about one table and the nodes that hold it.
 
 import {quoteName, quoteText, select} from './api.js';
-import {$, badge, bytes, color, compact, count, duration, element, note, show, table, time} from './dom.js';
+import {$, badge, bytes, clear, color, compact, count, duration, element, note, show, table, time} from './dom.js';
 
 const SAMPLES_KEPT = 120;
 const ASIDE_LISTED = 20;
+const FEEDS_LISTED = 200;
 
 class Tile {
   constructor(id, describe) {
@@ -41,7 +42,8 @@ const tiles = {
   records: new Tile('records', count),
   backlog: new Tile('backlog', bytes),
 };
-let tableName;
+let chosenName;
+let tableName; // Empty unless the user may read it.
 let samples = [];
 let leaderless = 0;
 let clockAnswers = true;
@@ -53,12 +55,14 @@ export function showNoFigures() {
 }
 
 // Clears what was shown of another table. `name` is empty if there is none.
-export function showTable(name) {
-  if (name === tableName) return;
-  [tableName, samples, leaderless, clockAnswers, asideListed] = [name, [], 0, true, ASIDE_LISTED];
+export function showTable(name, mayRead) {
+  if (name === chosenName && (mayRead ? name : '') === tableName) return;
+  [chosenName, tableName] = [name, mayRead ? name : ''];
+  [samples, leaderless, clockAnswers, asideListed] = [[], 0, true, ASIDE_LISTED];
+  for (const part of document.querySelectorAll('#holding, #reasons, #feeds, #aside, #partitions, output')) clear(part);
   for (const tile of Object.values(tiles)) tile.clear();
-  for (const id of ['#holding', '#reasons']) note($(id), name ? '' : 'There is no table.');
-  for (const id of ['#feeds', '#aside']) show($(id));
+  const why = mayRead ? '' : name ? 'You may not read this table.' : 'There is no table that you may read.';
+  for (const id of ['#holding', '#reasons']) note($(id), why);
   $('#more').hidden = true;
 }
 
@@ -92,10 +96,12 @@ const isUp = (state) => !['down', 'lost'].includes(state);
 
 // Returns the nodes.
 export async function showNodes() {
+  const name = tableName;
   const [nodes, replicas] = await Promise.all([
     select('SELECT * FROM millrace.nodes ORDER BY node'),
     select(`SELECT node, partition_id, role FROM millrace.replicas WHERE table_name = ${quoteText(tableName)} ORDER BY partition_id`),
   ]);
+  if (name !== tableName) return nodes;
   const byNode = groupBy(replicas, 'node');
   show($('#nodes'), ...nodes.map((node) => nodePanel(node, byNode.get(node.node) ?? [])));
 
@@ -121,8 +127,9 @@ async function selectForTable(query) {
 export async function showFeeds() {
   const ofTable = `WHERE table_name = ${quoteText(tableName)}`;
   const [feeds, shards] = await Promise.all([
-    selectForTable(`SELECT feed, state, progress, holds_watermark, slowed_by, slowed_at, extract(epoch FROM waiting) AS waiting
-      FROM millrace.feeds ${ofTable} ORDER BY holds_watermark DESC, slowed_by, state DESC, progress, feed LIMIT 200`),
+    selectForTable(`SELECT feed, state, progress, holds_watermark, slowed_by, slowed_at, extract(epoch FROM waiting) AS waiting,
+      count(*) OVER () AS total
+      FROM millrace.feeds ${ofTable} ORDER BY holds_watermark DESC, slowed_by, state DESC, progress, feed LIMIT ${FEEDS_LISTED}`),
     selectForTable(`SELECT extract(epoch FROM max(finals_behind)) AS behind FROM millrace.shards ${ofTable}`),
   ]);
   if (!feeds || !shards) return;
@@ -136,7 +143,11 @@ export async function showFeeds() {
     ? `The watermark waits for ${holding.slice(0, 5).join(', ')}${holding.length > 5 ? ' and others' : ''}.`
     : 'No feed holds the watermark.';
   const behind = Number(shards[0].behind);
-  note($('#holding'), behind >= 1 ? `${held} Finals are ${duration(behind)} behind it.` : held);
+  note($('#holding'), [
+    held,
+    behind >= 1 && `Finals are ${duration(behind)} behind it.`,
+    feeds[0]?.total > feeds.length && `The first ${feeds.length} of ${count(feeds[0].total)} feeds are listed.`,
+  ].filter(Boolean).join(' '));
   const slowdown = ({slowed_by: cause, slowed_at: node, waiting}) =>
     (cause ? `${cause} at ${node}, for ${duration(Number(waiting))}` : '');
   const rows = feeds.map((feed) =>

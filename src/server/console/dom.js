@@ -25,9 +25,10 @@ function folded(text, lengthMax) {
 // `columns` have a name and perhaps a type. A value may be an element.
 export function table(columns, rows, lengthMax = 60) {
   const align = columns.map(({type}) => (isNumeric(type) ? 'number' : ''));
+  const print = columns.map(({type}) => (type === 'jsonb' ? JSON.stringify : textOf));
   const cell = (value, index) => (value === null
     ? element('td', {className: `null ${align[index]}`}, 'null')
-    : element('td', {className: align[index]}, value instanceof Node ? value : folded(textOf(value), lengthMax)));
+    : element('td', {className: align[index]}, value instanceof Node ? value : folded(print[index](value), lengthMax)));
   const names = columns.map(({name}, index) => element('th', {className: align[index]}, name));
   return element('table', {},
     element('thead', {}, element('tr', {}, ...names)),
@@ -69,6 +70,18 @@ for (const event of ['pointerup', 'selectionchange', 'toggle']) {
 export function show(container, ...children) {
   waiting.set(container, children.map((child) => (child instanceof Node ? child : new Text(child))));
   showWaiting();
+}
+
+// Empties a container at once, since what the user is reading there belongs to something else.
+export function clear(container) {
+  waiting.delete(container);
+  container.classList.remove('held');
+  container.replaceChildren();
+}
+
+// Lets the next show() through, since the user has asked for something else.
+export function release(container) {
+  if (isInUse(container)) clear(container);
 }
 
 export function note(container, text, kind = '') {

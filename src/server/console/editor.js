@@ -5,6 +5,7 @@ import {Refusal, sql} from './api.js';
 import {$, count, note, table} from './dom.js';
 
 const ROWS_SHOWN = 1000;
+const CELLS_SHOWN = 30000; // More would freeze the page.
 const WHAT_STAYS = 'Records that had been written stay in their tables, and so does what was committed. Other changes are undone.';
 
 let running = null;
@@ -30,9 +31,10 @@ async function run() {
   const began = performance.now();
   try {
     const {columns, rows, more, warnings, command} = await sql(text, running.signal, {max_rows: ROWS_SHOWN});
-    if (columns.length) $('#answer').replaceChildren(table(columns, rows, command === 'EXPLAIN' ? Infinity : undefined));
+    const shown = rows.slice(0, CELLS_SHOWN / columns.length);
+    if (columns.length) $('#answer').replaceChildren(table(columns, shown, command === 'EXPLAIN' ? Infinity : undefined));
     say([
-      `${more ? `The first ${count(ROWS_SHOWN)} rows` : command} in ${count(performance.now() - began)} ms`,
+      `${more || shown.length < rows.length ? `The first ${count(shown.length)} rows` : command} in ${count(performance.now() - began)} ms`,
       ...warnings.map(({message}) => message),
     ].join(' · '));
   } catch (error) {

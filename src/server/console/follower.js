@@ -50,11 +50,18 @@ export class Follower {
         await (document.hidden ? sleep(300) : inTurn(signal, () => this.#listen()));
       } catch (error) {
         if (signal.aborted) return;
-        if (error instanceof Refusal && !error.code.startsWith('57')) this.#resume = null; // The cursor is of no more use.
+        if (error instanceof Refusal && !error.code.startsWith('57')) this.#forget();
         this.#listener.failed(error);
         await sleep(2000);
       }
     }
+  }
+
+  // The cursor is of no more use, and the windows may be another view's.
+  #forget() {
+    this.#resume = null;
+    this.#windows.clear();
+    this.#listener.changed();
   }
 
   // Returns when this tab should give up its turn.
@@ -74,8 +81,9 @@ export class Follower {
         if (message.type === 'window') {
           this.#apply(message);
         } else {
-          this.#progress(message);
-          if (document.hidden || (performance.now() - began > TURN_MILLIS && await othersWait())) return;
+          const hasHadTurn = performance.now() - began > TURN_MILLIS;
+          this.#progress(message, hasHadTurn);
+          if (document.hidden || (hasHadTurn && await othersWait())) return;
         }
       }
       throw new Error('the subscription has ended');
@@ -102,10 +110,11 @@ export class Follower {
     this.#listener.changed();
   }
 
-  // Drops open windows that turned out to have no rows, and so got no final.
-  #progress(message) {
-    for (const {end, isOpen} of this.windows) {
-      if (isOpen && Date.parse(end) <= Date.parse(message.final_through)) this.#windows.delete(end);
+  // Drops open windows that turned out to have no rows, and so got no final, or no message from a new subscription.
+  #progress(message, hasHadTurn) {
+    for (const {end, isOpen, isSuperseded} of this.windows) {
+      const isPast = Date.parse(end) <= Date.parse(message.final_through);
+      if (isOpen && (isPast || (isSuperseded && hasHadTurn))) this.#windows.delete(end);
     }
     this.#listener.progressed(message);
     this.#listener.changed();

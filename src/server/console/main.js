@@ -3,21 +3,45 @@
 import {remember} from './address.js';
 import {Refusal, get, select, sleep} from './api.js';
 import {showAside, showFeeds, showFigures, showNoFigures, showNodes, showTable} from './cluster.js';
-import {$, element, note, setChoices, show} from './dom.js';
+import {$, clear, element, note, setChoices, show} from './dom.js';
 import './editor.js';
 import {showView} from './results.js';
 
-let tables = [];
-let views = [];
+let tables = null;
+let views = null;
 let nodes = [];
+let shown = {};
 
+const tableNames = () => tables?.map(({table_name: name}) => name) ?? [];
 const chosenTable = () => tables.find(({table_name: name}) => name === $('#table').value);
 
-function showChoice() {
-  showTable($('#table').value);
-  if (chosenTable()) remember('table', $('#table').value);
-  setChoices($('#view'), views.filter(({table}) => table === $('#table').value).map(({name}) => name));
-  showView(views.find(({name}) => name === $('#view').value));
+// What became of the table or view on show, if the user did not choose another.
+function describeChange(before, now) {
+  const [was, is] = [before.view, now.view];
+  if (before.table && before.table !== now.table && !(was && was.id === is?.id)) return `Table ${before.table} is gone.`;
+  if (!was) return '';
+  if (was.id !== is?.id) return `View ${was.name} ${was.name === is?.name ? 'was made anew' : 'is gone'}.`;
+  if (was.query_id !== is.query_id) return `The query of view ${is.name} was replaced.`;
+  return was.name === is.name ? '' : `View ${was.name} was renamed to ${is.name}.`;
+}
+
+// `byUser` says that the choice has just been made.
+function showChoice(byUser) {
+  const kept = byUser ? null : views.find(({id}) => id === shown.view?.id);
+  // A user may have a right to a view, and none to its table.
+  const names = new Set([...tableNames(), ...views.map(({table}) => table)]);
+  setChoices($('#table'), [...names].sort());
+  if (kept) $('#table').value = kept.table;
+  const table = $('#table').value;
+  showTable(table, Boolean(chosenTable()));
+  if (table) remember('table', table);
+  setChoices($('#view'), views.filter((view) => view.table === table).map(({name}) => name));
+  if (kept) $('#view').value = kept.name;
+  const now = {table, view: views.find(({name}) => name === $('#view').value)};
+  showView(now.view);
+  const change = byUser ? '' : describeChange(shown, now);
+  if (byUser || change) note($('#change'), change);
+  shown = now;
 }
 
 function showTrouble(error) {
@@ -46,22 +70,23 @@ async function poll(millis, refresh, failed) {
 const noteIn = (selector, stale) => (error) => {
   if (!(error instanceof Refusal)) return;
   note($(selector), error.message, 'bad');
-  if (stale) show($(stale));
+  if (stale) clear($(stale));
 };
 
+async function refreshViews() {
+  ({views} = await get('v1/views'));
+  if (tables) showChoice();
+}
+
 async function refreshTables() {
+  const known = tableNames().join();
   tables = await select('SELECT now(), * FROM millrace.tables WHERE saved_windows_of IS NULL ORDER BY table_name');
-  setChoices($('#table'), tables.map(({table_name: name}) => name));
+  if (!views || tableNames().join() !== known) await refreshViews(); // They come and go with their tables.
   showChoice();
   if (chosenTable()) showFigures(chosenTable());
 }
 
-async function refreshViews() {
-  ({views} = await get('v1/views'));
-  showChoice();
-}
-
-for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', showChoice);
+for (const choice of [$('#table'), $('#view')]) choice.addEventListener('change', () => showChoice(true));
 
 showTable('');
 await refreshTables().catch(showTrouble);

@@ -2,9 +2,9 @@
 
 import {recall, remember} from './address.js';
 import {Refusal} from './api.js';
-import {$, badge, color, compact, count, element, note, precise, setChoices, show, table, time} from './dom.js';
+import {$, badge, clear, color, compact, count, element, note, precise, release, setChoices, show, table, time} from './dom.js';
 import {Follower} from './follower.js';
-import {matcher, searchFor} from './search.js';
+import {faultOf, matcher, searchFor} from './search.js';
 import {ROWS_SHOWN, greatest, keysOf, measuresOf} from './window.js';
 
 const OPEN_DRAWN = 60;
@@ -38,6 +38,7 @@ function fill(status) {
 
 function choose(window) {
   chosenEnd = window?.end ?? null;
+  release($('#detail'));
   redraw();
 }
 
@@ -77,19 +78,19 @@ function height(window) {
   if (!window || window.more) return null;
   const summary = window.summary($('#measure').value, wanted);
   if (summary.count) return COMBINERS[$('#combine').value](summary);
-  return window.status === 'failed' ? 0 : null;
+  return window.error ? 0 : null;
 }
 
 function describe(window, shown) {
   const total = window.summary('', wanted).count;
-  const facts = [
+  const facts = window.error ? [window.error.message] : [
     window.unknown ? 'too many groups to follow until it is final: search for some'
       : `${count(total)} ${total === 1 ? 'row' : 'rows'}${$('#search').value ? ' found' : ''}`,
     shown < total && `the greatest ${ROWS_SHOWN} below`,
     window.missingFeeds?.length && `closed without ${window.missingFeeds.join(', ')}`,
-    window.error?.message,
+    !total && faultOf($('#search').value, view.columns),
   ];
-  return element('p', {id: 'window'}, badge(window.status), ' ',
+  return element('p', {id: 'window'}, window.error && window.isOpen ? badge('failed', 'failed so far') : badge(window.status), ' ',
     element('b', {}, `${time(window.start)} to ${time(window.end)} UTC`),
     element('span', {className: 'note'}, ` · ${facts.filter(Boolean).join(' · ')}`));
 }
@@ -97,7 +98,8 @@ function describe(window, shown) {
 function drawRows(window) {
   $('#follow').hidden = chosenEnd === null;
   if (!window) {
-    const none = view ? 'No window has rows yet.' : 'There is no view yet. Make one with CREATE MATERIALIZED VIEW.';
+    const none = !view ? 'There is no view that you may read. Make one with CREATE MATERIALIZED VIEW.'
+      : chosenEnd ? `The chosen window, to ${time(chosenEnd)} UTC, is no longer on the chart.` : 'No window has rows yet.';
     return show($('#detail'), element('p', {id: 'window'}, none), element('div', {id: 'rows'}));
   }
   const rows = greatest(window.rows(wanted), $('#measure').value);
@@ -111,8 +113,8 @@ function drawRows(window) {
 }
 
 const drawnWindows = () => slots.flatMap(({window}) => window ?? []);
-const shownWindow = () => drawnWindows().find(({end}) => end === chosenEnd)
-  ?? drawnWindows().findLast(({unknown, more}) => !unknown && !more) ?? drawnWindows().at(-1);
+const shownWindow = () => (chosenEnd ? drawnWindows().find(({end}) => end === chosenEnd)
+  : drawnWindows().findLast(({unknown, more}) => !unknown && !more) ?? drawnWindows().at(-1));
 
 function redraw() {
   if (drawing) return;
@@ -120,7 +122,7 @@ function redraw() {
   setTimeout(() => {
     drawing = false;
     slots = slotsFor(follower?.windows ?? []);
-    const statuses = slots.map(({window}) => window?.status ?? 'final');
+    const statuses = slots.map(({window}) => (window?.error ? 'failed' : window?.status ?? 'final'));
     chart.data.labels = slots.map(({label}) => label);
     Object.assign(chart.data.datasets[0], {
       data: slots.map(({window}) => height(window)),
@@ -153,6 +155,7 @@ function follow(search) {
 function search() {
   const text = $('#search').value.trim();
   remember('search', text);
+  release($('#detail'));
   wanted = matcher(text, view ? keysOf(view) : []);
   if (text !== followedSearch && (followedSearch || follower?.windows.some(({keepsAllRows}) => !keepsAllRows))) follow(text);
   redraw();
@@ -162,10 +165,12 @@ function search() {
 export function showView(next) {
   if (JSON.stringify(next ?? null) === JSON.stringify(view)) return;
   const isFirst = !view && next?.name === recall('view');
+  const isSame = view && next?.id === view.id; // It was renamed or replaced.
   view = next ?? null;
-  chosenEnd = null;
+  clear($('#detail'));
+  if (!isSame) chosenEnd = null;
   setChoices($('#measure'), view ? measuresOf(view) : []);
-  $('#search').value = isFirst ? recall('search') : '';
+  if (!isSame) $('#search').value = isFirst ? recall('search') : '';
   $('#search').hidden = !view || !keysOf(view).length;
   note($('#progress'), '');
   follow($('#search').value);

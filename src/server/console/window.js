@@ -47,7 +47,9 @@ export class Window {
   get isOpen() { return this.status === 'provisional' || this.status === 'incomplete'; }
   get keepsAllRows() { return !this.#folded.size && !this.unknown; }
 
-  // A new subscription sends it whole.
+  get isSuperseded() { return this.#superseded; }
+
+  // A new subscription sends it whole, or not at all if it no longer has rows.
   supersede() { this.#superseded = true; }
 
   // A final replaces the window. A revision has only the rows that changed. Takes those that pass `wanted`.
@@ -58,6 +60,7 @@ export class Window {
     if (!continues) this.#whole = this.#superseded || !this.isOpen;
     if (!continues && this.#whole) this.#clear(false);
     this.#superseded = false;
+    if (this.error) return this.#clear(false); // It has no rows.
     if (!this.#whole && !this.keepsAllRows) return this.#clear(true);
 
     for (const row of [...message.removed, ...message.replaced ?? []]) this.#add(row, -1);

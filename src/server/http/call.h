@@ -25,6 +25,9 @@ struct Call {
 Task<> post_sql(const Call& call);
 Task<> post_records(const Call& call, std::string table);
 Task<> get_subscribe(const Call& call);
+bool asks_for_events(const Request& request);
+// In place of a 503, since a browser's EventSource gives up for good at any status but 200.
+Task<> ask_to_subscribe_again(Connection& connection, Error error);
 Task<> get_views(const Call& call);
 Task<> get_metrics(const Call& call);
 // The console's file at the request's path. False if there is none.

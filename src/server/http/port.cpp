@@ -112,6 +112,14 @@ Task<> Port::serve(Socket& socket) {
 
 Task<> Port::serve_request(Connection& connection) {
   const Request request = co_await connection.read_request();
+  const std::optional<Error> error = co_await failure_of(answer(connection, request));
+  if (!error) co_return;
+  if (connection.has_responded() || !asks_for_events(request) || response_for(*error).status != 503)
+    throw Error(*error);
+  co_await ask_to_subscribe_again(connection, *error);
+}
+
+Task<> Port::answer(Connection& connection, const Request& request) {
   const Channel channel = connection.socket().channel();
   refuse_other_sites(request, services_.catalog.state()->requires_login() || !channel.from_loopback);
   require_ready(services_);

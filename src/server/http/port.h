@@ -14,6 +14,7 @@ class Port {
 
  private:
   Task<> serve_request(Connection& connection);
+  Task<> answer(Connection& connection, const Request& request);
   Task<catalog::Login> authenticate(std::string authorization);
 
   const Services& services_;

@@ -16,6 +16,12 @@
 namespace millrace::server::http {
 namespace {
 
+constexpr std::string_view kEventStream = "text/event-stream";
+
+std::string error_line(const Error& error) {
+  return fmt::format("{{\"type\":\"error\",\"error\":{}}}\n", to_json(error));
+}
+
 // The last one given for each.
 std::map<uint32_t, std::string> by_view(const std::vector<std::string>& cursors) {
   std::map<uint32_t, std::string> last;
@@ -63,20 +69,20 @@ class Subscriber {
  public:
   Subscriber(const Call& call, window::SubscribeRequest wanted)
       : call_(call),
-        as_events_(call.request.header("accept").contains("text/event-stream")),
+        as_events_(asks_for_events(call.request)),
         rights_(call.services.runtime, call.services.catalog, call.login, relations_of(wanted)),
         cursors_(by_view(wanted.after)),
         subscription_(call.services.windows.subscribe(std::move(wanted))) {}
 
   Task<> run() {
     std::vector<window::EventPtr> events = co_await next();
-    call_.connection.begin_stream({.content_type = as_events_ ? "text/event-stream" : "application/x-ndjson",
+    call_.connection.begin_stream({.content_type = as_events_ ? kEventStream : "application/x-ndjson",
                                    .headers = "X-Accel-Buffering: no\r\n"});
     std::vector<Task<>> tasks;
     tasks.push_back(follow(std::move(events)));
     tasks.push_back(hang_up_if_evicted());
     const Error error = *co_await failure_of(when_all(call_.services.runtime, std::move(tasks)));
-    const std::string line = fmt::format("{{\"type\":\"error\",\"error\":{}}}\n", to_json(error));
+    const std::string line = error_line(error);
     co_await call_.connection.stream({as_events_ ? "data: " : "", line, as_events_ ? "\n" : ""});
     co_await call_.connection.end_stream();
   }
@@ -139,6 +145,14 @@ class Subscriber {
 };
 
 }  // namespace
+
+bool asks_for_events(const Request& request) {
+  return request.path == "/v1/subscribe" && request.header("accept").contains(kEventStream);
+}
+
+Task<> ask_to_subscribe_again(Connection& connection, Error error) {
+  co_await connection.respond({.content_type = kEventStream}, fmt::format("data: {}\n", error_line(error)));
+}
 
 Task<> get_subscribe(const Call& call) {
   Subscriber subscriber(call, co_await subscription_of(call));

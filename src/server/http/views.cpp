@@ -28,13 +28,14 @@ std::string describe_columns(const catalog::ViewDef& view, const window::ViewPla
 }
 
 std::string describe(const catalog::ViewDef& view, const window::ViewPlan& plan,
-                     const partition::TableDef& table) {
+                     const catalog::State& state) {
   using Seconds = std::chrono::duration<double>;
-  return fmt::format(
-      R"({{"name":{},"table":{},"size_seconds":{},"slide_seconds":{},"shows_groups":{},"columns":[{}]}})",
-      format::to_json_string(view.name), format::to_json_string(table.name),
-      Seconds(plan.window.size).count(), Seconds(plan.window.slide).count(), shows_groups(plan),
-      describe_columns(view, plan));
+  return fmt::format(R"({{"name":{},"id":"{:x}-{}","query_id":{},"table":{},)"
+                     R"("size_seconds":{},"slide_seconds":{},"shows_groups":{},"columns":[{}]}})",
+                     format::to_json_string(view.name), state.cluster, view.id, view.plan_id(),
+                     format::to_json_string(catalog::find(state.tables, view.table)->name),
+                     Seconds(plan.window.size).count(), Seconds(plan.window.slide).count(),
+                     shows_groups(plan), describe_columns(view, plan));
 }
 
 std::string describe_all(const catalog::State& state, const std::string& user) {
@@ -42,7 +43,7 @@ std::string describe_all(const catalog::State& state, const std::string& user) {
   for (const auto& [name, view] : state.views) {
     if (!state.allows(user, Right::kRead, view->id)) continue;
     if (const std::optional<window::ViewPlan> plan = window::try_parse_plan(view->plan))
-      json += (json.empty() ? "" : ",") + describe(*view, *plan, *catalog::find(state.tables, view->table));
+      json += (json.empty() ? "" : ",") + describe(*view, *plan, state);
   }
   return fmt::format("{{\"views\":[{}]}}\n", json);
 }

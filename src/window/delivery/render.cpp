@@ -166,6 +166,8 @@ Batch part_of(const Batch& batch, size_t first) {
   return batch.slice(first, std::min(first + Event::kRowsMax, batch.rows));
 }
 
+std::string error_of(const WindowResult& result) { return result.error ? result.error->message() : ""; }
+
 // An error makes the window fail, as one in the view's HAVING would.
 WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluator>& filter) {
   if (!filter || all.rows.rows == 0) return all;
@@ -190,7 +192,8 @@ std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluat
   const Changes changes = delivery.previous
                               ? changes_between(view, passing(delivery.previous->result, filter), result)
                               : Changes{result.rows};
-  if (changes.changed.rows == 0 && changes.removed.rows == 0 && !result.error) {
+  const std::string known_error = delivery.previous ? error_of(delivery.previous->result) : "";
+  if (changes.changed.rows == 0 && changes.removed.rows == 0 && error_of(result) == known_error) {
     const bool is_relabelled = result.rows.rows > 0 && delivery.previous->result.status != result.status;
     if (delivery.more || !(is_closed(result.status) || is_relabelled)) return {};
   }

@@ -136,7 +136,9 @@ Task<> ViewSubscription::start() {
 Task<> ViewSubscription::move_to(SharedView successor) {
   for (auto& [end, sent] : provisional_) {
     if (!sent.edition) continue;
-    co_await revise(sent, std::make_shared<Edition>(slice_of(sent.edition->result, 0, 0)));
+    WindowResult none = slice_of(sent.edition->result, 0, 0);
+    none.error.reset();
+    co_await revise(sent, std::make_shared<Edition>(std::move(none)));
     sent.edition = nullptr;
   }
   if (stage_ != Stage::kStarting) options_.after = cursor_;
@@ -333,7 +335,7 @@ void ViewSubscription::advance(Timestamp through) {
 Task<bool> ViewSubscription::send_revision() {
   for (const auto& [end, latest] : channel_->bulletin().provisional()) {
     const SharedEdition edition = latest;  // The bulletin may change meanwhile.
-    if (end <= cursor_.through || edition->result.error) continue;
+    if (end <= cursor_.through) continue;
     Sent& sent = provisional_[end];
     if (sent.edition == edition) continue;
     co_await revise(sent, edition);
@@ -348,7 +350,7 @@ Task<bool> ViewSubscription::send_revision() {
 
 Task<> ViewSubscription::revise(Sent& sent, SharedEdition edition) {
   const Delivery delivery{edition, sent.edition, sent.revision + 1, with_cluster(cursor_), options_.json};
-  if (sent.edition || edition->result.rows.rows > 0) {
+  if (sent.edition || edition->result.rows.rows > 0 || edition->result.error) {
     std::vector<EventPtr> events = co_await renderer_->events_for(delivery, Priority::kRevision);
     if (!events.empty()) sent.revision = delivery.revision;
     for (EventPtr& event : events) outbox_.add(std::move(event));
