@@ -107,11 +107,20 @@ void LocalTimes::check_exists(std::string_view text, int64_t micros) {
   }
 }
 
+void LocalTimes::note_side(Change change, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+  if (micros < change.at - change.back_by) {
+    if (!past_.empty()) past_.erase(series() ^ change.at);
+  } else if (micros > change.at + change.back_by && past_.size() < RepeatedHour::kSeriesMax) {
+    past_.insert(series() ^ change.at);
+  }
+}
+
 // A local time that is one of two has been parsed as the later.
 std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view text, int64_t micros,
                                          absl::FunctionRef<uint64_t()> series) {
-  if (const std::optional<Change>& near = change_near(micros);
-      near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
+  const std::optional<Change>& near = change_near(micros);
+  if (near && near->back_by > 0) note_side(*near, micros, series);
+  if (near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
       micros <= near->at + near->back_by &&
       RepeatedHour::is_close_before(micros - near->at + near->back_by, near->back_by)) {
     settle();
@@ -126,7 +135,7 @@ std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view text, in
     if (!open_->rows.is_open()) settle();
   } else if (micros >= at && is_local_time(text, values_)) {
     Doubt doubt{.row = row, .series = series(), .stretch = settled_stretches()};
-    open_->rows.add_within(row, doubt.series, micros - at);
+    open_->rows.add_within(row, doubt.series, micros - at, past_.contains(doubt.series ^ at));
     return doubt;
   }
   return std::nullopt;

@@ -49,7 +49,10 @@ class LocalTimes {
   // No doubt of the stretches before this one is left to place.
   void forget_before(uint64_t stretch);
 
-  size_t memory_bytes() const { return settled_bytes_ + (open_ ? open_->rows.memory_bytes() : 0); }
+  size_t memory_bytes() const {
+    return settled_bytes_ + past_.capacity() * (sizeof(uint64_t) + 1) +
+           (open_ ? open_->rows.memory_bytes() : 0);
+  }
 
  private:
   // In microseconds.
@@ -65,6 +68,7 @@ class LocalTimes {
   };
 
   const std::optional<Change>& change_near(int64_t micros);
+  void note_side(Change change, int64_t micros, absl::FunctionRef<uint64_t()> series);
 
   const Options& values_;
   const Conventions& conventions_;
@@ -75,6 +79,9 @@ class LocalTimes {
   uint64_t forgotten_ = 0;
   size_t settled_bytes_ = 0;
   RepeatedHour::Habits habits_;
+  // The series, each hashed with a change, that were last seen after its hour. One that then enters it runs
+  // backwards.
+  absl::flat_hash_set<uint64_t> past_;
   std::vector<Doubt> doubts_;
 };
 

@@ -33,7 +33,7 @@ void RepeatedHour::add_before(uint64_t series, int64_t position) {
   }
 }
 
-void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position) {
+void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position, bool comes_from_after) {
   const auto [entry, is_new] = series_.try_emplace(series);
   if (series_.size() > kSeriesMax) {
     throw Error(sqlstate::kLimitExceeded,
@@ -49,6 +49,8 @@ void RepeatedHour::add_within(uint64_t row, uint64_t series, int64_t position) {
     disorders_ += position < length_ ? 1 : 0;
     return;
   }
+  disorders_ += comes_from_after && !known.flawed ? 1 : 0;
+  known.flawed |= comes_from_after;
   if (known.first_rows > 0) {
     step(known, number, position);
   } else {

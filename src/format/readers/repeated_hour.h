@@ -32,7 +32,7 @@ class RepeatedHour {
   // Rows come in order. Those that are outside the hour have their real distance from the nearer pass. Throws
   // if too many series are within it.
   void add_before(uint64_t series, int64_t position);
-  void add_within(uint64_t row, uint64_t series, int64_t position);
+  void add_within(uint64_t row, uint64_t series, int64_t position, bool comes_from_after);
   void add_after(uint64_t series, int64_t position);
 
   // Whether a row that far before the hour can show how far apart the rows of its series are.

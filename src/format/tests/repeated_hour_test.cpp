@@ -217,6 +217,31 @@ TEST(RepeatedHour, NoOtherOrderMovesAReading) {
   }
 }
 
+TEST(RepeatedHour, NoPartWithTheNewestRowFirstMovesAReading) {
+  for (const Export& form : exports()) {
+    for (const int64_t phase : {int64_t{0}, form.step / 2}) {
+      for (int64_t from = -2 * kHour; from <= kHour; from += form.step) {
+        for (int64_t through = from; through <= 3 * kHour; through += form.step) {
+          Night rows = form.night();
+          std::erase_if(rows, [&](const Reading& row) { return row.second < from || row.second > through; });
+          for (Reading& row : rows) row.second += phase;
+          std::ranges::reverse(rows);
+          // Rows that are all within the hour need not show which way they run.
+          if ((from + phase >= -kHour && through + phase <= kHour) || has_lone_end(form, rows)) continue;
+          ASSERT_NO_FATAL_FAILURE(expect_right_or_refused(form, rows));
+        }
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, AnExportThatComesTwiceLoadsWhole) {
+  for (const Export& form : exports()) {
+    const std::string text = form.text(form.night());
+    EXPECT_EQ(load(text + text.substr(text.find('\n') + 1)).right, 2 * form.night().size()) << text;
+  }
+}
+
 TEST(RepeatedHour, InTheOrderOfTimeOtherSeriesPlaceOneWithGaps) {
   for (const int64_t step : {900, 3600}) {
     const Export form{step, 6, true, false};
