@@ -30,7 +30,7 @@ constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 constexpr size_t kReserveBytesMax = 32 << 20;
 constexpr size_t kSmallNodeBytes = 512 << 20;
 constexpr size_t kPageBytes = 4096;
-constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), which the process's first thread uses.
+constexpr int kInLoopArena = 1 << 20;  // MALLOCX_ARENA(0), which the loop uses.
 
 std::atomic<bool> memory_is_tight = false;
 
@@ -68,6 +68,11 @@ Duration time_to_fill(Runtime& runtime) {
 void tune_allocator() {
   size_t never = SIZE_MAX;
   if (mallctl != nullptr) mallctl("arena.0.oversize_threshold", nullptr, nullptr, &never, sizeof never);
+}
+
+void allocate_as_loop() {
+  unsigned arena = 0;
+  if (mallctl != nullptr) mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
 }
 
 // On a thread of its own, since the loop and the workers are at their slowest just when it is needed.

@@ -10,6 +10,8 @@ namespace millrace::cli {
 
 // Call once, at the start.
 void tune_allocator();
+// Call on the thread of a node's event loop.
+void allocate_as_loop();
 
 // Freed pages are kept for minutes. This gives them back at once whenever the process nears its memory limit.
 [[nodiscard]] std::jthread keep_within_memory(Runtime& runtime);

@@ -12,6 +12,7 @@
 #include "node/gauges.h"
 #include "node/node.h"
 #include "runtime/endpoint.h"
+#include "runtime/stack.h"
 #include "runtime/witness.h"
 #include "server/server.h"
 
@@ -95,6 +96,7 @@ size_t threads_for(const Options& options) {
 }
 
 [[noreturn]] void run_node(const Options& options) {
+  allocate_as_loop();
   check(options);
   std::optional<Authority> authority;
   std::optional<kafka::Vault> vault;
@@ -192,7 +194,7 @@ const Command kCommand("node", "Run one node of a cluster", [](CLI::App& app) ->
       "Restart a node with the same command line, even if its disk is empty.");
   return [options, &app]() -> int {
     if (!options->config_file.empty()) read_config(app, options->config_file);
-    run_node(*options);
+    return run_with_known_stacks([&]() -> int { run_node(*options); });
   };
 });
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/exertion.h"
 #include "expr/errors.h"
 #include "expr/evaluator.h"
 #include "expr/resolve.h"
@@ -13,6 +14,8 @@ namespace {
 using Candidates = std::vector<const Overload*>;
 
 constexpr size_t kNodesMax = 200'000;
+constexpr size_t kFoldedUnitsMax = 256 << 10;
+constexpr size_t kFoldedGrowthBytesMax = 16 << 10;
 
 bool is_operator(std::string_view name) { return !name.empty() && std::isalpha(name[0]) == 0; }
 
@@ -114,6 +117,25 @@ Expr fold_coalesce(Expr call) {
   return call;
 }
 
+// Folding happens on the loop too, and its results are stored and sent. So it is left to those calls that
+// take little more time and space than their arguments did.
+std::optional<Expr> evaluate_if_cheap(const Expr& call) {
+  size_t units_max = kFoldedUnitsMax;
+  size_t longest = 0;
+  for (const Expr& arg : call.args) {
+    const size_t bytes = arg.value ? arg.value->size() : 0;
+    units_max += 16 * (bytes + 16);
+    longest = std::max(longest, bytes);
+  }
+  try {
+    std::optional<Expr> value = within_units(units_max, [&] { return evaluate_constant(call); });
+    if (value && value->value && value->value->size() > longest + kFoldedGrowthBytesMax) return std::nullopt;
+    return value;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 void no_such_function(std::string_view name, std::span<const Expr> args) {
@@ -167,11 +189,8 @@ Expr fold(Expr call) {
     return null(call.type);
   }
   if (call.kind != Expr::Kind::kCall || !std::ranges::all_of(call.args, &Expr::is_constant)) return call;
-  try {
-    return evaluate_constant(call);
-  } catch (const Error&) {
-    return call;
-  }
+  std::optional<Expr> value = evaluate_if_cheap(call);
+  return value ? std::move(*value) : std::move(call);
 }
 
 Expr duplicate(const Expr& value) {

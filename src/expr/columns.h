@@ -1,8 +1,10 @@
 // Making columns directly, without a builder's search for repeated strings.
 #pragma once
 
+#include "base/exertion.h"
 #include "base/simd.h"
 #include "expr/evaluator.h"
+#include "expr/workspace.h"
 
 namespace millrace::expr {
 
@@ -59,6 +61,8 @@ class StringsWriter {
   void end_value() {
     if (chars_.size() > kBytesMax) [[unlikely]]
       throw Error(sqlstate::kLimitExceeded, "the strings computed for one batch exceed 256 MiB");
+    if (chars_.size() - counted_bytes_ >= kCountedAtOnce) [[unlikely]]
+      Workspace::take(chars_.size() - std::exchange(counted_bytes_, chars_.size()));
     offsets_.put(static_cast<uint32_t>(chars_.size()));
   }
   void add(std::string_view value) {
@@ -70,8 +74,11 @@ class StringsWriter {
   Column finish(Type type, Bytes nulls = {}) const;
 
  private:
+  static constexpr size_t kCountedAtOnce = 1024;
+
   Buffer offsets_;
   Buffer chars_;
+  size_t counted_bytes_ = 0;
 };
 
 // A row's string or the bytes of its slot, as a constant Expr holds them. Empty for NULL.

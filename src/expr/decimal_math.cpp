@@ -2,6 +2,7 @@
 // point with spare digits, and rounds.
 #include <numbers>
 
+#include "base/exertion.h"
 #include "expr/decimal.h"
 #include "expr/errors.h"
 
@@ -44,12 +45,18 @@ int logarithm_weight(const Decimal& value) {
   return static_cast<int>(std::log10(std::abs(approximate_ln(value))));
 }
 
+void note_product(const BigInt& factor) {
+  const size_t limbs = factor.backend().size();
+  note_work(limbs * limbs + 64);
+}
+
 // ln(a / b) in units of 1 / one, by the series for 2 atanh((a - b) / (a + b)).
 BigInt ln_ratio(const BigInt& a, const BigInt& b, const BigInt& one) {
   BigInt term = (a - b) * one / (a + b);
   const BigInt square = term * term / one;
   BigInt sum;
   for (int n = 1; !term.is_zero(); n += 2) {
+    note_product(one);
     sum += term / n;
     term = term * square / one;
   }
@@ -80,6 +87,7 @@ Decimal exp_to(const Decimal& value, int scale) {
   BigInt sum;
   BigInt term = one;
   for (int n = 1; !term.is_zero(); ++n) {
+    note_product(one);
     sum += term;
     term = term * small / one / n;
   }

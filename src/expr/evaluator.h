@@ -16,7 +16,8 @@ class Node;
 // and safe on any thread. Columns that the expression does not use may be empty.
 //
 // Evaluation throws Error only for a row that SQL would evaluate: CASE, COALESCE, AND and OR guard what comes
-// after, from left to right.
+// after, from left to right. Rows whose strings take much memory on the way to their results are computed a
+// few at a time. To keep the results themselves small, see BatchCutter.
 class Evaluator {
  public:
   explicit Evaluator(const Expr& expr);

@@ -3,6 +3,7 @@
 #include <cctype>
 #include <charconv>
 
+#include "base/exertion.h"
 #include "expr/decimal.h"
 
 namespace millrace::expr::json {
@@ -44,6 +45,7 @@ bool contains_nested(std::string_view value, std::string_view part) {
   for (Items wanted(part); wanted.next();) {
     bool found = false;
     for (Items held(value); !found && held.next();) {
+      note_work(held.key().size() + held.value().size() + 16);
       found = held.key() == wanted.key() && contains_nested(held.value(), wanted.value());
     }
     if (!found) return false;

@@ -98,6 +98,7 @@ Column Worksheet::evaluate(const Formula& formula, Selection rows) {
 }
 
 Batch Worksheet::evaluate(std::span<const Formula> formulas, Selection rows) {
+  const Workspace workspace;
   Batch values{.rows = rows ? rows->size() : batch_.rows};
   values.columns.reserve(formulas.size() + 1);
   for (const Formula& formula : formulas) values.columns.push_back(evaluate(formula, rows));

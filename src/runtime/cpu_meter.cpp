@@ -37,6 +37,8 @@ size_t resident_bytes() {
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
+Duration thread_cpu_time() { return Duration(read_micros(CLOCK_THREAD_CPUTIME_ID)); }
+
 CpuMeter::CpuMeter(Metrics& metrics) {
   for (size_t work = 0; work < work_micros_.size(); ++work) {
     work_micros_[work] = &metrics[fmt::format("cpu_micros_total{{work=\"{}\"}}", kWorkNames.at(work))];
@@ -56,7 +58,7 @@ CpuMeter::CpuMeter(Metrics& metrics) {
 
 void CpuMeter::charge(Priority priority) {
   thread_local int64_t charged_micros = 0;
-  const int64_t used_micros = read_micros(CLOCK_THREAD_CPUTIME_ID);
+  const int64_t used_micros = thread_cpu_time().count();
   *work_micros_[static_cast<size_t>(priority)] += used_micros - std::exchange(charged_micros, used_micros);
 }
 

@@ -8,6 +8,8 @@
 namespace millrace {
 
 size_t resident_bytes();
+// What the calling thread has used.
+Duration thread_cpu_time();
 
 // Make it on the thread that will run the loop.
 class CpuMeter {

@@ -63,13 +63,13 @@ struct SystemRuntime::Parts {
   TimerQueue timers{io, posts};
   std::optional<asio::signal_set> signals;
   std::unique_ptr<Network> network;
-  WorkerPool log{"log", 1};
+  WorkerPool log{"log", 1, memory.limit_bytes()};
   // These jobs wait for syncs, so on a slow disk they would take every worker from the finals.
-  WorkerPool flushes{"flush", std::max<size_t>(threads, 2), kBackgroundNiceness};
+  WorkerPool flushes{"flush", std::max<size_t>(threads, 2), memory.limit_bytes(), kBackgroundNiceness};
   // Two at least, so that a long job does not hold up a final.
-  WorkerPool foreground{"worker", std::max<size_t>(threads, 2)};
+  WorkerPool foreground{"worker", std::max<size_t>(threads, 2), memory.limit_bytes()};
   // Threads of their own, because an unprivileged thread cannot take back the priority that it gave up.
-  WorkerPool background{"background", threads, kBackgroundNiceness};
+  WorkerPool background{"background", threads, memory.limit_bytes(), kBackgroundNiceness};
 };
 
 SystemRuntime::SystemRuntime(RuntimeOptions options) : parts_(std::make_unique<Parts>(options)) {}

@@ -4,6 +4,7 @@
 #include <array>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -13,10 +14,12 @@ namespace millrace {
 
 // Threads start when they are first needed, and the one that ran last is woken first, so a light load stays
 // on one warm core. Jobs of one priority start in order.
+//
+// A job that notes its work and turns out slow steps aside: it keeps its thread, and another takes its place.
 class WorkerPool {
  public:
-  WorkerPool(const char* name, size_t threads_max, int niceness = 0)
-      : name_(name), threads_max_(threads_max), niceness_(niceness) {}
+  // `memory_bytes` is the node's, of which the pool's jobs share a part for the values that they compute.
+  WorkerPool(const char* name, size_t threads_max, size_t memory_bytes, int niceness = 0);
   ~WorkerPool() { stop(); }
 
   void submit(Priority priority, Callback work);
@@ -32,22 +35,33 @@ class WorkerPool {
   struct Worker {
     std::condition_variable wake;
     bool woken = false;
+    bool has_ended = false;
     std::thread thread;
   };
 
+  class Watch;
+
+  void add_worker();
+  // False if too many have done so.
+  bool step_aside();
   void work(Worker& worker);
   Callback take();
 
   const char* name_;
   size_t threads_max_;
+  size_t aside_max_;
+  size_t scratch_bytes_max_;
   int niceness_;
+  std::atomic<size_t> scratch_bytes_ = 0;
 
   std::mutex mutex_;
   std::array<std::deque<Job>, static_cast<size_t>(Priority::kMerge) + 1> queues_;
   uint64_t submitted_ = 0;
   uint64_t taken_ = 0;
   bool stopping_ = false;
-  std::deque<Worker> workers_;
+  std::list<Worker> workers_;
+  size_t in_place_ = 0;
+  size_t aside_ = 0;
   std::vector<Worker*> idle_;
 };
 

@@ -36,8 +36,14 @@ Kernel parsing(const Expr& call, TextOf text_of = {}) {
     const Column& column = operands[0].column;
     ColumnBuilder out(type);
     out.reserve(rows);
-    for (size_t row = 0; row < rows; ++row)
+    const bool makes_strings = type.layout() == Layout::kString;
+    for (size_t row = 0, counted_bytes = 0; row < rows; ++row) {
+      note_work(column.string(row).size());
       column.is_null(row) ? out.add_null() : parser.append(text_of(column.string(row)), out);
+      if (!makes_strings) continue;
+      const size_t bytes = out.borrow().strings.chars.size();
+      Workspace::take(bytes - std::exchange(counted_bytes, bytes));
+    }
     return out.view();
   };
 }

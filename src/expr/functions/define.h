@@ -72,17 +72,30 @@ class Input {
   explicit Input(const Expr& arg) {
     if (arg.is_constant() && arg.value) {
       constant_ = repeat(arg);
+      bytes_ = arg.value->size();
       value_.emplace(read(constant_, 0));
     }
   }
   void bind(const Operand& operand) { column_ = constant_.values.empty() ? &operand.column : nullptr; }
 
   const T& operator()(size_t row) {
-    if (column_ != nullptr) value_.emplace(read(*column_, row));
+    if (column_ != nullptr) load(row);
+    note_work(kCallUnits + bytes_);
     return *value_;
   }
 
  private:
+  static constexpr size_t kCallUnits = 64;
+
+  void load(size_t row) {
+    if (column_->type.layout() == Layout::kString) {
+      const uint32_t code = column_->as<uint32_t>()[row];
+      if (std::exchange(code_, code) == code) return;
+      bytes_ = column_->strings[code].size();
+    }
+    value_.emplace(read(*column_, row));
+  }
+
   static T read(const Column& column, size_t row) {
     if constexpr (std::is_same_v<T, Decimal>) {
       if (!is_fixed(column.type)) return Decimal::parse(column.string(row));
@@ -96,6 +109,8 @@ class Input {
   Column constant_;
   const Column* column_ = nullptr;
   std::optional<T> value_;
+  std::optional<uint32_t> code_;  // Of that value.
+  size_t bytes_ = 0;
 };
 
 template <HasSlot T>

@@ -55,7 +55,10 @@ class LikePattern {
   static bool consume(Text& text, Text piece) {
     Text rest = text;
     for (const char wanted : piece) {
-      if (rest.empty() || (wanted != kAnyCharacter && wanted != folded(rest[0]))) return false;
+      if (rest.empty() || (wanted != kAnyCharacter && wanted != folded(rest[0]))) {
+        if (rest.size() < text.size()) note_work(text.size() - rest.size());
+        return false;
+      }
       rest.remove_prefix(wanted == kAnyCharacter ? utf8::offset(rest, 1) : 1);
     }
     text = rest;
@@ -92,6 +95,7 @@ std::shared_ptr<const RE2> compile_regex(const std::string& pattern, bool longes
 class Regex {
  public:
   explicit Regex(Text pattern) {
+    note_work(kCompileUnits * pattern.size());
     const TranslatedRegex translated = translate_regex(pattern);
     compiled_ = compile_regex(translated.pattern, !translated.all_lazy);
     if (translated.all_lazy == translated.pattern) {
@@ -99,9 +103,13 @@ class Regex {
     } else if (translated.all_lazy) {
       all_lazy_ = compile_regex(*translated.all_lazy, false);
     }
+    note_work(kCompileUnits * compiled_->ProgramSize());
   }
 
-  bool matches(Text text) const { return RE2::PartialMatch(text, *compiled_); }
+  bool matches(Text text) const {
+    note_search(text.size());
+    return RE2::PartialMatch(text, *compiled_);
+  }
 
   // The first group, if the pattern has one, or else the whole match.
   std::optional<Text> extract(Text text) const {
@@ -114,12 +122,14 @@ class Regex {
   std::string replace(Text text, Text replacement, bool all) const {
     std::string out;
     size_t copied = 0;
+    Workspace workspace;
     for_each_match(text, [&](const Groups& groups) {
       const auto start = static_cast<size_t>(groups[0].data() - text.data());
       substitute(out.append(text.substr(copied, start - copied)), replacement, groups);
       copied = start + groups[0].size();
       return all;
     });
+    workspace.keep(0);
     return out.append(text.substr(copied));
   }
 
@@ -132,7 +142,20 @@ class Regex {
  private:
   using Groups = std::array<re2::StringPiece, 10>;
 
+  static constexpr size_t kCompileUnits = 256;
+  static constexpr size_t kSearchUnitsMax = size_t{1} << 33;
+
+  // At worst a search takes each instruction to each byte, and nothing can interrupt it.
+  void note_search(size_t bytes) const {
+    const size_t units = bytes * compiled_->ProgramSize();
+    if (units > kSearchUnitsMax)
+      throw Error(sqlstate::kLimitExceeded, "the regular expression is too large for a text of {} bytes",
+                  bytes);
+    note_work(units);
+  }
+
   bool find(Text text, size_t from, Groups& groups) const {
+    note_search(text.size() - from);
     const int wanted = std::min<int>(compiled_->NumberOfCapturingGroups() + 1, groups.size());
     if (!all_lazy_) return compiled_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), wanted);
     if (!all_lazy_->Match(text, from, text.size(), RE2::UNANCHORED, groups.data(), 1)) return false;
@@ -144,6 +167,7 @@ class Regex {
   // A lazy search gives the first match that it tries, here [begin, end). That is seldom not the shortest.
   size_t shortest_end(Text text, size_t begin, size_t end) const {
     const auto too_early = [&](size_t limit) {
+      note_search(limit - begin);
       return !all_lazy_->Match(text, begin, limit, RE2::ANCHOR_START, nullptr, 0);
     };
     if (begin == end || too_early(end - 1)) return end;
@@ -161,10 +185,12 @@ class Regex {
   }
 
   static void substitute(std::string& out, Text replacement, const Groups& groups) {
+    Workspace::take(replacement.size());
     for (size_t at = 0; at < replacement.size(); ++at) {
       const char next = replacement[at] == '\\' && at + 1 < replacement.size() ? replacement[at + 1] : '\0';
       if (next == '&' || (next >= '1' && next <= '9')) {
         const re2::StringPiece group = groups[next == '&' ? 0 : next - '0'];
+        Workspace::take(group.size());
         out.append(group.begin(), group.end());
         ++at;
       } else {

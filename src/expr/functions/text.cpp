@@ -29,14 +29,29 @@ Text substring(Text text, int32_t start, int32_t count) {
   return after_chars(first_chars(text, int64_t{start} - 1 + count), int64_t{start} - 1);
 }
 
+// In linear time, which Text::find() does not promise.
+size_t search(Text text, Text wanted, size_t from = 0) {
+  if (wanted.size() <= 1) return text.find(wanted, from);
+  if (text.size() - from < wanted.size()) return Text::npos;
+  const void* const found = memmem(text.data() + from, text.size() - from, wanted.data(), wanted.size());
+  return found == nullptr ? Text::npos : static_cast<const char*>(found) - text.data();
+}
+
 // A whole character is found in UTF-8 only where that character is.
+size_t find_character(Text characters, Text character) {
+  note_work(characters.size());
+  return characters.find(character);
+}
+
 Text trim_left(Text text, Text characters) {
-  while (!text.empty() && characters.contains(first_chars(text, 1))) text = after_chars(text, 1);
+  while (!text.empty() && find_character(characters, first_chars(text, 1)) != Text::npos)
+    text = after_chars(text, 1);
   return text;
 }
 
 Text trim_right(Text text, Text characters) {
-  while (!text.empty() && characters.contains(utf8::last(text))) text.remove_suffix(utf8::last(text).size());
+  while (!text.empty() && find_character(characters, utf8::last(text)) != Text::npos)
+    text.remove_suffix(utf8::last(text).size());
   return text;
 }
 
@@ -44,6 +59,7 @@ Text trim_both(Text text, Text characters) { return trim_left(trim_right(text, c
 
 std::string repeated(Text text, int64_t times) {
   check_size(times * std::ssize(text));
+  note_work(std::max<int64_t>(times, 0) * text.size());
   std::string out;
   for (; times > 0 && !text.empty(); --times) out += text;
   return out;
@@ -59,8 +75,9 @@ std::string pad(Text text, int32_t length, Text fill) {
 
 std::string replace(Text text, Text from, Text to) {
   std::string out;
-  for (size_t at = 0; !from.empty() && (at = text.find(from)) != Text::npos;
+  for (size_t at = 0; !from.empty() && (at = search(text, from)) != Text::npos;
        text.remove_prefix(at + from.size())) {
+    note_work(to.size());
     check_size(std::ssize(out.append(text.substr(0, at)).append(to)));
   }
   return out.append(text);
@@ -70,7 +87,7 @@ std::string translate(Text text, Text from, Text to) {
   std::string out;
   for (; !text.empty(); text = after_chars(text, 1)) {
     const Text character = first_chars(text, 1);
-    const size_t at = from.find(character);
+    const size_t at = find_character(from, character);
     out += at == Text::npos ? character : first_chars(after_chars(to, utf8::length(from.substr(0, at))), 1);
   }
   return out;
@@ -78,7 +95,9 @@ std::string translate(Text text, Text from, Text to) {
 
 Text split_part(Text text, Text separator, int32_t position) {
   if (position == 0) throw Error(sqlstate::kInvalidParameter, "field position must not be zero");
-  const auto find = [&](size_t from) { return separator.empty() ? Text::npos : text.find(separator, from); };
+  const auto find = [&](size_t from) {
+    return separator.empty() ? Text::npos : search(text, separator, from);
+  };
   int64_t skipped = int64_t{position} - 1;
   if (position < 0) {
     skipped = position + 1;
@@ -105,7 +124,7 @@ std::string reverse(Text text) {
 }
 
 int32_t position(Text text, Text wanted) {
-  const size_t at = text.find(wanted);
+  const size_t at = search(text, wanted);
   return at == Text::npos ? 0 : utf8::length(text.substr(0, at)) + 1;
 }
 

@@ -46,7 +46,12 @@ struct TimeTemplate {
     std::string ordinal;  // "TH" or "th", if the number gets a suffix.
   };
 
+  static constexpr size_t kBytesMax = 4096;
+
   explicit TimeTemplate(Text text) {
+    if (text.size() > kBytesMax)
+      throw Error(sqlstate::kLimitExceeded, "a template for times is longer than {} bytes", kBytesMax);
+    note_work(text.size() * std::size(kKeywords));
     while (!text.empty()) {
       Item item{.unpadded = consume(text, "FM")};
       const auto* keyword = std::ranges::find_if(kKeywords, [&](Text name) {

@@ -6,6 +6,16 @@
 namespace millrace::expr {
 namespace {
 
+// The rows share one string.
+Column spread(const Column& one_row, size_t rows) {
+  const auto copies = [rows]<class T>(const Bytes& slot, T) {
+    return generate<T>(rows, [value = slot.as<T>()[0]](size_t) { return value; });
+  };
+  return {one_row.type,
+          with_slot_type(one_row.type.layout(), [&](auto slot) { return copies(one_row.values, slot); }),
+          one_row.is_null(0) ? copies(one_row.nulls, uint8_t{}) : Bytes(), one_row.strings};
+}
+
 class ColumnNode final : public Node {
  public:
   explicit ColumnNode(const Expr& expr) : Node(expr), index_(expr.index) {}
@@ -17,15 +27,29 @@ class ColumnNode final : public Node {
 
 class ConstantNode final : public Node {
  public:
-  explicit ConstantNode(const Expr& expr) : Node(expr), value_(expr), one_row_(repeat(expr)) {}
-  Column evaluate(const Batch& batch) const override { return repeat(value_, batch.rows); }
+  explicit ConstantNode(const Expr& expr) : Node(expr), one_row_(repeat(expr)) {}
+  Column evaluate(const Batch& batch) const override { return spread(one_row_, batch.rows); }
   Operand operand(const Batch& batch) const override {
-    return value_.is_null() ? Operand{evaluate(batch)} : Operand{one_row_, true};
+    return one_row_.is_null(0) ? Operand{evaluate(batch)} : Operand{one_row_, true};
   }
 
  private:
-  Expr value_;
   Column one_row_;
+};
+
+// A call that is the same for every row, but failed or cost too much when it was folded.
+class UnfoldedNode final : public Node {
+ public:
+  UnfoldedNode(const Expr& expr, NodePtr call) : Node(expr), call_(std::move(call)) {}
+
+  Column evaluate(const Batch& batch) const override {
+    Workspace workspace;
+    workspace.expect_shared(SIZE_MAX);
+    return spread(call_->evaluate({.rows = 1}), batch.rows);
+  }
+
+ private:
+  NodePtr call_;
 };
 
 class CallNode final : public Node {
@@ -42,6 +66,15 @@ class CallNode final : public Node {
   }
 
   Column evaluate(const Batch& batch) const override {
+    note_work(batch.rows);
+    Workspace workspace;
+    Column result = call(batch);
+    workspace.keep(result.strings.chars.size());
+    return result;
+  }
+
+ private:
+  Column call(const Batch& batch) const {
     std::vector<Operand> operands;
     operands.reserve(args_.size());
     for (const NodePtr& arg : args_) operands.push_back(arg->operand(batch));
@@ -51,6 +84,8 @@ class CallNode final : public Node {
     // Repeated strings are computed once each.
     const Column repeated = std::move(operands[*only_string_].column);
     const size_t entries = repeated.strings.size();
+    Workspace workspace;
+    workspace.expect_shared(2 * repeated.strings.chars.size());
     Bytes codes = generate<uint32_t>(entries, [](size_t code) { return code; });
     operands[*only_string_].column = with_nulls({repeated.type, codes, {}, repeated.strings},
                                                 any_entry_is_safe_ ? Bytes() : unused(repeated));
@@ -60,7 +95,6 @@ class CallNode final : public Node {
     return with_nulls(std::move(result), std::move(nulls));
   }
 
- private:
   // Marks the entries that no row has, which must not cause errors.
   static Bytes unused(const Column& column) {
     Buffer flags;
@@ -99,9 +133,11 @@ NodePtr compile(const Expr& expr) {
   if (expr.kind == Expr::Kind::kParameter) {
     throw Error(errors::kUndefinedParameter, "there is no parameter ${}", expr.index + 1);
   }
-  if (NodePtr node = compile_control(expr)) return node;
-  if (NodePtr node = compile_quotient(expr)) return node;
-  return compile_function(expr);
+  NodePtr node = compile_control(expr);
+  if (!node) node = compile_quotient(expr);
+  if (!node) node = compile_function(expr);
+  if (node->uses_columns()) return node;
+  return std::make_unique<UnfoldedNode>(expr, std::move(node));
 }
 
 NodePtr compile_function(const Expr& call) { return std::make_unique<CallNode>(call); }

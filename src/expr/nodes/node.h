@@ -31,6 +31,7 @@ class Node {
   }
 
   Type type() const { return type_; }
+  bool uses_columns() const { return !columns_.empty(); }
   bool can_fail() const { return can_fail_; }
 
  private:

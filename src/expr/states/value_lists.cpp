@@ -1,6 +1,7 @@
 // States that keep the values themselves, as pairs of a group and a value: DISTINCT, and exact percentiles.
 #include <algorithm>
 
+#include "base/exertion.h"
 #include "column/builder.h"
 #include "column/flags.h"
 #include "column/kernels.h"
@@ -158,8 +159,12 @@ class Distinct final : public ValueLists {
   bool may_have_dead_ = false;
 };
 
-std::optional<double> fraction_of(const Expr& constant) {
-  return constant.is_null() ? std::nullopt : std::optional(checked_fraction(constant.as<double>()));
+std::optional<double> fraction_of(const Expr& written) {
+  // Views are compiled on the loop.
+  const std::optional<Expr> constant =
+      within_units(size_t{1} << 20, [&] { return evaluate_constant(written); });
+  if (!constant) throw Error(sqlstate::kLimitExceeded, "a percentile's fraction takes too long to compute");
+  return constant->is_null() ? std::nullopt : std::optional(checked_fraction(constant->as<double>()));
 }
 
 class Percentiles final : public ValueLists {
@@ -167,7 +172,7 @@ class Percentiles final : public ValueLists {
   explicit Percentiles(const State& state)
       : ValueLists(state.inputs[0].type),
         interpolates_(state.kind == State::Kind::kPercentileCont),
-        fraction_(fraction_of(evaluate_constant(state.inputs[1]))),
+        fraction_(fraction_of(state.inputs[1])),
         descending_(state.inputs[2] == boolean(true)),
         pairs_(pair_types()) {}
 

@@ -1,5 +1,6 @@
 // A correlated subquery, or LATERAL. Each distinct tuple of outer values gets a number and one run of the
 // subplan; an ordinary join on that number does the rest.
+#include "base/stoppable.h"
 #include "column/builder.h"
 #include "expr/group_table.h"
 #include "expr/rewrite.h"
@@ -88,9 +89,14 @@ class CorrelatedJoin : public Stream {
   Task<> start(Batch left) {
     if (holding_.bytes() > run_.memory->limit_bytes() / 4) forget();
     Rows numbers;
-    const Batch values = outer_values_.evaluate(left);
+    const auto evaluate = [outer = outer_values_, tuple = tuple_of_values_, left] {
+      const Batch values = outer.evaluate(left);
+      return std::pair(values, tuple.evaluate(values));
+    };
+    const auto [values, tuples] =
+        co_await compute_here_if_short(run_.engine.runtime(), Priority::kScan, evaluate);
     const size_t bytes_before = remembered_bytes();
-    tuples_->assign(tuple_of_values_.evaluate(values), numbers);
+    tuples_->assign(tuples, numbers);
     holding_.set(holding_.bytes() + remembered_bytes() - bytes_before);
     for (size_t row = 0; row < values.rows; ++row) {
       if (numbers[row] == results_.size()) results_.push_back(co_await run_right(values.slice(row, row + 1)));

@@ -42,8 +42,10 @@ std::optional<partition::PartitionId> Lane::wants_partners() const {
 }
 
 std::optional<Lane::Output> Lane::advance(size_t steps) {
-  for (size_t i = 0; i < steps && !ended_ && !piece_ended_ && !page_is_full() && !wants_partners(); ++i)
+  for (size_t i = 0; i < steps && !ended_ && !piece_ended_ && !page_is_full() && !wants_partners(); ++i) {
     step();
+    if (has_had_its_turn()) break;
+  }
   if (std::exchange(piece_ended_, false) || (ended_ && piece_bytes_ > 0)) {
     piece_bytes_ = 0;
     return Output{take_page(), std::exchange(reached_, {})};

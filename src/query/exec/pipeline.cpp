@@ -16,6 +16,11 @@ bool only_moves_values(const Op& op) {
   return std::ranges::all_of(project->values, [](const Expr& value) { return value.args.empty(); });
 }
 
+bool needs_whole_batches(const Op& op) {
+  const auto* sort = std::get_if<Sort>(&op);
+  return sort && sort->batches_in_order;
+}
+
 Sort sort_for(const Window& window) {
   Sort sort;
   for (const Expr& key : window.partition) sort.keys.push_back({key});
@@ -37,15 +42,20 @@ Pipeline::Pipeline(std::span<const Op> ops, std::vector<Type> input, const Memor
             join.right_pages.pages.empty() ? make_stage(join, input) : make_spilling_stage(join, input, room),
             join.cursors);
       },
-      [&](const Window& window) {
-        if (const Sort sort = sort_for(window); !sort.keys.empty())
-          stages_.push_back(make_stage(sort, input, room));
-        return make_stage(window, input);
-      },
+      [&](const Window& window) { return make_stage(window, input); },
       [](const auto& simple) { return make_stage(simple); },
   };
-  for (const Op& op : ops) {
+  const bool may_cut = std::ranges::none_of(ops, needs_whole_batches);
+  const auto add = [&](const Op& op) {
+    if (std::unique_ptr<Stage> cutting = may_cut ? make_cutting_stage(op) : nullptr)
+      stages_.push_back(std::move(cutting));
     stages_.push_back(std::visit(stage_for, op));
+  };
+  for (const Op& op : ops) {
+    if (const auto* window = std::get_if<Window>(&op)) {
+      if (const Sort sort = sort_for(*window); !sort.keys.empty()) add(sort);
+    }
+    add(op);
     input = types_after(op, std::move(input));
   }
 }

@@ -1,7 +1,7 @@
 // A line of stages, driven a step at a time.
 #pragma once
 
-#include "base/async.h"
+#include "base/stoppable.h"
 #include "query/exec/memory.h"
 #include "query/exec/stage.h"
 
@@ -46,8 +46,8 @@ class Jobs {
   Task<std::invoke_result_t<Job, Work&, size_t>> run(Job job) {
     has_run_ = running_ = true;
     const Instant started = runtime_.now();
-    auto result = co_await offload(runtime_, Priority::kScan,
-                                   [work = work_, job, steps = size_.steps()] { return job(*work, steps); });
+    auto result = co_await offload_stoppable(
+        runtime_, Priority::kScan, [work = work_, job, steps = size_.steps()] { return job(*work, steps); });
     running_ = false;
     if (!result) size_.note_duration(runtime_.now() - started);
     co_return result;

@@ -1,5 +1,7 @@
 // Sources that compute their rows on the spot.
+#include "base/stoppable.h"
 #include "column/builder.h"
+#include "expr/workspace.h"
 #include "query/exec/sources.h"
 #include "query/exec/stage.h"
 
@@ -29,36 +31,64 @@ class RowsStream : public Stream {
 
 class ValuesStream : public Stream {
  public:
-  ValuesStream(Values values, std::vector<Type> types)
-      : values_(std::move(values)), types_(std::move(types)) {}
+  ValuesStream(Runtime& runtime, Values values, std::vector<Type> types)
+      : runtime_(runtime), values_(std::make_shared<Values>(std::move(values))), types_(std::move(types)) {}
 
   Task<std::optional<Batch>> next() override {
-    if (given_ == values_.rows.size()) co_return std::nullopt;
-    const size_t count = std::min(kComputedRows, values_.rows.size() - given_);
-    Batch batch{.rows = count};
-    for (size_t i = 0; i < types_.size(); ++i) {
-      ColumnBuilder column(types_[i]);
-      for (const std::vector<Expr>& row : std::span(values_.rows).subspan(given_, count)) {
-        column.append(expr::repeat(row[i].is_constant() ? row[i] : expr::evaluate_constant(row[i])), 0, 1);
-      }
-      batch.columns.push_back(column.view());
-    }
-    given_ += count;
+    if (given_ == values_->rows.size()) co_return std::nullopt;
+    const auto work = [values = values_, types = types_, given = given_] {
+      return first_rows(std::span(values->rows).subspan(given), types);
+    };
+    Batch batch = co_await compute_here_if_short(runtime_, Priority::kScan, work);
+    given_ += batch.rows;
     co_return batch;
   }
 
  private:
-  Values values_;
+  static Batch first_rows(std::span<const std::vector<Expr>> rows, std::span<const Type> types) {
+    BatchBuilder built(types);
+    size_t count = 0;
+    for (size_t bytes = 0; count < std::min(kComputedRows, rows.size()) && bytes < expr::kBatchBytesMax;
+         ++count) {
+      const expr::Workspace workspace;
+      for (size_t i = 0; i < types.size(); ++i) {
+        const Expr& value = rows[count][i];
+        const Column one =
+            value.is_constant() ? expr::repeat(value) : expr::Evaluator(value).evaluate({.rows = 1});
+        built[i].append(one, 0, 1);
+        bytes += one.memory_bytes();
+      }
+    }
+    return {built.view().columns, count};
+  }
+
+  Runtime& runtime_;
+  std::shared_ptr<const Values> values_;
   std::vector<Type> types_;
   size_t given_ = 0;
 };
 
 class SeriesStream : public Stream {
  public:
-  explicit SeriesStream(const Series& series) : type_(series.start.type), context_{series.zone} {
-    const Expr start = expr::evaluate_constant(series.start);
-    const Expr stop = expr::evaluate_constant(series.stop);
-    step_ = expr::evaluate_constant(series.step);
+  SeriesStream(Runtime& runtime, const Series& series)
+      : runtime_(runtime), unstarted_(series), type_(series.start.type), context_{series.zone} {}
+
+  Task<std::optional<Batch>> next() override {
+    if (unstarted_) {
+      const auto bounds = [series = *unstarted_] {
+        return std::array{expr::evaluate_constant(series.start), expr::evaluate_constant(series.stop),
+                          expr::evaluate_constant(series.step)};
+      };
+      const auto [start, stop, step] = co_await compute_here_if_short(runtime_, Priority::kScan, bounds);
+      begin(start, stop, step);
+      unstarted_.reset();
+    }
+    co_return next_values();
+  }
+
+ private:
+  void begin(const Expr& start, const Expr& stop, Expr by) {
+    step_ = std::move(by);
     if (start.is_null() || stop.is_null() || step_.is_null()) return;
     if (step_.type.id != TypeId::kInterval) {
       fixed_step_ = value_of(step_);
@@ -74,7 +104,7 @@ class SeriesStream : public Stream {
     stop_ = value_of(stop);
   }
 
-  Task<std::optional<Batch>> next() override {
+  std::optional<Batch> next_values() {
     ColumnBuilder values(type_);
     for (; values.size() < (fixed_step_ ? kStepRows : kComputedRows) && has_next(); advance()) {
       if (type_.layout() == Layout::kInt32) {
@@ -83,11 +113,10 @@ class SeriesStream : public Stream {
         values.add(static_cast<int64_t>(next_));
       }
     }
-    if (values.size() == 0) co_return std::nullopt;
-    co_return Batch{{values.view()}, values.size()};
+    if (values.size() == 0) return std::nullopt;
+    return Batch{{values.view()}, values.size()};
   }
 
- private:
   static int64_t value_of(const Expr& constant) {
     return constant.type.layout() == Layout::kInt32 ? constant.as<int32_t>() : constant.as<int64_t>();
   }
@@ -103,6 +132,8 @@ class SeriesStream : public Stream {
     next_ = value_of(expr::evaluate_constant(expr::call("+", {time, step_}, context_)));
   }
 
+  Runtime& runtime_;
+  std::optional<Series> unstarted_;
   Type type_;
   expr::Context context_;
   Expr step_;
@@ -139,11 +170,13 @@ std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute) {
   return std::make_unique<RowsStream>(std::move(compute));
 }
 
-std::unique_ptr<Stream> open_values(Values values, std::vector<Type> types) {
-  return std::make_unique<ValuesStream>(std::move(values), std::move(types));
+std::unique_ptr<Stream> open_values(Runtime& runtime, Values values, std::vector<Type> types) {
+  return std::make_unique<ValuesStream>(runtime, std::move(values), std::move(types));
 }
 
-std::unique_ptr<Stream> open_series(const Series& series) { return std::make_unique<SeriesStream>(series); }
+std::unique_ptr<Stream> open_series(Runtime& runtime, const Series& series) {
+  return std::make_unique<SeriesStream>(runtime, series);
+}
 
 std::unique_ptr<Stream> open_append(Run& run, Append append) {
   return std::make_unique<AppendStream>(run, std::move(append));

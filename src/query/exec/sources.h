@@ -9,8 +9,8 @@ namespace millrace::query {
 
 std::unique_ptr<Stream> open_rows(Batch rows);
 std::unique_ptr<Stream> open_rows(std::function<Task<Batch>()> compute);
-std::unique_ptr<Stream> open_values(Values values, std::vector<Type> types);
-std::unique_ptr<Stream> open_series(const Series& series);
+std::unique_ptr<Stream> open_values(Runtime& runtime, Values values, std::vector<Type> types);
+std::unique_ptr<Stream> open_series(Runtime& runtime, const Series& series);
 std::unique_ptr<Stream> open_append(Run& run, Append append);
 
 // Runs a fragment on the leaders of its partitions, and gives each partition's results exactly once.

@@ -59,6 +59,9 @@ std::unique_ptr<Stage> with_cursors_last(std::unique_ptr<Stage> join, std::vecto
 // Its input must be sorted by the window's partition and order.
 std::unique_ptr<Stage> make_stage(const Window& window, std::span<const Type> input);
 
+// Cuts the input of `op` so that what that computes from a chunk is small. Null if there is no need.
+std::unique_ptr<Stage> make_cutting_stage(const Op& op);
+
 // `begin`, `begin` + 1, ... up to `end`.
 Rows row_range(size_t begin, size_t end);
 

@@ -72,13 +72,22 @@ bool may_fail_needlessly(const Join& join, Plan& right) {
 class PipelineStream : public Stream {
  public:
   PipelineStream(Run& run, std::unique_ptr<Stream> input, std::vector<Type> types, std::span<const Op> ops)
-      : input_(std::move(input)),
-        pipeline_(run.engine.runtime(), std::make_shared<Pipeline>(ops, std::move(types), run.memory)) {}
+      : runtime_(run.engine.runtime()),
+        input_(std::move(input)),
+        make_([ops = std::vector(ops.begin(), ops.end()), types = std::move(types), memory = run.memory] {
+          return std::make_shared<Pipeline>(ops, types, memory);
+        }) {}
 
   Task<std::optional<Batch>> next() override {
-    while (!pipeline_->ended()) {
-      if (pipeline_->needs_input()) pipeline_->feed(co_await input_->next());
-      std::optional<Batch> output = pipeline_->is_light() ? pipeline_->step() : co_await pipeline_.run(work);
+    if (!pipeline_) {
+      std::shared_ptr<Pipeline> made = co_await compute_here_if_short(runtime_, Priority::kScan, make_);
+      make_ = nullptr;
+      pipeline_.emplace(runtime_, std::move(made));
+    }
+    Jobs<Pipeline>& pipeline = *pipeline_;
+    while (!pipeline->ended()) {
+      if (pipeline->needs_input()) pipeline->feed(co_await input_->next());
+      std::optional<Batch> output = pipeline->is_light() ? pipeline->step() : co_await pipeline.run(work);
       if (output && output->rows > 0) co_return output;
     }
     input_.reset();
@@ -88,15 +97,17 @@ class PipelineStream : public Stream {
  private:
   // No rows if it stopped for lack of input.
   static std::optional<Batch> work(Pipeline& pipeline, size_t steps) {
-    for (size_t i = 0; i < steps; ++i) {
+    for (size_t i = 0; i < steps && !has_had_its_turn(); ++i) {
       if (pipeline.needs_input() || pipeline.ended()) return Batch();
       if (std::optional<Batch> output = pipeline.step()) return output;
     }
     return std::nullopt;
   }
 
+  Runtime& runtime_;
   std::unique_ptr<Stream> input_;
-  Jobs<Pipeline> pipeline_;
+  std::function<std::shared_ptr<Pipeline>()> make_;
+  std::optional<Jobs<Pipeline>> pipeline_;
 };
 
 class PlanStream : public Stream {
@@ -209,8 +220,8 @@ class PlanStream : public Stream {
             [](const TableScan&) -> std::unique_ptr<Stream> { panic("a scan has open_scan()"); },
             [&](const Shared& shared) { return open_shared(run_, shared); },
             [&](const ViewScan&) { return open_view(run_, plan_view_read(plan_)); },
-            [&](Values& values) { return open_values(std::move(values), types); },
-            [&](const Series& series) { return open_series(series); },
+            [&](Values& values) { return open_values(run_.engine.runtime(), std::move(values), types); },
+            [&](const Series& series) { return open_series(run_.engine.runtime(), series); },
             [&](Append& append) { return open_append(run_, std::move(append)); },
             [&](const Opaque& opaque) { return opaque.open(run_); },
         },

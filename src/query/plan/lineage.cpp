@@ -1,5 +1,6 @@
 #include "query/plan/lineage.h"
 
+#include "base/stoppable.h"
 #include "expr/evaluator.h"
 #include "query/overloaded.h"
 
@@ -100,11 +101,14 @@ void Lineage::follow_join(const Join& join) {
   const auto width = static_cast<uint32_t>(origins_.size());
   for (size_t i = 0; i < join.left_keys.size() && join.right_rows.rows <= kJoinKeysMax; ++i) {
     if (origin(join.left_keys[i]) == kComputed) continue;
-    const Column keys =
-        expr::Evaluator(shift_columns(join.right_keys[i], -int64_t{width})).evaluate(join.right_rows);
+    // A plan is made on the loop, and can do without this.
+    const std::optional<Column> keys = within_units(kLoopUnitsMax, [&] {
+      return expr::Evaluator(shift_columns(join.right_keys[i], -int64_t{width})).evaluate(join.right_rows);
+    });
+    if (!keys) continue;
     expr::Bound bound{join.left_keys[i].index, expr::Bound::Relation::kEqual};
     for (size_t row = 0; row < join.right_rows.rows; ++row) {
-      if (!keys.is_null(row)) bound.values.push_back(expr::constant(keys, row));
+      if (!keys->is_null(row)) bound.values.push_back(expr::constant(*keys, row));
     }
     if (join.adds_mark()) if_marked_[width].push_back(bound);
     if (!join.keeps_unmatched_left()) note_bound(std::move(bound));

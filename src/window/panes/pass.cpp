@@ -1,5 +1,6 @@
 #include "window/panes/pass.h"
 
+#include "base/stoppable.h"
 #include "window/panes/scan.h"
 
 namespace millrace::window {
@@ -45,7 +46,7 @@ class Job {
                                          return opened;
                                        });
     for (bool has_more = true; has_more;) {
-      has_more = co_await offload(context_.runtime, priority_, [scan] { return scan->step(); });
+      has_more = co_await offload_stoppable(context_.runtime, priority_, [scan] { return scan->step(); });
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
     context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();

@@ -10,6 +10,8 @@ namespace {
 // Some 15 ms. The next step may run on another core, which must fetch all the tables into its cache again.
 constexpr uint64_t kStepWork = 12 << 20;
 constexpr size_t kStepBatches = 512;
+// What the fillers hold is charged between steps.
+constexpr size_t kStepBytes = size_t{24} << 20;
 // Sets that have finer panes than this split the pool's batches for themselves.
 constexpr Duration kPoolStepMin = 1s;
 
@@ -45,10 +47,28 @@ Duration common_step(std::span<const std::shared_ptr<Filler>> fillers) {
   return step;
 }
 
+// The strings that the fillers compute for each record.
+std::vector<expr::Expr> computed_strings(std::span<const std::shared_ptr<Filler>> fillers) {
+  std::set<expr::Expr> strings;
+  const auto note = [&](const expr::Expr& value) {
+    if (!value.args.empty() && value.type.layout() == Layout::kString) strings.insert(value);
+  };
+  for (const auto& filler : fillers) {
+    const PaneSetDef& def = filler->recipe().def;
+    std::ranges::for_each(def.keys, note);
+    for (const Dimension& dimension : def.classes.dimensions) note(dimension.operand);
+    for (const expr::State& state : def.states) std::ranges::for_each(state.inputs, note);
+  }
+  return {strings.begin(), strings.end()};
+}
+
 }  // namespace
 
 Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time)
-    : fillers_(std::move(fillers)), event_time_(event_time), spec_{time} {
+    : fillers_(std::move(fillers)),
+      event_time_(event_time),
+      spec_{time},
+      cutter_(computed_strings(fillers_)) {
   std::set<uint32_t> columns;
   for (const auto& filler : fillers_)
     columns.insert(filler->recipe().columns.begin(), filler->recipe().columns.end());
@@ -71,8 +91,10 @@ void Scan::read(const lsm::Snapshot& records, uint64_t position) {
 
 bool Scan::step() {
   const uint64_t enough = work() + kStepWork;
-  for (size_t left = kStepBatches; left > 0 && work() < enough; --left) {
+  const size_t full = filled_bytes() + kStepBytes;
+  for (size_t left = kStepBatches; left > 0 && work() < enough && filled_bytes() < full; --left) {
     if (fillers_.empty() || !add_batch()) return false;
+    if (!waiting_.empty()) break;  // A part of a batch that had to be cut is a step's worth.
   }
   return true;
 }
@@ -87,10 +109,35 @@ uint64_t Scan::work() const {
   return work;
 }
 
+size_t Scan::filled_bytes() const {
+  size_t bytes = 0;
+  for (const auto& filler : fillers_) bytes += filler->memory_bytes();
+  return bytes;
+}
+
+void Scan::add_some_waiting() {
+  Waiting& first = waiting_.front();
+  const TimeRange extent = first.extent;
+  if (first.batch.rows <= first.rows_at_once) {
+    sheet_.turn_to(placed(std::move(first.batch), spec_.columns));
+    waiting_.pop_front();
+  } else {
+    sheet_.turn_to(placed(first.batch.slice(0, first.rows_at_once), spec_.columns));
+    first.batch = first.batch.slice(first.rows_at_once, first.batch.rows);
+  }
+  for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_);
+}
+
 bool Scan::add_batch() {
+  if (!waiting_.empty()) {
+    add_some_waiting();
+    return true;
+  }
   const auto add = [this](Batch batch, TimeRange extent) {
-    sheet_.turn_to(placed(std::move(batch), spec_.columns));
-    for (const auto& filler : fillers_) filler->add(sheet_, intersection(extent, spec_.time), event_time_);
+    const size_t rows_at_once =
+        cutter_.may_cut(batch.rows) ? cutter_.rows_that_fit(placed(batch, spec_.columns)) : batch.rows;
+    waiting_.push_back({std::move(batch), intersection(extent, spec_.time), rows_at_once});
+    add_some_waiting();
   };
   if (cursors_.empty()) return pool_ && pool_->drain_one(add);
   std::optional<Batch> batch = cursors_.back()->next();

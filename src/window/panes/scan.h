@@ -1,6 +1,9 @@
 // Reads stored records once for any number of pane sets.
 #pragma once
 
+#include <deque>
+
+#include "expr/batch_cutter.h"
 #include "lsm/snapshot.h"
 #include "window/panes/filler.h"
 #include "window/panes/pool.h"
@@ -26,7 +29,16 @@ class Scan {
   size_t memory_bytes() const { return sheet_.memory_bytes() + (pool_ ? pool_->memory_bytes() : 0); }
 
  private:
+  // Records that have been read, and not yet added.
+  struct Waiting {
+    Batch batch;
+    TimeRange extent;
+    size_t rows_at_once;
+  };
+
   uint64_t work() const;
+  size_t filled_bytes() const;
+  void add_some_waiting();
   // False once every record has been added.
   bool add_batch();
 
@@ -35,6 +47,8 @@ class Scan {
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   std::optional<Pool> pool_;  // Only for several fillers.
+  expr::BatchCutter cutter_;
+  std::deque<Waiting> waiting_;
   expr::Worksheet sheet_;
   uint64_t records_read_ = 0;
 };
