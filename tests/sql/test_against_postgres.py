@@ -15,6 +15,7 @@ from typing import TypeVar
 import psycopg
 import pytest
 
+import random_guards
 from cluster import Cluster
 from postgres import Answer, Connection, ask, running_postgres
 from random_data import TABLES, ZONES, bulk_insert, inserts
@@ -237,3 +238,27 @@ def test_random_regular_expressions_agree(shared_cluster: Cluster, postgres: Con
             statement = f"SELECT t, regexp_replace(t, '{regex}', '<\\&>', 'g') FROM (VALUES {texts}) v (t)"
             compare.check("ad hoc", statement, statement)
     assert compare.differences == []
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_guards_hold_and_hide_no_error(shared_cluster: Cluster, postgres: Connection,
+                                              seed: int) -> None:
+    rng = Random(seed)
+    with shared_cluster[seed % 3].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        for name, (rows, options) in random_guards.TABLES.items():
+            compare.both(f"DROP TABLE IF EXISTS {name}")
+            compare.both(f"CREATE TABLE {name} ({random_guards.COLUMNS})", options)
+            compare.both(f"INSERT INTO {name} SELECT {random_guards.VALUES} FROM generate_series(1, {rows}) g")
+        for _ in range(200):
+            query = random_guards.Guarded(rng)
+            millrace.execute(f"SET work_mem = {rng.choice([0, 1])}".encode())
+            if not ask(postgres, query.with_case).error:
+                compare.check("guarded", query.with_and, query.with_case)
+            elif ask(millrace, query.with_and).error in ("22P02", "22012"):
+                compare.tally["failed"] += 1
+            else:
+                compare.check("spared", query.with_and, query.without_failing)
+                assert ask(postgres, query.needed_errors).rows == [], query.with_and
+    assert compare.differences == []
+    assert compare.tally["guarded, same rows"] > 30 and compare.tally["failed"] > 10
