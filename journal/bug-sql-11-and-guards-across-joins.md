@@ -10,4 +10,4 @@
 - **Cost.** A guarded term is computed twice for the rows that pass it. A join whose guarded key does fail on some row goes on by its other keys
   alone, and one with no other key cannot spill. One case is left inexact: a join's only key is computed for a side even if a guard on the other side
   passes no row at all.
-- **Test.** `tests/sql/streams/guards.sql`.
+- **Test.** `tests/sql/streams/guards.sql` and `test_random_guards_hold_and_hide_no_error`.

@@ -33,7 +33,7 @@ def spill_files(node: Node) -> list[str]:
 
 def test_a_large_result_outlives_a_node(loaded: Cluster) -> None:
     with loaded[0].connect() as connection:
-        connection.execute("DECLARE c CURSOR FOR SELECT id, repeat(md5(id::text), 4) FROM t")
+        connection.execute("DECLARE c CURSOR WITH HOLD FOR SELECT id, repeat(md5(id::text), 4) FROM t")
         connection.execute(f"MOVE {ROWS // 2} c")  # Twice 64 MiB.
         loaded[1].kill()
         assert connection.execute("MOVE ALL c").statusmessage == f"MOVE {ROWS // 2}"
@@ -75,7 +75,7 @@ def test_spill_files_go_after_a_cancel_or_a_crash(loaded: Cluster) -> None:
         canceller.join()
         eventually(lambda: not spill_files(node))
 
-        connection.execute(f"DECLARE c CURSOR FOR {SORT}; MOVE 1 c")
+        connection.execute(f"DECLARE c CURSOR WITH HOLD FOR {SORT}; MOVE 1 c")
         assert spill_files(node)
         node.restart()
         assert not spill_files(node)

@@ -65,7 +65,7 @@ Task<ListSessions::Reply> answer(Engine& engine, ListSessions request) {
     if (request.asker && request.asker != user) continue;
     rows.push_back({session->activity, std::move(user), session->settings.show("application_name"),
                     state_of(*session),
-                    session->block ? std::optional(session->block->began) : std::nullopt});
+                    session->block ? std::optional(session->current->began) : std::nullopt});
   }
   co_return rows;
 }

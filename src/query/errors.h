@@ -65,6 +65,10 @@ inline Error undefined_cursor(std::string_view name) {
   return {code::kUndefinedCursor, "cursor \"{}\" does not exist", name};
 }
 
+inline Error duplicate_cursor(std::string_view name) {
+  return {code::kDuplicateCursor, "cursor \"{}\" already exists", name};
+}
+
 inline Error undefined_statement(std::string_view name) {
   return {code::kUndefinedStatement, "prepared statement \"{}\" does not exist", name};
 }

@@ -1,5 +1,7 @@
 #include "query/session.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "expr/evaluator.h"
 #include "query/command/contention.h"
 #include "query/command/retention.h"
@@ -27,14 +29,13 @@ struct Bound {
 
 // It has no catalog yet.
 Environment environment_of(const SessionState& session) {
-  const Timestamp statement_began = session.engine.runtime().wall_time();
-  const Timestamp now = session.block ? session.block->began : statement_began;
+  const Timestamp now = session.current->began;
   return {.virtual_tables = &session.engine.virtual_tables,
           .user = session.login.user,
           .pid = session.activity.pid,
           .settings = session.settings,
           .context = {session.settings.show("TimeZone"), now,
-                      date_order_in(session.settings.show("DateStyle")), statement_began - now}};
+                      date_order_in(session.settings.show("DateStyle")), session.statement_began - now}};
 }
 
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
@@ -70,6 +71,7 @@ Task<Result<>> confirm_reads(SessionState& session, const Bound& bound) {
 // While the catalog is out of reach, records are read and written by this node's copy of it. That may be old,
 // so it is no ground for refusing a statement, and no source of a reference table's rows.
 Task<std::shared_ptr<Bound>> bind(SessionState& session, Environment environment, Statement statement) {
+  session.current->has_queried = true;
   if (!co_await session.engine.try_to_confirm_catalog()) {
     std::string doubt = "which this statement needs";
     try {
@@ -120,6 +122,20 @@ std::vector<Type> text_by_default(const ParameterTypes& known) {
 bool same_columns(const Schema& a, const Schema& b) {
   return std::ranges::equal(
       a, b, [](const Field& x, const Field& y) { return x.name == y.name && x.type.id == y.type.id; });
+}
+
+void check_columns(const Prepared& prepared, const Schema& columns) {
+  if (prepared.columns && !same_columns(*prepared.columns, columns))
+    throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
+}
+
+std::optional<Schema> columns_of(const SessionState& session, const Prepared& prepared) {
+  if (prepared.statement.text().empty()) return std::nullopt;
+  const Node& node = prepared.statement.tree();
+  if (is(&node, PG_QUERY__NODE__NODE_FETCH_STMT)) return fetch_command(session, *node.fetch_stmt).columns;
+  if (!is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT)) return prepared.columns;
+  const auto found = session.prepared.find(node.execute_stmt->name);
+  return found == session.prepared.end() ? std::nullopt : found->second.columns;
 }
 
 Task<Prepared> describe(SessionState& session, Statement statement, ParameterTypes types,
@@ -190,9 +206,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   environment.array_parameters = prepared.array_parameters;
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
-  if (prepared.columns && !same_columns(*prepared.columns, bound->command.columns.value_or(Schema()))) {
-    throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
-  }
+  check_columns(prepared, bound->command.columns.value_or(Schema()));
   warn_of_lost_retentions(session, bound->binder.environment);
   co_return co_await bound->command.run(session);
 }
@@ -200,6 +214,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
 Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets sets) {
   const Node& node = prepared.statement.tree();
   session.check_not_aborted(node);
+  if (const std::optional<Schema> columns = columns_of(session, prepared)) check_columns(prepared, *columns);
   if (std::optional<Command> command = session_command(session, node))
     co_return co_await command->run(session);
   if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
@@ -220,6 +235,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
 
 Task<ExecutionPtr> start(SessionState& session, Prepared prepared, ParameterSets sets) {
   Runtime& runtime = session.engine.runtime();
+  session.note_statement();
   session.activity.start(prepared.statement, runtime.wall_time());
   runtime.metrics()["sql_statements_total"] += std::ssize(sets);
   return within(runtime, session.deadline(), run(session, std::move(prepared), std::move(sets)),
@@ -253,6 +269,7 @@ void Session::note_idle() {
 void Session::on_interrupt(std::function<void(Interrupt)> handler) { state_->interrupt = std::move(handler); }
 
 Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_types, ArrayParameters arrays) {
+  state_->note_statement();
   return describe(*state_, std::move(statement), std::move(parameter_types), std::move(arrays));
 }
 
@@ -273,6 +290,23 @@ std::map<std::string, Prepared>& Session::prepared_statements() { return state_-
 void Session::keep_prepared(const std::string& name, Prepared prepared) {
   keep(*state_, name, std::move(prepared));
 }
+std::optional<Schema> Session::columns_of(const Prepared& prepared) const {
+  return query::columns_of(*state_, prepared);
+}
+void Session::check_not_aborted(const Prepared& prepared) const {
+  if (!prepared.statement.text().empty()) state_->check_not_aborted(prepared.statement.tree());
+}
+Task<ExecutionPtr> Session::fetch(const std::string& cursor, size_t rows) {
+  const std::string sql = fmt::format("FETCH {} FROM \"{}\"", rows == 0 ? "ALL" : std::to_string(rows),
+                                      absl::StrReplaceAll(cursor, {{"\"", "\"\""}}));
+  return execute(Statement::parse(sql).at(0));
+}
+void Session::close_cursor(const std::string& name) {
+  state_->cursors.erase(name);
+  if (state_->portals) state_->portals->close(name);
+}
+void Session::set_portals(Portals* portals) { state_->portals = portals; }
+uint64_t Session::number_portal() { return state_->cursors_declared++; }
 const Schema* Session::cursor_columns(const std::string& name) const {
   const auto found = state_->cursors.find(name);
   return found == state_->cursors.end() ? nullptr : &found->second->columns;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "query/execution.h"
+#include "query/portals.h"
 #include "query/statement.h"
 
 namespace millrace::catalog {
@@ -59,8 +60,10 @@ class Session {
   Task<std::unique_ptr<Execution>> execute(Statement statement);
 
   // Outside a transaction block, each statement commits by itself. From this call on they are one transaction
-  // instead, until either of the next two.
+  // instead, until commit_group() or note_failure().
   void group_statements();
+  // The same for those of one text, which also have one statement_timestamp().
+  void group_statements_of_text();
   Task<> commit_group();
   // Call for every error that the client is sent, wherever it arose. It undoes the transaction's changes.
   void note_failure();
@@ -69,16 +72,27 @@ class Session {
   // than when a call began, the call's own outcome is the only true one: a cancel or a timeout must wait for
   // it.
   uint64_t commits() const;
-  // Rises with each COMMIT or ROLLBACK of a block.
-  uint64_t blocks_ended() const;
 
   // Statements by name: the extended protocol's share this map with PREPARE, DEALLOCATE and DISCARD.
   std::map<std::string, Prepared>& prepared_statements();
   // Adds one. Throws if the name is taken, or the session would keep too much.
   void keep_prepared(const std::string& name, Prepared prepared);
 
+  // Those that it would give now. For FETCH and EXECUTE they are those of what it names.
+  std::optional<Schema> columns_of(const Prepared& prepared) const;
+  // Throws if the block is aborted, unless the statement may end that.
+  void check_not_aborted(const Prepared& prepared) const;
+
   // Null unless DECLARE has made such a cursor.
   const Schema* cursor_columns(const std::string& name) const;
+  // As FETCH, of all rows if `rows` is zero.
+  Task<std::unique_ptr<Execution>> fetch(const std::string& cursor, size_t rows);
+  // Or the portal of that name, if there is either.
+  void close_cursor(const std::string& name);
+  // The session closes them when their transaction ends, or a rollback undoes their making.
+  void set_portals(Portals* portals);
+  // Portals and cursors are numbered in the order of their making.
+  uint64_t number_portal();
 
   // The warnings raised since the last call. Send them before a statement's tag or error.
   std::vector<Error> take_warnings();

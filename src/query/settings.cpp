@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <charconv>
@@ -112,6 +113,23 @@ std::optional<std::string> isolation(std::string_view text) {
   return one_of(text, {"read committed", "read uncommitted"});
 }
 
+// Any number above zero has floating-point values printed exactly.
+std::optional<std::string> float_digits(std::string_view text) {
+  int digits = 0;
+  if (!absl::SimpleAtoi(std::string(text), &digits) || digits < -15 || digits > 3) return std::nullopt;
+  refuse_if(digits < 1, "extra_float_digits below 1");
+  return std::to_string(digits);
+}
+
+// Names are looked up in public and pg_catalog alone. Schemas that do not exist make no difference.
+std::optional<std::string> schemas(std::string_view text) {
+  static const RE2 kPublic(R"re((?i)(^|,)\s*"?public"?\s*(,|$))re");
+  static const RE2 kOthers(R"re((?i)(^|,)\s*"?(millrace|information_schema)"?\s*(,|$))re");
+  refuse_if(!RE2::PartialMatch(text, kPublic) || RE2::PartialMatch(text, kOthers),
+            "a search_path without public, or with millrace or information_schema,");
+  return std::string(text);
+}
+
 constexpr auto kDefinitions = std::to_array<Definition>({
     {"application_name", "", anything, true},
     {"bytea_output", "hex", anything},
@@ -120,7 +138,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"DateStyle", "ISO, MDY", date_style, true},
     {"default_transaction_isolation", "read committed", isolation},
     {"default_transaction_read_only", "off", on_or_off, true},
-    {"extra_float_digits", "1", anything},
+    {"extra_float_digits", "1", float_digits},
     {"idle_in_transaction_session_timeout", "0", amount<kMilliseconds>},
     {"in_hot_standby", "off", nullptr, true},
     {"integer_datetimes", "on", nullptr, true},
@@ -135,7 +153,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"millrace.query_memory", "0", amount<kKilobytes>},
     {"millrace.resend", "off", on_or_off},
     {"password_encryption", "scram-sha-256", nullptr},
-    {"search_path", "\"$user\", public", anything},
+    {"search_path", "\"$user\", public", schemas},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0", nullptr, true},
     {"server_version_num", "150000", nullptr},

@@ -186,6 +186,8 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   return statements;
 }
 
+bool Statement::is_select() const { return is(tree_, PG_QUERY__NODE__NODE_SELECT_STMT); }
+
 bool Statement::replaces_materialized_view() const {
   const size_t begin = text_.data() - script_->text.data();
   const auto next = std::ranges::lower_bound(script_->replacements, begin);

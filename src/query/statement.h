@@ -25,6 +25,7 @@ class Statement {
   // Without its semicolon.
   std::string_view text() const { return text_; }
   const PgQuery__Node& tree() const { return *tree_; }
+  bool is_select() const;
   // Whether it says CREATE OR REPLACE MATERIALIZED VIEW, which its tree has as a plain CREATE.
   bool replaces_materialized_view() const;
   // A statement inside this one, as in PREPARE.

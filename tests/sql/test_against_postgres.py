@@ -249,7 +249,8 @@ def test_random_guards_hold_and_hide_no_error(shared_cluster: Cluster, postgres:
         for name, (rows, options) in random_guards.TABLES.items():
             compare.both(f"DROP TABLE IF EXISTS {name}")
             compare.both(f"CREATE TABLE {name} ({random_guards.COLUMNS})", options)
-            compare.both(f"INSERT INTO {name} SELECT {random_guards.VALUES} FROM generate_series(1, {rows}) g")
+            compare.both(f"INSERT INTO {name} SELECT {random_guards.VALUES} "
+                         f"FROM generate_series(1, {rows}) g")
         for _ in range(200):
             query = random_guards.Guarded(rng)
             millrace.execute(f"SET work_mem = {rng.choice([0, 1])}".encode())
@@ -262,3 +263,22 @@ def test_random_guards_hold_and_hide_no_error(shared_cluster: Cluster, postgres:
                 assert ask(postgres, query.needed_errors).rows == [], query.with_and
     assert compare.differences == []
     assert compare.tally["guarded, same rows"] > 30 and compare.tally["failed"] > 10
+
+
+@pytest.mark.xfail(reason="K16: a window is one stretch; dates and plain views keep their meaning")
+@pytest.mark.parametrize("ours, theirs", [
+    ("""SELECT window_start FROM TUMBLE(midnight, ts, '1 day', zone => 'America/St_Johns')""",
+     "SELECT date_trunc('day', ts, 'America/St_Johns') AS window_start FROM midnight"),
+    ("SELECT timestamptz 'SGT 2026-02-02'",) * 2,
+    ("TABLE local_hour",) * 2,
+], ids=["clocks back across midnight", "zone before date", "a plain view's zone"])
+def test_calendar_corners_agree(shared_cluster: Cluster, postgres: Connection,
+                                ours: str, theirs: str) -> None:
+    with shared_cluster[0].connect() as millrace:
+        compare = Comparison(millrace, postgres)
+        compare.both("""DROP TABLE IF EXISTS midnight CASCADE; CREATE TABLE midnight (ts timestamptz);
+                        INSERT INTO midnight VALUES ('2010-11-06 23:30-03:30');
+                        CREATE VIEW local_hour AS SELECT extract(hour FROM ts) FROM midnight;
+                        SET TIME ZONE 'Asia/Tokyo'""")
+        compare.check("ad hoc", ours, theirs)
+    assert compare.differences == []

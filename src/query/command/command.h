@@ -34,11 +34,16 @@ struct Session::State {
       uint64_t cursors_declared = 0;
     };
 
-    Timestamp began;
-    uint64_t cursors_declared = 0;  // Before it.
     uint64_t writes = 0;
     Health health = Health::kSound;
     std::vector<Savepoint> savepoints;
+  };
+
+  // What every transaction has, be it a block, a group of statements or a single one.
+  struct Current {
+    Timestamp began;
+    uint64_t cursors_declared = 0;  // Before it.
+    bool has_queried = false;
   };
 
   // What a transaction leaves the settings as.
@@ -63,6 +68,12 @@ struct Session::State {
   // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
   bool in_transaction() const { return block || grouping; }
+  // Call as each statement starts, or is prepared.
+  void note_statement();
+  // Throws if it is too late in the transaction for these settings.
+  void check_characteristics(const Settings& wanted) const;
+  // Cursors and portals, by their numbers.
+  void close_cursors_since(uint64_t declared);
   // Call before a transaction changes a setting.
   SettingsAfter& save_settings();
   // The draft is gone afterwards, whether or not it could be saved.
@@ -77,14 +88,17 @@ struct Session::State {
   Settings settings;
   std::map<std::string, std::string> reported_settings;
   Draft draft{engine};
-  bool grouping = false;  // See Session::group_statements().
+  bool grouping = false;                  // See Session::group_statements().
+  std::optional<Timestamp> text_arrived;  // While the statements of one text run.
+  Timestamp statement_began;
+  std::optional<Current> current;
   std::optional<Block> block;
   std::optional<SettingsAfter> settings_after;
   std::map<std::string, Prepared> prepared;
   std::map<std::string, std::shared_ptr<Cursor>> cursors;
+  Portals* portals = nullptr;
   uint64_t cursors_declared = 0;
   uint64_t commits = 0;  // See Session::commits().
-  uint64_t blocks_ended = 0;
   // On the watermarks of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Request> holds;
   std::vector<Error> warnings;

@@ -64,7 +64,6 @@ class FetchExecution : public Execution {
   Kind kind() const override { return Kind::kRows; }
   const Schema& columns() const override { return cursor_->columns; }
   std::string tag() const override { return fmt::format("FETCH {}", count_); }
-  uint64_t count() const { return count_; }
 
   void resume() override { deadline_ = session_.deadline(); }
 
@@ -96,17 +95,33 @@ class FetchExecution : public Execution {
   uint64_t count_ = 0;
 };
 
-Task<ExecutionPtr> fetch_rows(SessionState& session, const PgQuery__FetchStmt& fetch) {
+bool is_portal(const SessionState& session, const std::string& name) {
+  return session.portals && session.portals->has(name);
+}
+
+ExecutionPtr open_fetch(SessionState& session, const PgQuery__FetchStmt& fetch) {
+  if (is_portal(session, fetch.portalname)) return session.portals->fetch(fetch.portalname, fetch.how_many);
   const auto cursor = session.cursors.find(fetch.portalname);
   if (cursor == session.cursors.end()) throw undefined_cursor(fetch.portalname);
   if (cursor->second->has_failed)
     throw Error(code::kWrongState, "portal \"{}\" cannot be run, since a FETCH from it has failed",
                 cursor->first);
-  auto rows = std::make_unique<FetchExecution>(session, cursor->second, fetch.how_many);
+  return std::make_unique<FetchExecution>(session, cursor->second, fetch.how_many);
+}
+
+Task<ExecutionPtr> fetch_rows(SessionState& session, const PgQuery__FetchStmt& fetch) {
+  ExecutionPtr rows = open_fetch(session, fetch);
   if (!fetch.ismove) co_return rows;
-  while (co_await rows->next()) {
-  }
-  co_return completed(fmt::format("MOVE {}", rows->count()));
+  uint64_t count = 0;
+  while (const std::optional<Batch> batch = co_await rows->next()) count += batch->rows;
+  co_return completed(fmt::format("MOVE {}", count));
+}
+
+std::optional<Schema> fetched_columns(const SessionState& session, const PgQuery__FetchStmt& fetch) {
+  if (fetch.ismove) return std::nullopt;
+  if (is_portal(session, fetch.portalname)) return session.portals->fetch(fetch.portalname, 0)->columns();
+  const auto cursor = session.cursors.find(fetch.portalname);
+  return cursor == session.cursors.end() ? std::nullopt : std::optional(cursor->second->columns);
 }
 
 }  // namespace
@@ -153,13 +168,16 @@ Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declar
   Query query = bind_query(binder, *declare.query);
   return {{},
           [query = std::move(query), traits = PlanTraits(binder), &declare](SessionState& session) mutable {
-            if (session.cursors.contains(declare.portalname)) {
-              throw Error(code::kDuplicateCursor, "cursor \"{}\" already exists", declare.portalname);
-            }
+            // A subscription has no end, and so need not keep a block open.
+            const bool held = (declare.options & kHeldCursor) || (traits.endless && !session.block);
+            if (!held && !session.in_transaction())
+              throw Error(code::kNoTransaction,
+                          "DECLARE CURSOR can only be used in transaction blocks, or WITH HOLD");
+            if (session.cursors.contains(declare.portalname) || is_portal(session, declare.portalname))
+              throw duplicate_cursor(declare.portalname);
             if (session.cursors.size() >= kCursorsMax) {
               throw Error(sqlstate::kLimitExceeded, "a session can have at most {} cursors", kCursorsMax);
             }
-            const bool held = (declare.options & kHeldCursor) || !session.block;
             const auto cursor = std::make_shared<Cursor>(session, std::move(query), traits, held);
             cursor->number = session.cursors_declared++;
             session.cursors[declare.portalname] = cursor;
@@ -170,9 +188,7 @@ Command declare_command(Binder& binder, const PgQuery__DeclareCursorStmt& declar
 Command fetch_command(const SessionState& session, const PgQuery__FetchStmt& fetch) {
   refuse_if(fetch.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || fetch.how_many < 1,
             "moving a cursor other than forward");
-  const auto cursor = session.cursors.find(fetch.portalname);
-  const bool gives_rows = cursor != session.cursors.end() && !fetch.ismove;
-  return {gives_rows ? std::optional(cursor->second->columns) : std::nullopt,
+  return {fetched_columns(session, fetch),
           [&fetch](SessionState& session) { return fetch_rows(session, fetch); }};
 }
 

@@ -42,15 +42,15 @@ class Rowset {
 };
 
 struct Cursor {
-  Cursor(SessionState& session, Query query, PlanTraits traits, bool outlasts_block)
+  Cursor(SessionState& session, Query query, PlanTraits traits, bool outlasts_transaction)
       : columns(query.columns()),
         rows(session, std::move(query.plan), traits),
-        outlasts_block(outlasts_block) {}
+        outlasts_transaction(outlasts_transaction) {}
 
   Schema columns;
   Rowset rows;
   Batch unread;
-  bool outlasts_block;
+  bool outlasts_transaction;
   uint64_t number = 0;  // Counts the session's cursors.
   // A FETCH is under way. If it fails, its client drops the rows that it has given.
   bool is_fetching = false;

@@ -44,7 +44,10 @@ std::string run_set(SessionState& session, const PgQuery__VariableSetStmt& set) 
                      std::string_view(set.name).starts_with("transaction_");
   if (session.in_transaction()) {
     SessionState::SettingsAfter& after = session.save_settings();
-    apply(session.settings, set);
+    Settings wanted = session.settings;
+    apply(wanted, set);
+    if (set.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) session.check_characteristics(wanted);
+    session.settings = std::move(wanted);
     if (!local) apply(after.commit, set);
   } else if (local) {
     session.warn(Error(code::kNoTransaction, "this SET only has an effect in a transaction block"));
@@ -67,10 +70,14 @@ std::string run_deallocate(SessionState& session, const std::string& name) {
 
 std::string run_close(SessionState& session, const std::string& name) {
   if (name.empty()) {
-    session.cursors.clear();
+    session.close_cursors_since(0);
     return "CLOSE CURSOR ALL";
   }
-  if (session.cursors.erase(name) == 0) throw undefined_cursor(name);
+  if (session.portals && session.portals->has(name)) {
+    session.portals->close(name);
+  } else if (session.cursors.erase(name) == 0) {
+    throw undefined_cursor(name);
+  }
   return "CLOSE CURSOR";
 }
 
@@ -78,7 +85,7 @@ std::string run_discard(SessionState& session, const PgQuery__DiscardStmt& disca
   if (discard.target != PG_QUERY__DISCARD_MODE__DISCARD_ALL) return "DISCARD";
   if (session.block)
     throw Error(code::kActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
-  session.cursors.clear();
+  session.close_cursors_since(0);
   session.prepared.clear();
   session.settings.reset_all();
   session.settings_after.reset();

@@ -22,27 +22,25 @@ void begin(SessionState& session, Nodes characteristics) {
   if (!session.block && inside.show("default_transaction_read_only") == "on")
     inside.set("transaction_read_only", "on");
   set_characteristics(inside, characteristics, "");
+  session.check_characteristics(inside);
   session.save_settings();
   session.settings = std::move(inside);
   if (session.block)
     return session.warn(Error(code::kActiveTransaction, "there is already a transaction in progress"));
-  session.block = {session.engine.runtime().wall_time(), session.cursors_declared};
+  session.block = Block();
+}
+
+// Closes the cursors that are not held. Returns how many were declared before the transaction.
+uint64_t end_transaction(SessionState& session) {
+  std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_transaction; });
+  if (session.portals) session.portals->close_since(0);
+  const std::optional<SessionState::Current> ended = std::exchange(session.current, std::nullopt);
+  return ended ? ended->cursors_declared : session.cursors_declared;
 }
 
 std::optional<Block> leave_block(SessionState& session) {
-  std::optional<Block> block = std::exchange(session.block, std::nullopt);
-  if (!block) {
-    session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
-    return std::nullopt;
-  }
-  ++session.blocks_ended;
-  std::erase_if(session.cursors, [](const auto& named) { return !named.second->outlasts_block; });
-  return block;
-}
-
-// They may hold rows that are being undone.
-void close_cursors_since(SessionState& session, uint64_t declared) {
-  std::erase_if(session.cursors, [&](const auto& named) { return named.second->number >= declared; });
+  if (!session.block) session.warn(Error(code::kNoTransaction, "there is no transaction in progress"));
+  return std::exchange(session.block, std::nullopt);
 }
 
 // Returns the settings that a commit would have left.
@@ -65,21 +63,26 @@ std::string roll_back(SessionState& session) {
   const std::optional<Block> block = leave_block(session);
   roll_back_settings(session);
   session.take_draft();
-  if (block) close_cursors_since(session, block->cursors_declared);
+  session.close_cursors_since(end_transaction(session));
   session.holds.clear();
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
 }
 
-Task<std::string> commit(SessionState& session) {
-  if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
-  const std::optional<Block> block = leave_block(session);
+Task<> commit_transaction(SessionState& session) {
+  const uint64_t cursors_before = end_transaction(session);
   try {
     co_await commit_with_settings(session);
   } catch (const Error&) {
-    if (block) close_cursors_since(session, block->cursors_declared);
+    session.close_cursors_since(cursors_before);
     throw;
   }
+}
+
+Task<std::string> commit(SessionState& session) {
+  if (session.block && session.block->health == Health::kAborted) co_return roll_back(session);
+  leave_block(session);
+  co_await commit_transaction(session);
   co_return "COMMIT";
 }
 
@@ -103,7 +106,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     return "RELEASE";
   }
   if (found->writes != block.writes) throw cannot_undo();
-  close_cursors_since(session, found->cursors_declared);
+  session.close_cursors_since(found->cursors_declared);
   session.draft = found->draft;
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
@@ -148,6 +151,27 @@ void SessionState::check_not_aborted(const Node& statement) const {
   if (!block || block->health != Health::kAborted || ends_failure(statement)) return;
   throw Error(code::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+void SessionState::note_statement() {
+  statement_began = text_arrived.value_or(engine.runtime().wall_time());
+  if (!current || !in_transaction()) current = {statement_began, cursors_declared};
+}
+
+void SessionState::check_characteristics(const Settings& wanted) const {
+  if (!current->has_queried && (!block || block->savepoints.empty())) return;
+  const auto changes = [&](std::string_view name) { return wanted.show(name) != settings.show(name); };
+  if (changes("transaction_isolation") ||
+      (changes("transaction_read_only") && wanted.show("transaction_read_only") == "off")) {
+    throw Error(code::kActiveTransaction,
+                "READ WRITE and ISOLATION LEVEL must be set before any query or savepoint");
+  }
+}
+
+// They may hold rows that are being undone.
+void SessionState::close_cursors_since(uint64_t declared) {
+  std::erase_if(cursors, [&](const auto& named) { return named.second->number >= declared; });
+  if (portals) portals->close_since(declared);
 }
 
 void SessionState::check_writable() const {
@@ -208,13 +232,18 @@ Task<> SessionState::commit_unless_in_transaction() {
 }
 
 uint64_t Session::commits() const { return state_->commits; }
-uint64_t Session::blocks_ended() const { return state_->blocks_ended; }
 
 void Session::group_statements() { state_->grouping = true; }
 
+void Session::group_statements_of_text() {
+  group_statements();
+  state_->text_arrived = state_->engine.runtime().wall_time();
+}
+
 Task<> Session::commit_group() {
   state_->grouping = false;
-  if (!state_->block) co_await commit_with_settings(*state_);
+  state_->text_arrived.reset();
+  if (!state_->block) co_await commit_transaction(*state_);
 }
 
 void Session::note_failure() {
@@ -223,10 +252,12 @@ void Session::note_failure() {
     if (cursor->has_failed) cursor->rows.abandon();
   }
   state_->grouping = false;
+  state_->text_arrived.reset();
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
   } else {
+    state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);
     state_->holds.clear();
   }

@@ -150,7 +150,7 @@ TEST(LargeQuery, RowsFlowBeforeTheScanEndsAndAClosedCursorLeavesNothing) {
   LargeQueries cluster;
   cluster.sql("SET work_mem = '8kB'");
   const int64_t scanned = cluster.metric("query_rows_scanned_total");
-  cluster.sql("DECLARE c CURSOR FOR SELECT * FROM t");
+  cluster.sql("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t");
   EXPECT_EQ(cluster.sql("FETCH 1 FROM c").size(), 1);
   cluster.world.run_for(20s);
   EXPECT_EQ(cluster.metric("query_rows_scanned_total"), scanned) << "no leader has finished";
@@ -158,7 +158,7 @@ TEST(LargeQuery, RowsFlowBeforeTheScanEndsAndAClosedCursorLeavesNothing) {
   EXPECT_THAT(cluster.sql("MOVE ALL c"), ElementsAre(fmt::format("MOVE {}", kRows - 1)));
 
   const size_t idle_bytes = cluster.machine(1).runtime().memory().used_bytes();
-  cluster.sql("DECLARE d CURSOR FOR " + kCases[4].query);
+  cluster.sql("DECLARE d CURSOR WITH HOLD FOR " + kCases[4].query);
   cluster.sql("FETCH 1 FROM d");
   EXPECT_GT(cluster.metric("query_spill_bytes"), 0);
   cluster.sql("CLOSE d");

@@ -53,11 +53,11 @@ TEST_F(RevocationTest, WhoeverReplacesAViewMustGoOnBeingAbleToReadItsTable) {
 
 TEST_F(RevocationTest, ACursorReadsNothingAfterARevoke) {
   run({"GRANT SELECT ON t, pay TO ann"});
-  run(*ann,
-      {"DECLARE direct CURSOR FOR TABLE t", "CREATE VIEW hers AS TABLE t",
-       "DECLARE replaced CURSOR FOR TABLE hers", "CREATE OR REPLACE VIEW hers AS SELECT now() AS ts FROM pay",
-       "BEGIN", "CREATE VIEW draft AS TABLE t", "DECLARE drafted CURSOR WITH HOLD FOR TABLE draft", "COMMIT",
-       "DECLARE kept CURSOR FOR TABLE pay"});
+  run(*ann, {"DECLARE direct CURSOR WITH HOLD FOR TABLE t", "CREATE VIEW hers AS TABLE t",
+             "DECLARE replaced CURSOR WITH HOLD FOR TABLE hers",
+             "CREATE OR REPLACE VIEW hers AS SELECT now() AS ts FROM pay", "BEGIN",
+             "CREATE VIEW draft AS TABLE t", "DECLARE drafted CURSOR WITH HOLD FOR TABLE draft", "COMMIT",
+             "DECLARE kept CURSOR WITH HOLD FOR TABLE pay"});
   run({"REVOKE SELECT ON t FROM ann", "INSERT INTO t VALUES (now())"});
   EXPECT_EQ(code_of(*ann, "FETCH direct"), "42501");
   EXPECT_EQ(code_of(*ann, "FETCH replaced"), "40001");

@@ -95,7 +95,7 @@ class SqlCall {
   // Runs the others to their ends first.
   Task<std::unique_ptr<Execution>> start_last(std::vector<query::Statement> statements) {
     if (statements.empty()) throw Error(query::code::kSyntax, "the body has no SQL statement");
-    if (statements.size() > 1) session_.group_statements();
+    if (statements.size() > 1) session_.group_statements_of_text();
     for (const query::Statement& statement : std::span(statements).first(statements.size() - 1)) {
       const auto execution = co_await start(statement);
       while (execution->kind() != Execution::Kind::kCommand && co_await watched(execution->next())) {

@@ -85,8 +85,7 @@ Task<> Conversation::converse() {
     std::optional<Error> error = co_await failure_of(handle(message));
     if (error && !inserts_.empty()) error = (co_await failure_of(inserts_.run())).value_or(*error);
     if (error && wire_.broken()) throw Error(*error);
-    // A portal lasts no longer than its transaction.
-    if (std::exchange(blocks_ended_, session_.blocks_ended()) != session_.blocks_ended()) portals_.clear();
+    portals_.end_fetches(error.has_value());
     runner_.send_warnings();
     if (error) {
       session_.note_failure();
@@ -117,7 +116,7 @@ Task<> Conversation::handle(Message message) {
     case kParse:
       co_return co_await parse(message);
     case kBind:
-      co_return bind(message);
+      co_return co_await bind(message);
     case kDescribe:
       co_return describe(message);
     case kExecute:
@@ -138,6 +137,8 @@ Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view
 }
 
 Task<> Conversation::run_simple(std::string_view sql) {
+  unnamed_.reset();
+  portals_.close("");
   if (auto inserted = co_await runner_.guarded(try_plain_insert(runtime_, session_, sql))) {
     Portal portal{.execution = std::move(inserted)};
     co_await runner_.commit_group();
@@ -145,7 +146,7 @@ Task<> Conversation::run_simple(std::string_view sql) {
   }
   const std::vector<query::Statement> statements = co_await statements_of(sql);
   if (statements.empty()) wire_.send('I');
-  if (statements.size() > 1) session_.group_statements();
+  if (statements.size() > 1) session_.group_statements_of_text();
   for (const query::Statement& statement : statements) {
     Portal portal{.execution = co_await runner_.guarded(session_.execute(statement))};
     // A client takes the last tag for success.
@@ -187,14 +188,13 @@ Task<> Conversation::parse(Message message) {
   wire_.send('1');
 }
 
-void Conversation::bind(Message& message) {
+Task<> Conversation::bind(Message message) {
   const std::string name(message.text());
   Portal bound{.prepared = statement(std::string(message.text()))};
   bound.bound_bytes = message.rest().size() + bound.prepared.statement.memory_bytes();
   const std::vector<Type>& types = bound.prepared.parameter_types;
-  if (!name.empty() && portals_.contains(name))
-    throw Error(query::code::kDuplicateCursor, "cursor \"{}\" already exists", name);
-  if (!name.empty()) check_room_for_portal();
+  session_.check_not_aborted(bound.prepared);
+  bound.prepared.columns = session_.columns_of(bound.prepared);
 
   const Formats formats(read_list<int16_t>(message), types.size());
   if (const size_t count = message.number<uint16_t>(); count != types.size()) {
@@ -216,16 +216,14 @@ void Conversation::bind(Message& message) {
   std::vector<int16_t> result_codes = read_list<int16_t>(message);
   if (bound.prepared.columns)
     bound.formats = Formats(std::move(result_codes), bound.prepared.columns->size());
-  portals_[name] = std::move(bound);
+  // A driver's cursor sees the reference tables as they are now, however long its first fetch is in coming.
+  if (!name.empty() && bound.prepared.statement.is_select() &&
+      session_.transaction() == query::Session::Transaction::kOpen) {
+    if (!inserts_.empty()) co_await inserts_.run();
+    bound.execution = co_await runner_.guarded(session_.execute(bound.prepared, std::move(bound.parameters)));
+  }
+  portals_.add(name, std::move(bound));
   wire_.send('2');
-}
-
-// The unnamed portal needs none, since each replaces the last.
-void Conversation::check_room_for_portal() const {
-  size_t bytes = 0;
-  for (const auto& [name, open] : portals_) bytes += open.bound_bytes;
-  if (portals_.size() >= kPortalsMax || bytes > runtime_.memory().limit_bytes() / 10)
-    throw Error(sqlstate::kLimitExceeded, "this session has too many portals; close some");
 }
 
 void Conversation::describe(Message& message) {
@@ -234,15 +232,16 @@ void Conversation::describe(Message& message) {
   // In PostgreSQL a cursor is a portal, and that is how psycopg asks for its columns.
   if (const Schema* columns = session_.cursor_columns(name); columns != nullptr && !of_statement)
     return write_row_description(wire_.out(), *columns, {});
-  const query::Prepared& prepared = of_statement ? statement(name) : portal(name).prepared;
+  const std::shared_ptr<const Portal> portal = of_statement ? nullptr : portals_.at(name);
+  const query::Prepared& prepared = of_statement ? statement(name) : portal->prepared;
   if (of_statement) {
     Reply reply = wire_.send('t');
     reply.number(static_cast<uint16_t>(prepared.parameter_types.size()));
     for (size_t index = 0; index < prepared.parameter_types.size(); ++index)
       reply.number(described_oid(prepared, index));
   }
-  if (prepared.columns) {
-    write_row_description(wire_.out(), *prepared.columns, of_statement ? Formats() : portal(name).formats);
+  if (const std::optional<Schema> columns = of_statement ? session_.columns_of(prepared) : prepared.columns) {
+    write_row_description(wire_.out(), *columns, of_statement ? Formats() : portal->formats);
   } else {
     wire_.send('n');
   }
@@ -250,38 +249,47 @@ void Conversation::describe(Message& message) {
 
 Task<> Conversation::execute(Message message) {
   const std::string name(message.text());
-  const auto rows_max = message.number<int32_t>();
-  Portal& running = portal(name);
+  const size_t rows_max = std::max(message.number<int32_t>(), 0);
   // All up to Sync is one transaction. A statement that is known to be alone in it can be run again after a
   // conflict.
   if (!wire_.next_is(from_client::kSync)) session_.group_statements();
-  if (!inserts_.empty() && !inserts_.accepts(running)) co_await inserts_.run();
-  if (inserts_.accepts(running)) {
-    inserts_.add(running);
-    portals_.erase(name);
-    co_return;
-  }
-  if (running.prepared.statement.text().empty()) {
+  if (!inserts_.empty() && !(portals_.has(name) && inserts_.accepts(*portals_.at(name))))
+    co_await inserts_.run();
+  if (session_.cursor_columns(name)) co_return co_await execute_cursor(name, rows_max);
+
+  const std::shared_ptr<Portal> running = portals_.at(name);
+  if (running->prepared.statement.text().empty()) {
     wire_.send('I');
     co_return;
   }
+  session_.check_not_aborted(running->prepared);
+  if (std::exchange(running->has_run, true) && !running->prepared.columns)
+    throw Error(query::code::kWrongState, "portal \"{}\" cannot be run", name);
+  if (inserts_.accepts(*running)) co_return inserts_.add(*running);
   try {
-    if (!running.execution) {
-      running.execution =
-          co_await runner_.guarded(session_.execute(running.prepared, std::move(running.parameters)));
+    if (running->execution) {
+      running->execution->resume();
+    } else {
+      running->execution =
+          co_await runner_.guarded(session_.execute(running->prepared, std::move(running->parameters)));
     }
-    co_await runner_.run(running, std::max(rows_max, 0));
+    co_await runner_.run(*running, rows_max);
   } catch (...) {
-    portals_.erase(name);
+    portals_.close(name);
     throw;
   }
+}
+
+Task<> Conversation::execute_cursor(std::string name, size_t rows_max) {
+  Portal portal{.execution = co_await runner_.guarded(session_.fetch(name, rows_max)), .reads_cursor = true};
+  co_await runner_.run(portal, rows_max);
 }
 
 void Conversation::close(Message& message) {
   const bool of_statement = names_statement(message);
   const std::string name(message.text());
   if (!of_statement) {
-    portals_.erase(name);
+    session_.close_cursor(name);
   } else if (name.empty()) {
     unnamed_.reset();
   } else {
@@ -293,7 +301,6 @@ void Conversation::close(Message& message) {
 void Conversation::report_ready() {
   parsed_.set(0);
   session_.note_idle();
-  if (session_.transaction() == query::Session::Transaction::kIdle) portals_.clear();
   for (const auto& [name, value] : session_.take_changed_settings()) wire_.send('S').text(name).text(value);
   wire_.send('Z').number(static_cast<char>(session_.transaction()));
 }
@@ -303,13 +310,6 @@ const query::Prepared& Conversation::statement(const std::string& name) {
   const auto found = session_.prepared_statements().find(name);
   if (found != session_.prepared_statements().end()) return found->second;
   throw query::undefined_statement(name);
-}
-
-Portal& Conversation::portal(const std::string& name) {
-  const auto found = portals_.find(name);
-  if (found == portals_.end())
-    throw Error(query::code::kUndefinedCursor, "portal \"{}\" does not exist", name);
-  return found->second;
 }
 
 }  // namespace millrace::server::pg

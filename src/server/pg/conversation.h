@@ -3,6 +3,7 @@
 
 #include "catalog/login.h"
 #include "server/pg/insert_batch.h"
+#include "server/pg/portal_table.h"
 
 namespace millrace::server::pg {
 
@@ -19,23 +20,20 @@ class Conversation {
   void cancel() { runner_.cancel(); }
 
  private:
-  static constexpr size_t kPortalsMax = 10'000;
-
   Task<> converse();
   Task<Message> next_message();
   Task<> handle(Message message);
   Task<std::vector<query::Statement>> statements_of(std::string_view sql);
   Task<> run_simple(std::string_view sql);
   Task<> parse(Message message);
-  void bind(Message& message);
-  void check_room_for_portal() const;
+  Task<> bind(Message message);
   void describe(Message& message);
   Task<> execute(Message message);
+  Task<> execute_cursor(std::string name, size_t rows_max);
   void close(Message& message);
   void report_ready();
 
   const query::Prepared& statement(const std::string& name);
-  Portal& portal(const std::string& name);
 
   Runtime& runtime_;
   Wire& wire_;
@@ -45,8 +43,7 @@ class Conversation {
   Signal terminated_{runtime_};
   InsertBatch inserts_{wire_, session_, runner_};
   std::optional<query::Prepared> unnamed_;
-  std::map<std::string, Portal> portals_;
-  uint64_t blocks_ended_ = 0;
+  PortalTable portals_{runtime_, session_};
 };
 
 }  // namespace millrace::server::pg

@@ -18,6 +18,12 @@ format::Syntax syntax_of(query::CopyOptions::Format format) {
 
 }  // namespace
 
+Batch Portal::take(size_t rows_max) {
+  const size_t count = std::min(rows_max, unsent.rows);
+  rows_sent += count;
+  return std::exchange(unsent, unsent.slice(count, unsent.rows)).slice(0, count);
+}
+
 void Runner::cancel() {
   cancelled_ = true;
   wake_.notify();
@@ -39,7 +45,6 @@ format::Options Runner::format_options() {
 Task<> Runner::run(Portal& portal, size_t rows_max) {
   Execution& execution = *portal.execution;
   const uint64_t sent_before = portal.rows_sent;
-  if (sent_before > 0) execution.resume();
   if (!portal.ended && execution.kind() != Execution::Kind::kCommand) {
     if (execution.kind() == Execution::Kind::kCopyIn) {
       co_await receive_rows(execution);
@@ -54,7 +59,7 @@ Task<> Runner::run(Portal& portal, size_t rows_max) {
     }
   }
   send_warnings();
-  std::string tag = execution.tag();
+  std::string tag = portal.reads_cursor ? fmt::format("SELECT {}", portal.rows_sent) : execution.tag();
   // A portal that is run in several steps counts only the rows of the last.
   if (sent_before > 0 && tag.contains(' '))
     tag = fmt::format("{} {}", tag.substr(0, tag.find(' ')), portal.rows_sent - sent_before);
@@ -76,10 +81,8 @@ Task<> Runner::send_rows(Portal& portal, size_t rows_max) {
     if (portal.ended) {
       encoder->write_end(out);
     } else {
-      co_await encode_rows(runtime_, encoder, portal.unsent.slice(0, count), out);
-      portal.unsent = portal.unsent.slice(count, portal.unsent.rows);
+      co_await encode_rows(runtime_, encoder, portal.take(count), out);
       rows_max -= count;
-      portal.rows_sent += count;
     }
     if (first) encoder->join_binary_header(out, written_at);
     if (wire_.should_flush()) co_await wire_.flush();

@@ -11,6 +11,9 @@ namespace millrace::server::pg {
 
 // A statement with its parameters, and how far it has run.
 struct Portal {
+  // Takes at most so many of the unsent rows, which count as sent.
+  Batch take(size_t rows_max);
+
   query::Prepared prepared;
   std::vector<Column> parameters;
   size_t bound_bytes = 0;  // What those two take.
@@ -19,6 +22,9 @@ struct Portal {
   Batch unsent;
   uint64_t rows_sent = 0;
   bool ended = false;
+  bool has_run = false;
+  bool reads_cursor = false;  // Its statement is a FETCH that stands for an Execute.
+  uint64_t number = 0;
 };
 
 class Runner {

@@ -1,0 +1,149 @@
+"""Exchanges of raw messages about statements, portals and cursors, beside a real PostgreSQL's replies."""
+
+import socket
+import struct
+from collections.abc import Iterator
+
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from cluster import Cluster
+from postgres import running_postgres
+
+
+def message(kind: str, *parts: str | bytes) -> bytes:
+    body = b"".join(part.encode() + b"\0" if isinstance(part, str) else part for part in parts)
+    return kind.encode() + struct.pack(">I", 4 + len(body)) + body
+
+
+def query(sql: str) -> bytes:
+    return message("Q", sql)
+
+
+def parse(sql: str, name: str = "") -> bytes:
+    return message("P", name, sql, bytes(2))
+
+
+def bind(portal: str = "", statement: str = "", formats: int = 0) -> bytes:
+    return message("B", portal, statement, bytes(4), struct.pack(">H", formats), bytes(2 * formats))
+
+
+def execute(portal: str = "", rows: int = 0) -> bytes:
+    return message("E", portal, struct.pack(">I", rows))
+
+
+SYNC = message("S")
+DESCRIBE = message("D", "P")
+RUN = bind(statement="s") + DESCRIBE + execute() + SYNC
+NUMBERS = "SELECT * FROM generate_series(1, 9) n"
+OPEN_PORTAL = parse(NUMBERS) + bind("p") + execute("p", 2) + SYNC
+FETCH = query("FETCH 2 FROM c")
+NOTE_TIME = "INSERT INTO times VALUES (now(), statement_timestamp())"
+COUNT_TIMES = query("SELECT count(DISTINCT began), count(DISTINCT arrived) FROM times; DROP TABLE times")
+CREATE_TIMES = query("CREATE TABLE times (began timestamptz, arrived timestamptz)")
+
+EXCHANGES = {
+    "a prepared FETCH follows its cursor": [
+        query("BEGIN"), parse("FETCH 1 FROM c", "s"), SYNC, query("DECLARE c CURSOR FOR SELECT 1 AS a"), RUN,
+        query("CLOSE c; DECLARE c CURSOR FOR SELECT 'x' AS b, true AS c, 2 AS d"), RUN],
+    "formats must fit the cursor of today": [
+        query("BEGIN; DECLARE c CURSOR FOR SELECT 1, 2"), parse("FETCH 1 FROM c", "s"), SYNC,
+        query("CLOSE c; DECLARE c CURSOR FOR SELECT 'x' AS b, true AS c, 2 AS d"),
+        bind(statement="s", formats=3), execute(), SYNC],
+    "a prepared EXECUTE follows its statement": [
+        query("PREPARE q AS SELECT 1 AS a"), parse("EXECUTE q", "s"), SYNC, RUN,
+        query("DEALLOCATE q; PREPARE q AS SELECT 'x' AS b, 2 AS c"), RUN],
+    "parameters are typed by their first use": [
+        parse("WITH c AS MATERIALIZED (SELECT 1 WHERE now() > $1) SELECT $2::int8, $3 AND false FROM c, "
+              "generate_series(1, 2) g WHERE g = $2 AND false AND g > $4"), message("D", "S"), SYNC],
+    "a cursor needs a block": [
+        query(f"DECLARE c CURSOR FOR {NUMBERS}"), query(f"DECLARE c CURSOR FOR {NUMBERS}; FETCH c"), FETCH],
+    "a held cursor goes with a failed transaction": [
+        query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}; SELECT absent"), FETCH,
+        query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}; BEGIN; ROLLBACK"), FETCH,
+        query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}; COMMIT; SELECT absent"), FETCH,
+        query("SELEC"), query("SELECT absent"), FETCH],
+    "a simple query ends the unnamed statement and portal": [
+        query("BEGIN"), parse(NUMBERS), bind(), SYNC, query("SAVEPOINT s"), execute(), SYNC,
+        query("ROLLBACK TO s"), bind(), SYNC],
+    "a command's portal runs once": [
+        parse("SET jit = off"), bind(), execute(), execute(), SYNC,
+        parse(NUMBERS), bind(), execute(), execute(), SYNC,
+        query("BEGIN; CREATE TABLE once (n int)"), parse("INSERT INTO once VALUES (1)"), bind(), execute(),
+        execute(), SYNC],
+    "a cursor is a portal": [
+        query(f"BEGIN; DECLARE c CURSOR FOR {NUMBERS}; SAVEPOINT s"), execute("c", 3), SYNC, FETCH,
+        parse("SELECT 1"), bind("c"), SYNC, query("ROLLBACK TO s"), execute("c"), execute("c", 1),
+        message("C", "Pc"), SYNC, FETCH],
+    "a portal is a cursor": [
+        query("BEGIN"), OPEN_PORTAL, query("MOVE 2 p; FETCH 2 p"), execute("p", 1), SYNC,
+        query("FETCH ALL p"), parse(NUMBERS), bind("c"), SYNC, FETCH, execute("c"), SYNC,
+        query("SAVEPOINT s; DECLARE c CURSOR FOR SELECT 1"), query("ROLLBACK TO s; CLOSE c"), FETCH],
+    "a rollback closes the portals made since": [
+        query("BEGIN"), parse(NUMBERS), bind("early"), SYNC, query("SAVEPOINT s"), OPEN_PORTAL,
+        query("ROLLBACK TO s"), execute("early", 1), execute("p"), SYNC],
+    "a portal sees the rows of the time of its making": [
+        query("BEGIN; CREATE TABLE seen (n int); INSERT INTO seen VALUES (1)"), parse("TABLE seen"),
+        bind("p"), SYNC, query("UPDATE seen SET n = 2"), execute("p"), SYNC],
+    "an aborted block runs no portal": [
+        query("BEGIN"), OPEN_PORTAL, parse(NUMBERS, "s"), SYNC, query("SELECT absent"), execute("p"),
+        SYNC, RUN],
+    "a portal may close itself": [
+        query("BEGIN"), parse("CLOSE ALL"), bind("p"), execute("p"), parse("COMMIT"), bind("q"), execute("q"),
+        SYNC],
+    "time stands still in a text": [
+        CREATE_TIMES, query(f"{NOTE_TIME}; {NOTE_TIME}; COMMIT; {NOTE_TIME}"), COUNT_TIMES,
+        query("SELECT now() = statement_timestamp()")],
+    "only the transaction's time stands still in a pipeline or a block": [
+        CREATE_TIMES, parse(NOTE_TIME), bind(), execute(), parse(NOTE_TIME), bind(), execute(), SYNC,
+        query("BEGIN"), query(NOTE_TIME), query(NOTE_TIME), query("COMMIT"), COUNT_TIMES],
+    "READ ONLY cannot be lifted late": [
+        query("SET TRANSACTION READ ONLY; SELECT 1; SET TRANSACTION READ WRITE"),
+        query("BEGIN READ ONLY; SHOW jit; SET TRANSACTION READ WRITE; SELECT 1; SET TRANSACTION READ ONLY"),
+        query("SET transaction_read_only = off"), query("ROLLBACK"),
+        query("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE"), query("ROLLBACK"),
+        query("BEGIN READ ONLY; SELECT 1; BEGIN READ WRITE"), query("ROLLBACK"),
+        query("BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE"),
+        query("SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED")],
+}
+
+
+def essence(kind: bytes, body: bytes) -> object:
+    if kind == b"E":
+        return next(field for field in body.split(b"\0") if field.startswith(b"C"))
+    if kind != b"T":
+        return body
+    columns, rest = [], body[2:]
+    while rest:
+        name, _, rest = rest.partition(b"\0")
+        columns.append((name, rest[6:10]))  # With its type.
+        rest = rest[18:]
+    return columns
+
+
+def replies(client: socket.socket, startup: str, messages: list[bytes]) -> list[tuple[bytes, object]]:
+    """Without notices, and those of logging in."""
+    login = struct.pack(">I", 3 << 16) + startup.encode() + b"\0\0"
+    client.sendall(struct.pack(">I", 4 + len(login)) + login + b"".join(messages) + message("X"))
+    heard = []
+    with client.makefile("rb") as stream:
+        while kind := stream.read(1):
+            body = stream.read(int.from_bytes(stream.read(4), "big") - 4)
+            if kind not in b"RSKN":
+                heard.append((kind, essence(kind, body)))
+    return heard
+
+
+@pytest.fixture(scope="module")
+def postgres_socket() -> Iterator[str]:
+    with running_postgres() as server:
+        yield f"{conninfo_to_dict(server)['host']}/.s.PGSQL.5432"
+
+
+@pytest.mark.parametrize("name", EXCHANGES)
+def test_the_replies_agree(shared_cluster: Cluster, postgres_socket: str, name: str) -> None:
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(postgres_socket)
+        expected = replies(client, "user\0oracle\0database\0postgres", EXCHANGES[name])
+    with socket.create_connection(("127.0.0.1", shared_cluster[0].sql_port), timeout=60) as client:
+        assert replies(client, "user\0a", EXCHANGES[name]) == expected
