@@ -76,6 +76,7 @@ void ReplicatedService::start(Observer observer) {
     if (steward_) steward_->hear_floors_due(due.groups);
   }));
   tasks_.spawn(keep_in_touch());
+  tasks_.spawn(keep_identity_young());
 }
 
 template <class Request>
@@ -120,6 +121,20 @@ void ReplicatedService::record_identity(uint64_t cluster) {
     identity_ = identity;
   } catch (const Error& error) {
     spdlog::warn("cannot record the node's identity: {}", error.message());
+  }
+}
+
+// In case the file has been damaged.
+Task<> ReplicatedService::keep_identity_young() {
+  for (;;) {
+    co_await sleep(runtime_, groups_.options().file_age_max);
+    if (identity_ != Identity{state_->cluster, rpc_.self()}) continue;
+    try {
+      co_await offload(runtime_, Priority::kFlush,
+                       [&disk = runtime_.disk(), identity = *identity_] { identity.write(disk); });
+    } catch (const Error& error) {
+      spdlog::warn("cannot write the node's identity again: {}", error.message());
+    }
   }
 }
 

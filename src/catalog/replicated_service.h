@@ -60,6 +60,7 @@ class ReplicatedService final : public Service {
  private:
   void publish(StatePtr state);
   void record_identity(uint64_t cluster);
+  Task<> keep_identity_young();
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();
   Task<> announce_self();
