@@ -1,0 +1,152 @@
+"""Groups that wait though they need not, and a disk that is trusted though it must not be."""
+
+import shutil
+import struct
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, Node, eventually
+from faults.victims import SHIM_SETTINGS, build_shim
+from meters import Meters, reading
+
+PATIENCE = 10
+
+
+def known(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception)
+
+
+def set_disk(node: Node, **settings: int) -> None:
+    file = node.data.with_suffix(".shim")
+    file.touch()
+    with file.open("r+b") as out:
+        out.write(struct.pack(f"={len(SHIM_SETTINGS)}q", *(settings.get(name, 0) for name in SHIM_SETTINGS)))
+    node.environment |= {"LD_PRELOAD": str(build_shim()), "SHIM_FILE": str(file)}
+
+
+@pytest.fixture
+def shimmed(make_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    return cluster
+
+
+def create(cluster: Cluster) -> Meters:
+    meters = Meters(cluster[0], view=False, partitions=1)
+    meters.save(reading(0, 1))
+    cluster.await_health()
+    return meters
+
+
+def leader_last(cluster: Cluster) -> list[Node]:
+    [(name,)] = eventually(lambda: cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'"))
+    return sorted(cluster.nodes, key=lambda node: node.address == name)
+
+
+def fill(node: Node) -> None:
+    set_disk(node, free_bytes=100 << 20)
+    eventually(lambda: node.metric("millrace_log_full"))
+
+
+def reboot(node: Node) -> None:
+    node.kill()
+    node.forget_witness()
+    node.start()
+
+
+def expect(what: str, check: Callable[[], bool], seconds: float = PATIENCE) -> None:
+    try:
+        eventually(check, seconds)
+    except AssertionError:
+        pytest.fail(f"not within {seconds} s: {what}")
+
+
+def expect_writes(meters: Meters, seconds: float = PATIENCE) -> None:
+    expect("a write is saved", lambda: meters.send(reading(99, 1)).status == 200, seconds)
+
+
+@known("core-15: recognising a rebooted node takes commits by all voters, and a full one takes no entries")
+def test_writes_go_on_after_a_reboot_beside_a_full_disk(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    fill(shimmed[2])
+    meters.save(reading(1, 1))
+    reboot(shimmed[1])
+    expect_writes(meters)
+
+
+@known("core-17: the election needs every vote, and the slow one comes after the others have expired")
+def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    slow, meters.node, leader = leader_last(shimmed)
+    set_disk(slow, sync_ms=3500)
+    meters.save(reading(1, 1))
+    reboot(leader)
+    expect_writes(meters)
+
+
+@known("tools-13: a change of members is an entry, and a full log takes none")
+def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
+    meters = create(shimmed)
+    for node in shimmed.nodes[1:]:
+        fill(node)
+    for _ in range(2):
+        shimmed.add_node()
+    eventually(lambda: meters.node.sql("SELECT count(*) FROM millrace.nodes") == [(5,)])
+    for node in shimmed.nodes[1:3]:
+        assert shimmed.begin_drain(node)
+    expect_writes(meters)
+
+
+@known("K40: nothing tells a sound disk after a reboot from an old one")
+def test_writes_go_on_after_a_reboot_while_another_node_is_down(cluster: Cluster) -> None:
+    meters = create(cluster)
+    cluster[2].kill()
+    reboot(cluster[1])
+    expect_writes(meters, 5)
+
+
+@known("K6: nothing tells a machine that was rolled back with its memory from one that stood still")
+def test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing(cluster: Cluster,
+                                                                      tmp_path: Path) -> None:
+    meters = create(cluster)
+    node = cluster[1]
+    node.kill()
+    shutil.copytree(node.data, tmp_path / "data")
+    witness = node.witness.read_bytes()
+    node.start()
+    cluster.await_health()
+    cluster[2].kill()
+    meters.save(reading(1, 1))
+
+    cluster[0].kill()
+    node.wipe()
+    shutil.move(tmp_path / "data", node.data)
+    node.witness.write_bytes(witness)
+    for each in node, cluster[2]:
+        each.start()
+    reply = node.http("/v1/sql", f"SELECT count(*) FROM {meters.table}")
+    if reply.status == 200 and reply.json()["rows"] != [[2]]:
+        pytest.fail("a saved record is missing")
+
+
+@known("K23: a replica cannot tell which of its last entries were acknowledged")
+def test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself(cluster: Cluster) -> None:
+    meters = create(cluster)
+    *others, leader = leader_last(cluster)
+    meters.node = leader
+    meters.save(reading(1, 1))
+    for node in others:
+        node.pause()
+    assert meters.send(reading(2, 1)).status == 503
+    for node in leader, *others:
+        node.kill()
+    others[0].forget_witness()
+    for node in others:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+    leader.start()
+    expect("the cluster is healthy", lambda: cluster.run("status", "--wait", 1, check=False).returncode == 0)
