@@ -200,3 +200,28 @@ def test_a_transaction_creates_a_table_with_its_rollups_and_records(cluster: Clu
         ("a", timedelta(days=366)), ("b", timedelta(days=2))]
     cluster[0].sql("DROP TABLE t CASCADE")
     assert cluster[0].sql("SELECT * FROM millrace.tables") == []
+
+
+def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "1GiB"])
+    cluster.form()
+    node = cluster[0]
+    node.sql("""CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts))
+                WITH (event_time = 'ts', partitions = 4)""")
+    node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
+                SELECT window_end, k, 1 / (place - 1) AS x
+                FROM (SELECT window_end, k,
+                             row_number() OVER (PARTITION BY window_end, k ORDER BY count(*)) AS place
+                      FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 1""")
+    node.sql("CALL open_feed('w', 'hold')")
+    node.sql("INSERT INTO w SELECT generate_series(1, 600000), '2026-01-05 10:00:30Z'")
+    node.sql("CALL seal('w', '2026-01-05 10:01Z')")
+    eventually(lambda: node.sql("SELECT saved_through >= '2026-01-05 10:01Z' FROM millrace.views")[0][0])
+    node.sql("CALL seal('w', '2026-01-05 13:00Z')")
+
+    def is_read_as_saved() -> bool:
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            node.sql("SELECT count(*) FROM r")
+        return node.metric("millrace_window_saved_reads_total") > 0
+
+    eventually(is_read_as_saved)

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -83,3 +84,20 @@ def test_a_named_live_feed_is_waited_for_while_its_sender_restarts(shared_cluste
     meters.send(feed="north", progress=at(500))
     shared_cluster.run("feed", meters.table, "--name", "south", "--hold", input=readings(20).decode())
     assert meters.count() == 10 and feeds(meters) == [("north", "open"), ("south", "closed")]
+
+
+def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Callable[..., Cluster],
+                                                             tmp_path: Path) -> None:
+    old, new = make_cluster(), make_cluster()
+    old.form()
+    new.form()
+    meters = Meters(old[0])
+    for feed in ("south", "north"):
+        meters.save(reading(1, 0), feed=feed, progress=at(10))
+    old.run("backup", tmp_path / "backup")
+    new.run("restore", tmp_path / "backup")
+    meters.node = new[0]
+    meters.save(reading(1, 500), feed="north", progress=at(500))
+    assert meters.watermark() == at(10)
+    meters.save(reading(2, 20), feed="south", progress=at(400))
+    assert meters.watermark() == at(400)

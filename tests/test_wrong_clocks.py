@@ -1,38 +1,27 @@
 """Wall clocks that are wrong delete nothing early, whatever restarts."""
 
-import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-from cluster import Cluster, Node, eventually
-from faults.victims import SHIM_SETTINGS, build_shim
+from cluster import Cluster, eventually
+from shims import form_with_shims, set_shims
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
            WITH (event_time = 'ts', partitions = 1, lateness = '0 seconds', idle_advance = '1 second',
                  retention = '5 minutes')"""
 
 
-def form_with_clocks(cluster: Cluster) -> Cluster:
-    for node in cluster.nodes:
-        file = node.data.with_suffix(".shim")
-        file.write_bytes(bytes(8 * len(SHIM_SETTINGS)))
-        node.environment |= {"LD_PRELOAD": str(build_shim()), "SHIM_FILE": str(file)}
-    cluster.form()
+def form_with_records(cluster: Cluster) -> Cluster:
+    form_with_shims(cluster)
     cluster[0].sql(TABLE)
     cluster[0].sql("INSERT INTO t SELECT generate_series(1, 100), now()")
     return cluster
 
 
-def shift_clocks(nodes: Iterable[Node], seconds: int) -> None:
-    for node in nodes:
-        with node.data.with_suffix(".shim").open("r+b") as file:
-            file.write(struct.pack("=q", seconds))
-
-
 def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = form_with_clocks(make_cluster(5))
+    cluster = form_with_records(make_cluster(5))
     holders = {node for node, in cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")}
     *right, one, other = sorted(cluster.nodes, key=lambda node: node.address in holders)
-    shift_clocks([one, other], 540)
+    set_shims([one, other], "clock_shift_s", 540)
     for node in cluster.nodes:
         node.kill()
     for node in (one, other, *right):
@@ -47,8 +36,8 @@ def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cl
 
 
 def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = form_with_clocks(make_cluster())
-    shift_clocks(cluster.nodes, 2 * 86_400)
+    cluster = form_with_records(make_cluster())
+    set_shims(cluster.nodes, "clock_shift_s", 2 * 86_400)
     for _ in range(2):
         eventually(lambda: cluster[0].sql("SELECT retention_held_by FROM millrace.tables")
                    == [("a leap of the cluster's clock",)], 20)

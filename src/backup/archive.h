@@ -26,6 +26,8 @@ struct SavedTable {
   bool sealing = false;
   Timestamp cutoff = kBeginningOfTime;  // Some partitions lack the records before this.
   std::vector<SavedPartition> partitions;
+  Since<3> since_3;
+  std::vector<std::string> open_feeds;
 
   uint64_t rows(SavedRows SavedPartition::* kind) const {
     uint64_t rows = 0;

@@ -18,6 +18,7 @@ using partition::TableDef;
 
 constexpr const char* kFeed = "restore";
 constexpr size_t kPartitionsAtOnce = 8;
+constexpr size_t kFeedsAtOnce = 64;
 constexpr Duration kWritePatience = 10min;
 constexpr Duration kAheadWhileRestoring = std::chrono::years(20'000);
 
@@ -76,6 +77,10 @@ class TableRestorer {
     feed::Request aside = feeds_.begin(table_, kFeed);
     co_await each_batch(true, [&](const Batch& batch) { return send_aside(aside, batch); });
     co_await aside.finish({Kind::kUnchanged});
+    // Or the first sender to come back would make the others' backlogs late.
+    co_await for_each_index(runtime_, saved_.open_feeds.size(), kFeedsAtOnce, [this](size_t index) {
+      return partition::open_feed(router_, table_->id, saved_.open_feeds[index]);
+    });
     co_await partition::close_feed(router_, table_->id, kFeed);
 
     target_.report(fmt::format("Table {}: {} records, and {} set aside", original_.name,

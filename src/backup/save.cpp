@@ -23,6 +23,9 @@ class TableSaver {
   Task<SavedTable> run() {
     marks_ = (co_await partition::read_clock(router_, table_->id)).marks;
     saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing};
+    for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
+      if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
+    }
     saved_.partitions.resize(table_->partitions.size());
     co_await for_each_index(runtime_, saved_.partitions.size(), kPartitionsAtOnce,
                             [this](PartitionId partition) { return save_partition(partition); });

@@ -196,7 +196,10 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ClockCommand::Reply>();
   term->timekeeper.perform(request.action, *now);
-  if (!co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
+  // On a full disk nothing newer can be committed, and reads must go on.
+  const bool takes_what_there_is =
+      std::holds_alternative<ClockCommand::Read>(request.action) && !group_->group().has_room();
+  if (!takes_what_there_is && !co_await commit_soon(term)) co_return redirect<ClockCommand::Reply>();
   ClockCommand::Answer answer{reading(*now), committed_.feed_status()};
   answer.reading.slowdowns = term->census.slowdowns(runtime_.now());
   for (const Slowdown& slowdown : answer.reading.slowdowns) {

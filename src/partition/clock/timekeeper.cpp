@@ -422,8 +422,13 @@ bool Timekeeper::doubts_time(const Moment& moment) const {
 // The record has it coarsely, or every round would be a log entry.
 bool Timekeeper::believe_time(const Moment& moment) {
   const bool believes = !doubts_time(moment);
-  if (believes) believed_ = {moment.now, moment.cluster_time};
-  const bool matters = moment.options.retention.has_value();
+  if (believes && moment.time_is_sure) {
+    believed_ = {moment.now, moment.cluster_time};
+  } else if (believes && believed_) {
+    // A time that is not sure may be far behind, and the true one would then look like a leap.
+    believed_ = {moment.now, believed_->second + (moment.now - believed_->first)};
+  }
+  const bool matters = moment.options.retention && believed_;
   record_.believed_time = matters ? std::optional(floor_to(believed_->second, 1min)) : std::nullopt;
   record_.doubted_for = matters ? (moment.now - believed_->first) / 5s * 5s : 0s;
   return believes;

@@ -402,6 +402,19 @@ TEST_F(TimekeeperTest, FailoversNeitherShortenNorRestartTheWaitAfterALeap) {
   EXPECT_GT(marks().expiring_before, at(9'100) + 24h);
 }
 
+TEST_F(TimekeeperTest, TheEndOfADoubtAboutASlowClockIsNoLeap) {
+  moment_.options.retention = 1'000s;
+  wait(100s);
+  fail_over();
+  moment_.time_is_sure = false;
+  moment_.cluster_time -= 2h;
+  wait(10s);
+  moment_.time_is_sure = true;
+  moment_.cluster_time += 2h;
+  wait(20s);
+  EXPECT_EQ(marks().expiring_before, at(9'130));
+}
+
 TEST_F(TimekeeperTest, NothingGoesByATimeThatMayBeAhead) {
   moment_.options.retention = 1min;
   moment_.options.idle_advance = 1s;

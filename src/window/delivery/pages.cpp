@@ -1,6 +1,5 @@
 #include "window/delivery/pages.h"
 
-#include "column/kernels.h"
 #include "window/delivery/recomputation.h"
 #include "window/merging/protocol.h"
 #include "window/rollup/saved.h"
@@ -9,20 +8,6 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kPatience = 8s;
-
-// A row of some shard's.
-struct Place {
-  const Batch* keys;
-  size_t row;
-
-  bool operator<(const Place& other) const {
-    for (size_t key = 0; key < keys->columns.size(); ++key) {
-      if (const int order = compare_values(keys->columns[key], row, other.keys->columns[key], other.row))
-        return order < 0;
-    }
-    return false;
-  }
-};
 
 }  // namespace
 
@@ -97,17 +82,17 @@ Task<WindowResult> PageReader::next_part() {
   co_await when_all(context_.runtime, std::move(fetches));
 
   // No row that is yet to be fetched comes before this one.
-  std::optional<Place> bound;
+  std::optional<KeyedRow> bound;
   for (size_t index = 0; index < shards_.size() && is_closed(edition_->result.status); ++index) {
     const Batch& keys = shards_[index].rows.keys;
-    if (has_pages_left(index) && (!bound || Place{&keys, keys.rows - 1} < *bound))
+    if (has_pages_left(index) && (!bound || KeyedRow{&keys, keys.rows - 1} < *bound))
       bound = {&keys, keys.rows - 1};
   }
   std::vector<WindowResult> ready = {edition_->result};
   std::vector<size_t> taken;
   for (const Part& shard : shards_) {
     const auto rows = std::views::iota(size_t{0}, shard.rows.rows.rows);
-    const auto is_ready = [&](size_t row) { return !bound || !(*bound < Place{&shard.rows.keys, row}); };
+    const auto is_ready = [&](size_t row) { return !bound || !(*bound < KeyedRow{&shard.rows.keys, row}); };
     ready.push_back(slice_of(
         shard.rows, 0, taken.emplace_back(std::ranges::partition_point(rows, is_ready) - rows.begin())));
   }

@@ -229,6 +229,56 @@ Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::Mark
   co_return chunk;
 }
 
+Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::Marks marks) {
+  for (slice_.count = std::max(slice_.count, 4U);; slice_.count *= 4) {
+    try {
+      Part part = co_await sweep_part(window, marks);
+      const Batch& keys = part.result.keys;
+      if (keys.rows > 0) last_key_ = keys.take(Rows{static_cast<uint32_t>(keys.rows - 1)});
+      annotate(part.result, marks);
+      co_return part;
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kOutOfMemory) || slice_.count >= kSlicesMax) throw;
+    }
+    pull_span_ = kEndOfTime - Timestamp();
+  }
+}
+
+// Slices go by hash, so any of them may have the next rows.
+Task<Recomputation::Part> Recomputation::sweep_part(TimeRange window, const partition::Marks& marks) {
+  const size_t bytes_max = context_.memory->room_bytes() / 6;
+  Part part{{window, Status::kFinal}};
+  Charge charge(context_);
+  Batch bound;  // The least key that has been left for a later part.
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
+      if (slice.error) co_return Part{std::move(slice)};
+      const auto rows = std::views::iota(size_t{0}, slice.rows.rows);
+      const auto first_where_not = [&](auto holds) {
+        return std::ranges::partition_point(rows, holds) - rows.begin();
+      };
+      const auto is_given = [&](size_t row) {
+        return last_key_.rows > 0 && !(KeyedRow{&last_key_, 0} < KeyedRow{&slice.keys, row});
+      };
+      const auto is_in_reach = [&](size_t row) {
+        return bound.rows == 0 || KeyedRow{&slice.keys, row} < KeyedRow{&bound, 0};
+      };
+      std::vector both{std::move(part.result),
+                       slice_of(slice, first_where_not(is_given), first_where_not(is_in_reach))};
+      WindowResult& all = part.result = co_await offload(context_.runtime, Priority::kScan,
+                                                         [both = std::move(both)] { return united(both); });
+      const size_t bytes = all.rows.memory_bytes() + all.keys.memory_bytes();
+      charge.set(2 * bytes);
+      if (bytes <= bytes_max || all.rows.rows < 2) continue;
+      const size_t kept = std::max<size_t>(all.rows.rows * bytes_max / bytes, 1);
+      bound = all.keys.take(Rows{static_cast<uint32_t>(kept)});
+      all = slice_of(all, 0, kept);
+    }
+  }
+  part.is_last = bound.rows == 0;
+  co_return part;
+}
+
 // Makes the store hold just the panes of `needed`.
 Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
   held_ = intersection(held_, needed);

@@ -31,6 +31,14 @@ class Recomputation {
   // are final. Throws kClockMoved.
   Task<Chunk> take(TimeRange ends, partition::Marks marks);
 
+  struct Part {
+    WindowResult result;
+    bool is_last = true;
+  };
+  // Instead, for a closed window of a view without a top whose rows do not fit in memory: as many as do, of
+  // those after the last that it gave. Each call scans all the window's records.
+  Task<Part> take_part(TimeRange window, partition::Marks marks);
+
   // Finds the stretch of `range` that has records as of now, or may have lost some to retention. Like take(),
   // it throws if a partition cannot be reached, unless results may be incomplete.
   Task<std::optional<TimeRange>> find_records(TimeRange range, Timestamp sealed_through = kBeginningOfTime);
@@ -50,6 +58,7 @@ class Recomputation {
   Task<TimeRange> skip_empty(TimeRange ends, Timestamp watermark);
   Task<Chunk> sweep(TimeRange some, const partition::Marks& marks);
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::Marks& marks);
+  Task<Part> sweep_part(TimeRange window, const partition::Marks& marks);
   // Nothing if it must be done the other way.
   Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::Marks& marks);
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::Marks& marks) const;
@@ -73,6 +82,7 @@ class Recomputation {
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;
+  Batch last_key_;  // That take_part() has given.
   bool should_skip_ = true;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();

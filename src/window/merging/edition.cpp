@@ -39,6 +39,14 @@ size_t Edition::memory_bytes() const {
   return known_bytes;
 }
 
+bool KeyedRow::operator<(const KeyedRow& other) const {
+  for (size_t key = 0; key < keys->columns.size(); ++key) {
+    if (const int order = compare_values(keys->columns[key], row, other.keys->columns[key], other.row))
+      return order < 0;
+  }
+  return false;
+}
+
 WindowResult slice_of(const WindowResult& result, size_t begin, size_t end) {
   WindowResult slice = result;
   end = std::min(end, result.rows.rows);

@@ -56,6 +56,14 @@ SharedEdition joined(std::span<const SharedEdition> shards);
 // Not for the event loop.
 SharedEdition decoded(const View& view, const Edition& edition);
 
+// A row of a result, in the order that a closed window has them.
+struct KeyedRow {
+  const Batch* keys;
+  size_t row;
+
+  bool operator<(const KeyedRow& other) const;
+};
+
 // The parts' rows, in order. Each has some.
 WindowResult concatenated(std::span<const WindowResult> parts);
 // The rows of several shards as one result. Those of a closed window come in the order of their keys.

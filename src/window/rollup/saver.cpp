@@ -91,7 +91,7 @@ class Savers::Saver {
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
       const Instant report_at = context_.runtime.now() + kReportEvery;
       while (const SharedEdition edition = co_await reader->next_edition()) {
-        co_await writer.add(edition);
+        co_await writer.add(edition, marks);
         if (context_.runtime.now() < report_at || reader->has_edition()) continue;
         next.through = edition->result.window.end;
         break;
@@ -123,7 +123,8 @@ class Savers::Saver {
       const TimeRange ends = whole(intersection(range, {.end = next.through + 1us}), marks);
       if (is_empty(ends)) continue;
       const std::unique_ptr<WindowReader> reader = reader_of(ends, marks);
-      while (const SharedEdition edition = co_await reader->next_edition()) co_await writer.add(edition);
+      while (const SharedEdition edition = co_await reader->next_edition())
+        co_await writer.add(edition, marks);
     }
     co_await writer.finish(next.through);
     if (after_loss) co_await void_stale(changed, marks, next);
@@ -134,12 +135,16 @@ class Savers::Saver {
     return view_->windows.last_starting_by(std::min(time, kUsableTime.end)).end + 1us;
   }
 
-  // If the clock and every partition were lost whole, so was the cutoff. The retention then stands in for it.
-  TimeRange surely_unexpired(TimeRange ends, const Marks& marks) const {
+  // If the clock and every partition were lost whole, so was the cutoff. It was then no later than the
+  // retention makes it, nor than a record that is left.
+  Task<TimeRange> surely_unexpired(TimeRange ends, const Marks& marks) const {
     const std::optional<Duration> retention = context_.router.table(view_->table())->options.retention;
-    if (!retention || marks.cutoff > kBeginningOfTime || ends.begin > kUsableTime.begin) return ends;
-    const Timestamp due = context_.partitions.clock(view_->table())->now() - *retention;
-    return intersection(ends, {.begin = first_whole_end(view_->windows, std::max(due, kUsableTime.begin))});
+    if (!retention || marks.cutoff > kBeginningOfTime || ends.begin > kUsableTime.begin) co_return ends;
+    const Timestamp due =
+        std::max(context_.partitions.clock(view_->table())->now() - *retention, kUsableTime.begin);
+    Recomputation table(context_, view_, {});
+    const std::optional<TimeRange> left = co_await table.find_records({kUsableTime.begin, due});
+    co_return intersection(ends, {.begin = first_whole_end(view_->windows, left ? left->begin : due)});
   }
 
   // A loss can leave a saved window with no records at all, which no reader then comes across.
@@ -147,12 +152,12 @@ class Savers::Saver {
     WindowWriter writer(context_, feeds_, view_, saved_in_, head_revision(next.restated) - 1);
     SavedReader reader(context_, view_, false);
     for (const TimeRange range : changed) {
-      for (TimeRange ends = whole(surely_unexpired(range, marks), marks); !is_empty(ends);) {
+      for (TimeRange ends = whole(co_await surely_unexpired(range, marks), marks); !is_empty(ends);) {
         const SavedReader::Stretch stretch = co_await reader.take(saved_in_, ends);
         for (const Edition& edition : stretch.editions) {
           if (edition.basis.restated < next.restated)
             co_await writer.add(
-                std::make_shared<Edition>(WindowResult{edition.result.window, Status::kRestated}));
+                std::make_shared<Edition>(WindowResult{edition.result.window, Status::kRestated}), marks);
         }
         ends = intersection(stretch.rest, {.begin = reader.cutoff()});
       }

@@ -1,6 +1,7 @@
 #include "window/rollup/writer.h"
 
 #include "window/delivery/pages.h"
+#include "window/delivery/recomputation.h"
 
 namespace millrace::window {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kWritePatience = 30s;
 constexpr size_t kWaitingBytesMax = 2 << 20;
 constexpr size_t kRowsAtOnce = 8 * Piece::kPageRows;
+
+bool wants_memory(const WindowResult& window) {
+  return window.error && window.error->is(sqlstate::kOutOfMemory);
+}
 
 WindowResult failed(const WindowResult& window, Error error) {
   return {.window = window.window,
@@ -26,28 +31,45 @@ WindowWriter::WindowWriter(const Context& context, feed::Client& feeds, SharedVi
       request_(feeds.begin(context.router.table(saved_in), "")),
       charge_(context) {}
 
-Task<> WindowWriter::add(SharedEdition edition) {
-  SavedPages pages{.revision = static_cast<int64_t>(context_.runtime.random())};
-  if (edition->is_paged()) {
-    for (PageReader reader(context_, view_, edition); !edition->result.error && reader.has_more();) {
-      const WindowResult part = co_await reader.next();
-      if (part.error) {
-        edition = std::make_shared<Edition>(failed(edition->result, *part.error));
-        pages = {};
-      } else {
-        co_await add_pages(part, pages);
-      }
-    }
-  } else if (!fits_in_head(edition->result)) {
-    co_await add_pages(edition->result, pages);
-  }
+Task<> WindowWriter::add(SharedEdition edition, const partition::Marks& marks) {
+  const auto no_pages = [&] {
+    return SavedPages{.revision = static_cast<int64_t>(context_.runtime.random())};
+  };
+  SavedPages pages = no_pages();
+  WindowResult head = co_await copy_pages(edition, pages);
+  if (wants_memory(head) && !view_->ranking)
+    head = co_await compute_pages(head.window, marks, pages = no_pages());
   // With more memory it would have had rows, so its records must stay.
-  if (const auto& error = edition->result.error; error && error->is(sqlstate::kOutOfMemory))
-    throw Error(*error);
-  if (pages.count > 0) edition = std::make_shared<Edition>(slice_of(edition->result, 0, 0));
+  if (wants_memory(head)) throw Error(*head.error);
+  if (head.error || pages.count == 0) pages = {};
+  edition = std::make_shared<Edition>(std::move(head));
   charge_.set(waiting_bytes_ += edition->memory_bytes());
-  waiting_.emplace_back(std::move(edition), pages.count > 0 ? pages : SavedPages());
+  waiting_.emplace_back(std::move(edition), pages);
   if (waiting_bytes_ >= kWaitingBytesMax) co_await flush();
+}
+
+Task<WindowResult> WindowWriter::copy_pages(SharedEdition edition, SavedPages& pages) {
+  const WindowResult& window = edition->result;
+  if (edition->is_paged() && !window.error) {
+    for (PageReader reader(context_, view_, edition); reader.has_more();) {
+      const WindowResult part = co_await reader.next();
+      if (part.error) co_return failed(window, *part.error);
+      co_await add_pages(part, pages);
+    }
+  } else if (!fits_in_head(window)) {
+    co_await add_pages(window, pages);
+  }
+  co_return pages.count > 0 ? slice_of(window, 0, 0) : window;
+}
+
+Task<WindowResult> WindowWriter::compute_pages(TimeRange window, const partition::Marks& marks,
+                                               SavedPages& pages) {
+  for (Recomputation recomputation(context_, view_, {});;) {
+    const auto [part, is_last] = co_await recomputation.take_part(window, marks);
+    if (part.error) co_return part;
+    co_await add_pages(part, pages);
+    if (is_last) co_return slice_of(part, 0, 0);
+  }
 }
 
 Task<> WindowWriter::add_pages(WindowResult part, SavedPages& pages) {

@@ -14,13 +14,16 @@ class WindowWriter {
   WindowWriter(const Context& context, feed::Client& feeds, SharedView view, partition::TableId saved_in,
                int64_t revision);
 
-  // `edition` is closed.
-  Task<> add(SharedEdition edition);
+  // `edition` is closed, as of `marks`.
+  Task<> add(SharedEdition edition, const partition::Marks& marks);
   // On return, all that were added are saved, or are past the roll-up's retention. Storage can then settle
   // as far as `through`.
   Task<> finish(Timestamp through);
 
  private:
+  // Each writes the window's pages, and returns it for its head.
+  Task<WindowResult> copy_pages(SharedEdition edition, SavedPages& pages);
+  Task<WindowResult> compute_pages(TimeRange window, const partition::Marks& marks, SavedPages& pages);
   Task<> add_pages(WindowResult part, SavedPages& pages);
   Task<> flush();
   Task<> write(std::vector<SavedRecord> records);

@@ -207,6 +207,27 @@ TEST_F(Rollups, AViewThatGetsARetentionLaterSavesAllThatIsStillWhole) {
   expect_all(view, first - 1us);
 }
 
+TEST_F(Rollups, AWindowThatIsTooLargeForOneNodeIsSavedInPartsAndInOrder) {
+  form(3, 1, {}, size_t{32} << 20);
+  const Timestamp begin = floor_to(world->wall_time(), 10s) - 1h;
+  for (int64_t first = 0; first < 100'000; first += 2000) {
+    std::vector<Record> many;
+    for (int64_t meter = first; meter < first + 2000; ++meter) many.push_back({meter, begin + meter * 1us});
+    write(many, {});
+  }
+  write({}, begin + 1h);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  EXPECT_THROW(read(0, {.view = view.def, .in_parts = true}), Error);
+
+  keep(view);
+  ASSERT_TRUE(world->run_until([&] { return metric("window_finals_saved_total") == 1; }, 1min));
+  world->run_for(2s);
+  std::vector<int64_t> meters;
+  for (const WindowResult& part : read(0, {.view = view.def, .in_parts = true}))
+    std::ranges::copy(part.rows.columns[0].as<int64_t>(), std::back_inserter(meters));
+  EXPECT_TRUE(std::ranges::equal(meters, std::views::iota(int64_t{0}, int64_t{100'000})));
+}
+
 TEST_F(Rollups, ALongerRetentionKeepsEveryWindowThatStillHadItsRecords) {
   form(3, 1, {.retention = 20s});
   const TestView& view = create({.window = {10s, 10s}});
