@@ -62,7 +62,7 @@ class TableRestorer {
         {catalog::CreateTable{timeless, static_cast<uint32_t>(original_.partitions.size())}});
     co_await refresh();
 
-    feed::Request records = feeds_.begin(table_, kFeed);
+    feed::Request records = feeds_.begin(table_, kFeed, {.is_restored = true});
     co_await each_batch(false, [&](const Batch& batch) { return send_records(records, batch); });
     using Kind = feed::Progress::Kind;
     co_await records.finish(
@@ -74,7 +74,7 @@ class TableRestorer {
     co_await restore_views();
     co_await restore_options();
 
-    feed::Request aside = feeds_.begin(table_, kFeed);
+    feed::Request aside = feeds_.begin(table_, kFeed, {.is_restored = true});
     co_await each_batch(true, [&](const Batch& batch) { return send_aside(aside, batch); });
     co_await aside.finish({Kind::kUnchanged});
     // Or the first sender to come back would make the others' backlogs late.
@@ -99,7 +99,7 @@ class TableRestorer {
     co_await target_.change(
         {catalog::CreateTable{window::define_saved_windows(source, view.name, rollup, view.id)}});
     co_await refresh();
-    feed::Request request = feeds_.begin(table_, "");
+    feed::Request request = feeds_.begin(table_, "", {.is_restored = true});
     co_await each_batch(false, [&](const Batch& batch) { return send_records(request, batch); });
     co_await request.finish({feed::Progress::Kind::kUnchanged});
     co_await partition::expire(router_, table_->id, saved_.cutoff);

@@ -91,7 +91,8 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .epoch = write.epoch,
                       .event_time = event_time,
                       .age = router.runtime().now() - began,
-                      .reading = write.reading};
+                      .reading = write.reading,
+                      .is_restored = write.is_restored};
     Buffer frames;
     size_t count = 0;
     for (const PartitionId partition : partitions) count += rows_of[partition].size();

@@ -4,6 +4,7 @@
 
 #include "column/builder.h"
 #include "feed/delivery.h"
+#include "format/check_values.h"
 #include "partition/agents.h"
 #include "partition/clock/client.h"
 
@@ -77,6 +78,9 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   Runtime& runtime = router_.runtime();
   partition::TablePtr table = router_.table(request.table);
   check_records(*table, request.rows);
+  // Leaders trust this node.
+  if (runtime.network().credentials(caller.address) != nullptr)
+    std::ranges::for_each(request.rows.columns, format::check_values);
   partition::check_feed_name(request.feed);
   // It would have the other passengers refused with it.
   if (request.epoch.value_or(table->epoch) < table->epoch)

@@ -11,7 +11,8 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
   // A relay merges the rows of many loads, so it cannot pass on how each is read.
   const bool has_conventions =
       terms_.named_fields && current_->options.open_column && !reading_of(origin).is_plain();
-  const Route route = write.aside_as || has_conventions ? Route::kDirect : Route::kCheapest;
+  const Route route =
+      write.aside_as || has_conventions || terms_.is_restored ? Route::kDirect : Route::kCheapest;
   Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = delivery.outcomes;
   if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
@@ -27,6 +28,7 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
 
 Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (terms_.authorise || terms_.named_fields) write.epoch = current_->epoch;
+  write.is_restored = terms_.is_restored;
   if (!terms_.named_fields) return write;
   if (current_->options.open_column && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;

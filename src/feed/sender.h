@@ -13,6 +13,7 @@ struct Terms {
   // Set if fields were matched to columns by name: how their values were read.
   std::optional<format::Options> named_fields;
   format::Conventions conventions;  // Likewise.
+  bool is_restored = false;         // As in WriteRows.
 };
 
 // What only the reader knows of some rows.

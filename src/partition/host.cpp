@@ -109,7 +109,9 @@ void Host::drop_strays() {
 Task<WriteRows::Reply> Host::write(Caller caller, WriteRows request) {
   const std::shared_ptr<HostedTable> table = find(request.table);
   pacer_.follow_relay(request.gathered_for);
-  co_return co_await table->write(std::move(request), caller.address);
+  const bool is_trusted =
+      request.is_restored || router_.runtime().network().credentials(caller.address) == nullptr;
+  co_return co_await table->write(std::move(request), caller.address, is_trusted);
 }
 
 Task<Views> Host::read(TableId table, std::vector<PartitionId> partitions, ReadLevel level) {

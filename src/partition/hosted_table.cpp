@@ -166,7 +166,7 @@ Task<> HostedTable::follow_clock() {
   }
 }
 
-Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender) {
+Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
   size_t rows = 0;
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
   if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) >
@@ -186,6 +186,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   const Future<Outcomes> answer(context_.runtime);
   std::vector<RowFrame> frames = RowFrame::all_in(request.frames.view());
   auto write = std::make_shared<Write>(*table(), std::move(request), std::move(frames), answer);
+  if (!is_trusted) write->check_values();
   write->place = std::move(place);
   submit(std::exchange(write, nullptr), partitions);
   Outcomes outcomes = co_await answer;

@@ -36,7 +36,7 @@ class HostedTable {
   // As destroy(), but the partitions' logs and files stay.
   void shelve();
 
-  Task<WriteRows::Reply> write(WriteRows request, const Address& sender);
+  Task<WriteRows::Reply> write(WriteRows request, const Address& sender, bool is_trusted);
   Task<Views> read(std::vector<PartitionId> partitions, ReadLevel level);
   Redirect redirect(PartitionId partition) const;
   Redirects not_led(std::vector<PartitionId> partitions) const;

@@ -36,9 +36,12 @@ struct WriteRows {
   std::optional<Timestamp> event_time;  // Typical of the batch's rows.
   Duration age{};                       // Since the first try.
   Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
+  bool is_restored = false;  // The values were stored before, and are taken whatever they are.
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
-  Permission permission() const { return {aside_as && !unparsed() ? Right::kAdmin : Right::kWrite, table}; }
+  Permission permission() const {
+    return {is_restored || (aside_as && !unparsed()) ? Right::kAdmin : Right::kWrite, table};
+  }
 };
 
 // Names, in order, those of some partitions that the node does not lead. It spares a sender that is looking

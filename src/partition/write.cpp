@@ -1,6 +1,7 @@
 #include "partition/write.h"
 
 #include "column/bit_pack.h"
+#include "format/check_values.h"
 #include "format/readers/field_reading.h"
 #include "lsm/keys.h"
 #include "partition/clock/client.h"
@@ -69,6 +70,13 @@ Write::~Write() {
       outcomes.unfinished_frames.push_back(frame);
   }
   answer.set(std::move(outcomes));
+}
+
+void Write::check_values() const {
+  for (uint32_t column = 0; column < types.size(); ++column) {
+    if (format::needs_check(types[column]))
+      format::check_values(unpack_frames(rows.frames(), types, {&column, 1}).columns[column]);
+  }
 }
 
 Part Part::whole(std::shared_ptr<Write> write, uint32_t frame, Instant now) {

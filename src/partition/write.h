@@ -21,6 +21,9 @@ struct Write {
   Write(const TableDef& table, WriteRows request, std::vector<RowFrame> frames, Future<Outcomes> answer);
   ~Write();
 
+  // Throws if a row has a value that its type does not have. Nodes send none.
+  void check_values() const;
+
   lsm::Arrival rows;
   std::vector<Type> types;
   FeedNames feeds;

@@ -413,6 +413,28 @@ TEST_F(FeedTest, ALeaderRefusesFramesThatWouldBreakIdentity) {
   EXPECT_EQ(refusal(right), "");
 }
 
+TEST_F(FeedTest, AValueThatItsTypeDoesNotHaveIsTakenOnlyFromARestore) {
+  world_.machine("b:1").emplace<Relay>(*routers_["b:1"]);
+  Batch rows = batch_of(*table_, {{1, 10}});
+  ColumnBuilder time({TypeId::kTimestamp});
+  time.add(INT64_MIN);
+  rows.columns[1] = time.view();
+  EXPECT_EQ(refusal(request_for(rows, false)), "22P03");
+  const auto relayed = world_.run(router_->rpc().call("b:1", RelayRows{1, "north", rows}, 4s));
+  EXPECT_TRUE(!relayed && relayed.error().is("22P03"));
+
+  ColumnBuilder text({TypeId::kText});
+  text.add_string("\xff");
+  partition::WriteRows request = request_for({{text.view()}, 1}, true);
+  EXPECT_EQ(refusal(request), "22021");
+  EXPECT_THAT(aside_reasons(), ElementsAre());
+  request.is_restored = true;
+  request.feeds = {{"north"}};
+  EXPECT_EQ(request.permission().right, Right::kAdmin);
+  EXPECT_EQ(refusal(request), "");
+  EXPECT_THAT(aside_reasons(), ElementsAre("invalid"));
+}
+
 TEST_F(FeedTest, ALeaderRefusesAFeedNameThatNoClientWouldSend) {
   for (const std::string& name : {std::string(201, 'x'), std::string("\xff")}) {
     partition::WriteRows request = request_for(batch_of(*table_, {{1, 10}}), false);
