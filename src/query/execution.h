@@ -47,8 +47,9 @@ class Execution {
   // The next rows, never an empty batch; nothing at the end. Over subscribe() there is no end, so send each
   // batch as it comes.
   virtual Task<std::optional<Batch>> next();
-  // The client asks for more rows after a pause of its own, so statement_timeout counts from here.
-  virtual void resume() {}
+  // The client asks for more rows after a pause of its own, so statement_timeout counts from here. Throws if
+  // the user may no longer have them, which goes for those that next() has given and are unsent too.
+  virtual Task<> resume();
 
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);

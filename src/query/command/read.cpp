@@ -65,7 +65,11 @@ class FetchExecution : public Execution {
   const Schema& columns() const override { return cursor_->columns; }
   std::string tag() const override { return fmt::format("FETCH {}", count_); }
 
-  void resume() override { deadline_ = session_.deadline(); }
+  Task<> resume() override {
+    deadline_ = session_.deadline();
+    cursor_->is_fetching = true;
+    return cursor_->rows.check_rights();
+  }
 
   Task<std::optional<Batch>> next() override {
     cursor_->is_fetching = true;
@@ -79,9 +83,12 @@ class FetchExecution : public Execution {
     Batch& unread = cursor_->unread;
     // A subscription's next rows may be long in coming, so it gives those that it has.
     if (count_ == wanted_ || (count_ > 0 && cursor_->rows.endless())) co_return std::nullopt;
-    if (unread.rows == 0)
+    if (unread.rows == 0) {
       unread =
           (co_await within(session_.engine.runtime(), deadline_, cursor_->rows.next())).value_or(Batch());
+    } else {
+      co_await cursor_->rows.check_rights();
+    }
     const size_t count = std::min<uint64_t>(unread.rows, wanted_ - count_);
     if (count == 0) co_return std::nullopt;
     count_ += count;

@@ -40,7 +40,10 @@ class QueryExecution : public Execution {
     co_return batch;
   }
 
-  void resume() override { deadline_ = session_.deadline(); }
+  Task<> resume() override {
+    deadline_ = session_.deadline();
+    return rows_.check_rights();
+  }
 
   std::string tag() const override {
     return tag_ == "SHOW" || tag_ == "EXPLAIN" ? tag_ : fmt::format("{} {}", tag_, count_);
@@ -97,6 +100,7 @@ const Schema& Execution::columns() const {
 
 const CopyOptions& Execution::copy_options() const { panic("only COPY has options"); }
 Task<std::optional<Batch>> Execution::next() { co_return std::nullopt; }
+Task<> Execution::resume() { co_return; }
 Task<> Execution::write(Batch /*rows*/) { panic("only COPY FROM takes rows"); }
 Task<> Execution::write_invalid(std::vector<std::string> /*raw_rows*/) { panic("only COPY FROM takes rows"); }
 Task<> Execution::finish() { co_return; }

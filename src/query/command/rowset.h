@@ -30,6 +30,8 @@ class Rowset {
   // Never an empty batch. Throws if an earlier call threw or was cancelled.
   Task<std::optional<Batch>> next();
   Task<Batch> all();
+  // For rows that next() gave earlier, and that go to the client only now.
+  Task<> check_rights() { return run_.rights->check(); }
   // Stops the query, as if a call had failed.
   void abandon();
 

@@ -72,7 +72,7 @@ TEST_F(CursorTest, TheTimeoutLeavesOutAClientsPauses) {
     while (const std::optional<Batch> batch = next(*portal)) {
       rows += batch->rows;
       cluster.world.run_for(2s);
-      portal->resume();
+      cluster.world.run(portal->resume());
     }
     EXPECT_EQ(rows, 30000);
   }

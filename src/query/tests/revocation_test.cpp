@@ -65,6 +65,16 @@ TEST_F(RevocationTest, ACursorReadsNothingAfterARevoke) {
   EXPECT_THAT(cluster.sql(*ann, "FETCH kept"), ElementsAre("1"));
 }
 
+TEST_F(RevocationTest, RowsThatWereReadAheadAreWithheldAfterARevoke) {
+  run({"INSERT INTO pay VALUES (2), (3)", "GRANT SELECT ON pay TO ann"});
+  run(*ann, {"DECLARE c CURSOR WITH HOLD FOR TABLE pay", "FETCH c"});
+  const auto portal = cluster.world.run(ann->execute(parse_one("TABLE pay")));
+  ASSERT_EQ(cluster.world.run(portal->next())->rows, 3);
+  run({"REVOKE SELECT ON pay FROM ann"});
+  EXPECT_EQ(code_of(*ann, "FETCH c"), "42501");
+  EXPECT_THROW(cluster.world.run(portal->resume()), Error);
+}
+
 TEST_F(RevocationTest, AViewThatTakesADroppedOnesNameGivesNoRightToIt) {
   run({std::string("CREATE MATERIALIZED VIEW m") + kCounts, "CREATE VIEW shown AS TABLE pay",
        "GRANT SELECT ON m, shown TO ann"});

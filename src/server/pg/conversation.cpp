@@ -268,7 +268,7 @@ Task<> Conversation::execute(Message message) {
   if (inserts_.accepts(*running)) co_return inserts_.add(*running);
   try {
     if (running->execution) {
-      running->execution->resume();
+      co_await runner_.guarded(running->execution->resume());
     } else {
       running->execution =
           co_await runner_.guarded(session_.execute(running->prepared, std::move(running->parameters)));

@@ -17,15 +17,16 @@ class PortalFetch final : public query::Execution {
   const Schema& columns() const override { return *portal_->prepared.columns; }
   std::string tag() const override { return fmt::format("FETCH {}", count_); }
 
-  void resume() override {
-    if (portal_->execution) portal_->execution->resume();
+  Task<> resume() override {
+    note_use_();
+    if (portal_->execution) co_await portal_->execution->resume();
   }
 
   Task<std::optional<Batch>> next() override {
     Portal& portal = *portal_;
     if (count_ == wanted_ || portal.ended) co_return std::nullopt;
     note_use_();
-    if (count_ == 0) resume();
+    if (count_ == 0) co_await resume();
     if (!portal.execution)
       portal.execution = co_await session_.execute(portal.prepared, std::move(portal.parameters));
     if (portal.unsent.rows == 0) portal.unsent = (co_await portal.execution->next()).value_or(Batch());
