@@ -88,7 +88,6 @@ def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> Non
     expect_writes(meters)
 
 
-@known("tools-13: a change of members is an entry, and a full log takes none")
 def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
     meters = create(shimmed)
     for node in shimmed.nodes[1:]:
@@ -98,7 +97,10 @@ def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:
     eventually(lambda: meters.node.sql("SELECT count(*) FROM millrace.nodes") == [(5,)])
     for node in shimmed.nodes[1:3]:
         assert shimmed.begin_drain(node)
-    expect_writes(meters)
+    meters.save(reading(1, 1))
+    shimmed.await_health()
+    held = meters.node.sql("SELECT node FROM millrace.replicas ORDER BY 1")
+    assert held == sorted((shimmed[number].address,) for number in (0, 3, 4)) and meters.count() == 2
 
 
 @known("K40: nothing tells a sound disk after a reboot from an old one")

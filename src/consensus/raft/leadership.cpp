@@ -183,7 +183,8 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
   const EntryId previous = log_.id_at(follower.next - 1);
   follower.next += entries.size();
   follower.commit_sent = log_.commit();
-  world_.send(address, Append{stamp(follower), previous, std::move(entries), log_.commit(), replicated()});
+  world_.send(address, Append{stamp(follower), previous, std::move(entries), log_.commit(), replicated(),
+                              log_.last_membership_index()});
 }
 
 void Leadership::send_rebase(const Address& address, Follower& follower) {

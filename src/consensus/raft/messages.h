@@ -35,6 +35,7 @@ struct Append {
   std::vector<Entry> entries;
   LogIndex commit = 0;
   LogIndex replicated = 0;  // Every member has synced this.
+  LogIndex membership = 0;  // The leader's newest.
 };
 
 // The leader no longer has what the follower lacks. The follower restarts its log here, and its machine

@@ -121,6 +121,7 @@ void Raft::handle(const Address& from, Append& append) {
   follow(from, append.stamp);
   if (diverged_) return;
   leader_commit_ = append.commit;
+  leader_membership_ = append.membership;
   if (!append.entries.empty() && refuses_entries()) {
     world_.count("raft_appends_dropped_total");
     append.entries.clear();
@@ -136,11 +137,11 @@ void Raft::handle(const Address& from, Append& append) {
   reply_due_ |= append.entries.empty();
 }
 
-// A new leader answers no read until its first entry is committed, so there is always room for the way to
-// that.
+// A new leader answers no read until its first entry is committed, and a group leaves full disks only by
+// changing its members. So there is always room for the way to those.
 bool Raft::refuses_entries() const {
-  const bool starts_term = log_.last().term < term() && leader_commit_ <= log_.last_index();
-  return !starts_term && world_.is_full();
+  const bool lacks_membership = log_.last().term < term() || log_.last_index() < leader_membership_;
+  return !(lacks_membership && leader_commit_ <= log_.last_index()) && world_.is_full();
 }
 
 bool Raft::accept(Append& append) {

@@ -116,6 +116,7 @@ class Raft {
   LogIndex acknowledged_ = 0;
   LogIndex replicated_ = 0;
   LogIndex leader_commit_ = 0;
+  LogIndex leader_membership_ = 0;
   bool reply_due_ = false;
 
   Candidacy candidacy_ = Candidacy::kNone;
