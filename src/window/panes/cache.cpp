@@ -24,6 +24,8 @@ constexpr size_t kLongScansWaitingMax = 256;
 constexpr int kReadsMax = 3;
 // A final may wait for the seal before its own as well, and then for the merger.
 constexpr Duration kSealSlowAfter = 750ms;
+// For a first reading of all open records. After it, a seal reads its own records by itself.
+constexpr Duration kSealWaitMax = 400ms;
 
 std::vector<PartitionId> partitions_of(std::span<const partition::View> views) {
   std::vector<PartitionId> partitions;
@@ -148,12 +150,17 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
   const Instant now = context_.runtime.now();
   std::vector<SharedEntry>& entries = entries_[key_of(terms, known.set->id)];
   std::ranges::sort(entries, std::greater(), [](const SharedEntry& entry) {
-    return std::tuple(entry->panes.partitions().size(), entry->panes.sealed_through(), entry->made_at);
+    const LocalPanes& panes = entry->panes;
+    return std::tuple(panes.partitions().size(), entry->is_reading_all() || panes.knows_all(),
+                      panes.sealed_through(), entry->made_at);
   });
   std::vector<PartitionId> left = partitions_of(views);
   std::vector<SharedEntry> chosen;
   for (const SharedEntry& entry : entries) {
     if (!std::ranges::includes(left, entry->panes.partitions()) || !entry->panes.can_serve(range)) continue;
+    if (terms.purpose == Purpose::kSeal && entry->is_reading_all() &&
+        entry->panes.sealed_through() < range.end && now - *entry->reading_all_since >= kSealWaitMax)
+      continue;
     chosen.push_back(entry);
     left = without(left, entry->panes.partitions());
   }
@@ -203,7 +210,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       }
     }
     must_wait = std::ranges::any_of(lacking, [](const auto& one) { return one.second->is_updating; });
-    if (must_wait) co_await updated_.wait();
+    if (must_wait) co_await updated_.wait_for(kSealWaitMax);
   }
   if (std::ranges::any_of(lacking,
                           [&](const auto& one) { return one.second->panes.is_ahead_of(reading.views); }))
@@ -220,6 +227,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     if (terms.purpose == Purpose::kSeal) {
       quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
     } else {
+      if (!panes.knows_all()) entry->reading_all_since = context_.runtime.now();
       std::vector<Job>& jobs = panes.knows_all() && !panes.is_large() ? quick : slow;
       jobs.push_back(
           {entry, panes.plan_refresh(LocalPanes::Refresh::kAnswer, reading.views, event_time(terms.table)),
@@ -316,7 +324,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   } catch (const Error& error) {
     for (const Job& job : jobs) {
       job.entry->panes.forget_open();
-      job.entry->is_updating = false;
+      job.entry->end_update();
     }
     done.set(std::unexpected(for_caller(error)));
   }
@@ -328,7 +336,7 @@ void PaneCache::finish(Job job) {
   Entry& entry = *job.entry;
   const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
   if (!is_empty(job.update.read_again)) ++context_.runtime.metrics()["window_panes_read_again_total"];
-  entry.is_updating = false;
+  entry.end_update();
   if (!entry.panes.finish(std::move(job.update))) {
     if (!is_seal) entry.enter(Entry::State::kCrowded, now);
   } else if (is_seal) {

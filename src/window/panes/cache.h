@@ -47,11 +47,17 @@ class PaneCache {
       state = next;
       state_since = now;
     }
+    bool is_reading_all() const { return reading_all_since.has_value(); }
+    void end_update() {
+      is_updating = false;
+      reading_all_since.reset();
+    }
 
     LocalPanes panes;
     State state = State::kResting;
     Instant state_since;
     bool is_updating = false;
+    std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
     Instant made_at;
     Instant used_at;
     Instant filled_at;

@@ -1,0 +1,155 @@
+"""Slow work of one view, restatement or new leader holds up no other finals."""
+
+import os
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import Cluster, Node, eventually
+
+MakeCluster = Callable[..., Cluster]
+Background = Callable[[Node, str], Future[object]]
+PROMISED_SECONDS = 5
+WINDOWS = "FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1"
+
+
+def quadratic(length: str) -> str:
+    """Takes some 4 ms for a length of 2,000."""
+    return f"regexp_count(repeat('a', {length}), 'a.*b|a')"
+
+
+def create_table(node: Node, partitions: int = 3) -> None:
+    node.sql(f"""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                 WITH (event_time = 'ts', partitions = {partitions});
+                 CREATE MATERIALIZED VIEW counts AS SELECT window_end, count(*) {WINDOWS}""")
+    node.sql("CALL open_feed('t', 'behind')")  # Only a seal closes a window.
+
+
+def create_costly_view(node: Node) -> None:
+    """Returns once it follows the watermark, which is then at 20 s."""
+    node.sql(f"""CREATE MATERIALIZED VIEW costly AS
+                 SELECT window_end, sum({quadratic('2000 + id % 2')}) AS count {WINDOWS}""")
+    for second in (0, 10):
+        insert(node, 1, second)
+        await_final(node, second + 10, seconds=60, view="costly")
+        node.sql("SELECT * FROM costly")
+
+
+def insert(node: Node, rows: int, second: int) -> None:
+    node.sql(f"INSERT INTO t SELECT g, to_timestamp({second}) FROM generate_series(1, {rows}) g")
+
+
+@pytest.fixture
+def in_background() -> Iterator[Background]:
+    """Runs statements, which end with their nodes at the latest."""
+    pool = ThreadPoolExecutor()
+    yield lambda node, statement: pool.submit(node.sql, statement)
+    pool.shutdown(wait=False)
+
+
+def await_final(node: Node, end: int, seconds: int = PROMISED_SECONDS, view: str = "counts") -> None:
+    """Closes the window, which must have records."""
+    node.sql(f"CALL seal('t', to_timestamp({end}))")
+    final = f"SELECT count FROM subscribe('{view}', emit => 'final', since => to_timestamp({end - 5}))"
+    assert node.sql(f"{final} LIMIT 1", options=f"-c statement_timeout={seconds}s")
+
+
+def cpu_seconds(node: Node) -> float:
+    assert node.process
+    fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) / os.sysconf("SC_CLK_TCK")
+
+
+def test_a_new_leader_seals_before_it_has_read_all_open_records(cluster: Cluster,
+                                                                in_background: Background) -> None:
+    create_table(cluster[0], partitions=1)
+    create_costly_view(cluster[0])
+    insert(cluster[0], 1, 20)
+    insert(cluster[0], 6000, 100)
+    (address,), = cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'")
+    leader, *others = sorted(cluster.nodes, key=lambda node: node.address != address)
+    leader.kill()
+    before = sum(map(cpu_seconds, others))
+    reading_all = in_background(others[0], "SELECT * FROM costly")
+    eventually(lambda: sum(map(cpu_seconds, others)) > before + 2)
+    await_final(others[0], 30, seconds=120)
+    assert sum(map(cpu_seconds, others)) < before + 15 and not reading_all.done()
+
+
+@pytest.mark.xfail(reason="load-3: a node has one core for a table's panes, and live feeds are never slowed",
+                   raises=psycopg.errors.QueryCanceled)
+def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--threads", 8])
+    cluster.form()
+    create_table(cluster[0], partitions=24)
+    create_costly_view(cluster[0])
+    for second in range(20, 120, 10):
+        rows = "id,ts\n" + "".join(f"{meter},{second}\n" for meter in range(1500))
+        path = f"/v1/tables/t/records?feed=behind&epoch=s&progress={second}"
+        assert cluster[0].http(path, rows).status == 200
+        time.sleep(0.5)  # The pace of the feed.
+    await_final(cluster[0], 120)
+
+
+@pytest.mark.xfail(reason="load-4: views share panes whatever that costs in memory", raises=AssertionError)
+def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cluster) -> None:
+    create_table(cluster[0])
+    cluster[0].sql("ALTER TABLE t ADD COLUMN feeder int")
+    for name, size, last in [("all_feeders", "1 minute", 1000000), ("few_feeders", "60 minutes", 10)]:
+        cluster[0].sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, feeder, count(*)
+                           FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
+    await_sets = """SELECT pane_set FROM millrace.views
+                    WHERE view_name LIKE '%feeders' AND pane_set NOT IN ('', 'none')"""
+    eventually(lambda: len(cluster[0].sql(await_sets)) == 2)
+    assert len(set(cluster[0].sql(await_sets))) == 2
+
+
+@pytest.mark.xfail(reason="access-12: a merger assembles all its views' results in one job",
+                   raises=psycopg.errors.QueryCanceled, strict=False)
+def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Background) -> None:
+    create_table(cluster[0])
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW slow AS
+                       SELECT window_end, {quadratic('1000000 + count(*)::int')} {WINDOWS}""")
+    in_background(cluster[1], "SELECT * FROM subscribe('slow', emit => 'final')")
+    eventually(lambda: cluster[0].sql("SELECT 1 FROM millrace.views WHERE subscribers > 0"))
+    for second in range(0, 50, 10):
+        insert(cluster[0], 1, second)
+        await_final(cluster[2], second + 10)
+
+
+def test_large_views_do_not_stop_a_new_one(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "4GiB"])
+    cluster.form()
+    create_table(cluster[0])
+    cluster[0].sql("ALTER TABLE t ADD COLUMN name text")
+    insert(cluster[0], 20, 0)
+    for number in range(5):
+        with suppress(psycopg.errors.ProgramLimitExceeded, psycopg.errors.StatementTooComplex):
+            cluster[0].sql(f"""CREATE MATERIALIZED VIEW v{number} AS SELECT window_end, count(*)
+                               {WINDOWS}, name = repeat('{number}', 14000000)""")
+    cluster[0].sql("""CREATE MATERIALIZED VIEW later AS
+                      SELECT window_end, count(*) FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, id""")
+    await_final(cluster[0], 10, seconds=60, view="later")
+
+
+@pytest.mark.xfail(reason="views-5: a merger seals nothing while any restatement runs",
+                   raises=psycopg.errors.QueryCanceled)
+def test_a_restatement_holds_no_finals_of_another_period(cluster: Cluster, in_background: Background) -> None:
+    create_table(cluster[0])
+    cluster[0].sql("CALL seal('t', to_timestamp(1000))")
+    for number in range(300):  # Each change of feed costs a commit.
+        path = f"/v1/tables/t/records?feed=f{number % 2}&on_error=aside&epoch=s"
+        assert cluster[0].http(path, f"id,ts\n1,{number}\n").status < 300
+    cluster.slow_down_disks()
+    cluster.restart()
+    insert(cluster[0], 1, 1000)
+    await_final(cluster[0], 1010, seconds=60)
+    insert(cluster[0], 1, 1010)
+    in_background(cluster[1], "CALL restate('t', to_timestamp(0), to_timestamp(500))")
+    eventually(lambda: cluster[0].sql("SELECT count(*) > 2 FROM t") == [(True,)])
+    await_final(cluster[0], 1020)
