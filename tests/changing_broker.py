@@ -16,7 +16,7 @@ from functools import cache
 
 from checksum import crc32c
 
-UNKNOWN_TOPIC, OUT_OF_RANGE, UNSUPPORTED_VERSION = 3, 1, 35
+UNKNOWN_TOPIC, OUT_OF_RANGE, DENIED, UNSUPPORTED_VERSION = 3, 1, 29, 35
 PRODUCE, FETCH = 0, 1
 
 
@@ -83,6 +83,10 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
         self.batch_size = batch_size
         self.first: dict[str, int] = {}  # By topic: retention has deleted the messages before this offset.
         self.damage: dict[int, int] = {}  # By a batch's offset: the place of a byte that is wrong.
+        self.missing_as = UNKNOWN_TOPIC  # What it says of a topic that it lacks.
+        self.lagging_answers = 0  # So many fetches of a message find the high watermark before it.
+        self.seconds_per_answer = 0.0  # For a fetch that has messages.
+        self.fetch_bytes_asked: set[int] = set()
         self.commits = 0
         self.served = 0  # How far the last fetch went.
         self.answers: dict[int, tuple[int, Callable[[Request], bytes]]] = {
@@ -116,7 +120,7 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
     def metadata(self, request: Request) -> bytes:
         def of_topic(topic: str) -> bytes:
             logs = self.topics.get(topic, [])
-            return struct.pack(">h", 0 if logs else UNKNOWN_TOPIC) + text(topic) + array(
+            return struct.pack(">h", 0 if logs else self.missing_as) + text(topic) + array(
                 struct.pack(">h6i", 0, number, 1, 1, 1, 1, 1) for number in range(len(logs)))
 
         return array([self.itself()]) + array(of_topic(request.text()) for _ in request.count())
@@ -135,14 +139,19 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
             log, size = [*(found or [])], self.batch_size or 1
             error = (UNKNOWN_TOPIC if found is None
                      else 0 if self.first.get(topic, 0) <= offset <= len(log) else OUT_OF_RANGE)
+            if self.lagging_answers and offset < len(log):
+                self.lagging_answers, log = self.lagging_answers - 1, log[:offset]
             starts = range(offset // size * size, len(log), size) if not error and offset < len(log) else ()
             data = b"".join(self.stored(log, start) for start in starts)
             self.served = len(log) if data else self.served
+            time.sleep(self.seconds_per_answer if data else 0)
             end = -1 if error else len(log)
             transactions = struct.pack(">qi", end, 0) if self.batch_size else b""
             return struct.pack(">hq", error, end) + transactions + struct.pack(">i", len(data)) + data
 
-        time.sleep(request.numbers("iiiib" if self.batch_size else "iii")[1] / 1000)
+        _, wait_millis, _, *limits = request.numbers("iiiib" if self.batch_size else "iii")
+        self.fetch_bytes_asked.update(limits[:1])
+        time.sleep(wait_millis / 1000)
         throttled = struct.pack(">i", 0) if self.batch_size else b""
         return throttled + request.by_partition(answer)
 

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from changing_broker import ChangingBroker
+from changing_broker import DENIED, ChangingBroker
 from cluster import Cluster, eventually
 from test_kafka_changes import Topic
 
@@ -149,6 +149,42 @@ def test_a_deleted_topic_does_not_stop_the_others(topic: Topic) -> None:
     log += topic.messages(10)
     eventually(lambda: topic.count() == 20, 20)
     eventually(lambda: "topic other" in str(topic.readers("error")))
+
+
+def test_a_topic_that_is_denied_does_not_stop_the_others(topic: Topic) -> None:
+    topic.broker.topics["other"] = [[]]
+    topic.make(log := topic.messages(10))
+    topic.subscribe("earliest", others=", other")
+    topic.await_commit(10)
+    await_stored_bookmarks(topic)
+    topic.broker.delete("other")
+    eventually(lambda: topic.readers("state") == {("failing",)})
+    topic.broker.missing_as = DENIED
+    topic.make(log[:5] + topic.messages(15))  # The reader starts again.
+    eventually(lambda: topic.count() + len(topic.aside()) >= 25, 30)
+    eventually(lambda: "topic other: Broker: Topic authorization failed" in str(topic.readers("error")))
+
+
+def test_a_slow_broker_is_read(topic: Topic) -> None:
+    log = read_from_start(topic)
+    topic.broker.seconds_per_answer = 4
+    log += topic.messages(50)
+    topic.await_commit(150)
+    assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+def test_a_fetch_leaves_room_to_be_decompressed(topic: Topic) -> None:
+    read_from_start(topic)
+    assert 0 < max(topic.broker.fetch_bytes_asked) <= 1 << 20  # A thousandth of the node's memory.
+
+
+def test_a_high_watermark_that_steps_back_is_no_loss(topic: Topic) -> None:
+    log = read_from_start(topic)
+    topic.broker.lagging_answers = 3
+    eventually(lambda: topic.broker.lagging_answers == 0)
+    log += topic.messages(10)
+    topic.await_commit(110)
+    assert topic.readers("last_loss") == {(None,)}
 
 
 def test_a_reader_that_starts_again_leaves_a_silent_feed_alone(cluster: Cluster) -> None:

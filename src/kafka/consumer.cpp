@@ -8,6 +8,7 @@
 
 #include <array>
 #include <ranges>
+#include <set>
 
 #include "base/bytes.h"
 
@@ -20,6 +21,9 @@ constexpr int kBrokerTimeoutMillis = 3000;
 constexpr std::chrono::milliseconds kWaitForFirst = 500ms;
 // Large batches are what makes a record cheap in every later stage.
 constexpr std::chrono::milliseconds kWaitForMore = 50ms;
+// librdkafka decompresses a whole answer at once, whatever its queue holds.
+constexpr size_t kExpansion = 32;
+constexpr size_t kFetchBytesMin = 1 << 20;
 
 template <auto kDestroy>
 struct Destroy {
@@ -131,11 +135,13 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
                {"reconnect.backoff.max.ms", "2000"},
                {"socket.keepalive.enable", "true"},
                {"queued.min.messages", "1000000"},
-               {"queued.max.messages.kbytes", std::to_string(queue_bytes >> 10)}});
+               {"queued.max.messages.kbytes", std::to_string(queue_bytes >> 10)},
+               {"fetch.max.bytes", std::to_string(std::max(queue_bytes / kExpansion, kFetchBytesMin))}});
   set(config, properties);
   // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
   set(config, {{"auto.offset.reset", "error"}});
-  if (purpose == Purpose::kLooking) set(config, {{"fetch.wait.max.ms", "10"}});
+  if (purpose == Purpose::kLooking)
+    set(config, {{"fetch.wait.max.ms", "10"}, {"queued.min.messages", "1000"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
       config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {
@@ -151,7 +157,7 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
 
 Consumer::~Consumer() { rd_kafka_destroy(handle_); }
 
-std::vector<TopicPartition> Consumer::list_partitions(const std::string& name) {
+Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& name) {
   const std::string what = "topic " + name;
   const Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic(rd_kafka_topic_new(handle_, name.c_str(), {}));
   if (!topic) expect_success(rd_kafka_last_error(), what);
@@ -160,8 +166,8 @@ std::vector<TopicPartition> Consumer::list_partitions(const std::string& name) {
   const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
   std::vector<TopicPartition> partitions;
   for (const rd_kafka_metadata_topic_t& found : std::span(metadata->topics, metadata->topic_cnt)) {
-    if (found.err == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART) continue;
-    expect_success(found.err, what);
+    if (found.err != RD_KAFKA_RESP_ERR_NO_ERROR)
+      return fail(kNoSuchPartition, "{}: {}", what, rd_kafka_err2str(found.err));
     for (int32_t number = 0; number < found.partition_cnt; ++number) partitions.push_back({name, number});
   }
   return partitions;
@@ -262,14 +268,15 @@ void Consumer::commit_and_wait(const Bookmarks& bookmarks) {
   if (!bookmarks.empty()) expect_success(rd_kafka_commit(handle_, list_of(bookmarks).get(), 0), "committing");
 }
 
-std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches) {
+std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Duration patience) {
   if (stretches.empty()) return {};
   Offsets starts;
   for (const auto& [partition, stretch] : stretches) starts[partition] = stretch.first;
   expect_success(rd_kafka_incremental_assign(handle_, list_of(starts).get()));
 
   std::map<TopicPartition, Digest> found;
-  const auto patiently = [] { return Clock::now() + kBrokerTimeoutMillis * 1ms; };
+  const auto patiently = [&] { return Clock::now() + patience; };
+  std::set<TopicPartition> cut_short;
   for (Clock::time_point deadline = patiently(); !stretches.empty();) {
     const Message message = receive(handle_, deadline);
     if (!message) break;
@@ -280,8 +287,14 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches) {
     const auto wanted = stretches.find(partition_of(*message));
     if (wanted == stretches.end()) continue;
     const auto& [partition, stretch] = *wanted;
-    deadline = patiently();
     Digest& digest = found[partition];
+    // A new leader's high watermark may lag for a moment, so the rest is awaited.
+    if (message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF && message->offset <= stretch.last) {
+      cut_short.insert(partition);
+      continue;
+    }
+    cut_short.erase(partition);
+    deadline = patiently();
     if (present && message->offset <= stretch.last) digest.add(landmark_of(*message));
     if (present && message->offset < stretch.last) continue;
     unassign(partition);
@@ -289,7 +302,7 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches) {
   }
   for (const auto& [partition, stretch] : stretches) {
     unassign(partition);
-    found.erase(partition);
+    if (!cut_short.contains(partition)) found.erase(partition);
   }
   return found;
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "base/time.h"
 #include "kafka/bookmark.h"
 #include "kafka/connection.h"
 
@@ -38,8 +39,8 @@ class Consumer {
   Consumer(const Consumer&) = delete;
   ~Consumer();
 
-  // Waits. None if the topic is missing.
-  std::vector<TopicPartition> list_partitions(const std::string& topic);
+  // Waits. Fails with what a broker has against this topic alone, such as that it is missing.
+  Result<std::vector<TopicPartition>> list_partitions(const std::string& topic);
   // Wait. For each partition, the offset of its oldest message, and the one that its next will have.
   Offsets first_offsets(const std::vector<TopicPartition>& partitions);
   Offsets end_offsets(const std::vector<TopicPartition>& partitions);
@@ -56,7 +57,8 @@ class Consumer {
   void commit_and_wait(const Bookmarks& bookmarks);
 
   // Waits. For each partition that answers, what it has of the stretch; nothing, unless it has its start.
-  std::map<TopicPartition, Digest> read_again(Stretches stretches);
+  // It ends when no message has come for `patience`.
+  std::map<TopicPartition, Digest> read_again(Stretches stretches, Duration patience);
 
   // The last thing that librdkafka complained of since the previous call, and is retrying by itself.
   std::string take_complaint();

@@ -19,6 +19,9 @@ using feed::Progress;
 constexpr Duration kWatchPeriod = 1s;
 constexpr Duration kSweepPeriod = 5s;
 constexpr Duration kRetryDelay = 1s;
+// For a second reading. It is doubled whenever it runs out, or a slow link would never be read.
+constexpr Duration kPatienceMin = 3s;
+constexpr int64_t kSlownessMax = 16;
 constexpr size_t kFeedsAtOnce = 32;
 
 // A reader's share of the node's memory, for what librdkafka has fetched ahead.
@@ -139,7 +142,7 @@ Task<> Reader::discover() {
   co_await blocking(runtime_,
                     [consumer = consumer_, scout = scout_, topics = settings_.topics, mine, starts] {
                       // Or its first look would wait up to a second to learn of them.
-                      for (const std::string& topic : topics) scout->list_partitions(topic);
+                      for (const std::string& topic : topics) std::ignore = scout->list_partitions(topic);
                       consumer->assign(mine, starts);
                       return true;
                     });
@@ -152,11 +155,13 @@ Task<std::vector<TopicPartition>> Reader::list_partitions() {
   std::vector<TopicPartition> found;
   std::string missing;
   for (const std::string& topic : settings_.topics) {
-    const std::vector<TopicPartition> some = co_await blocking(
-        runtime_, [consumer = consumer_, topic] { return consumer->list_partitions(topic); });
-    found.insert(found.end(), some.begin(), some.end());
-    if (!some.empty()) continue;
-    missing = fmt::format("topic {}: Broker: Unknown topic or partition", topic);
+    const auto [some] = co_await blocking(
+        runtime_, [consumer = consumer_, topic] { return std::tuple(consumer->list_partitions(topic)); });
+    if (some) {
+      found.insert(found.end(), some->begin(), some->end());
+      continue;
+    }
+    missing = some.error().message();
     if (!source()->bookmarked.contains(feed_of({topic, 0}))) throw Error(kNoSuchPartition, "{}", missing);
   }
   missing_topic_ = std::move(missing);
@@ -211,8 +216,8 @@ Task<> Reader::find_landmarks() {
     before[partition] = {std::max<int64_t>(offset - 2, 0), offset - 1};
   }
   if (before.empty()) co_return;
-  for (const auto& [partition, digest] :
-       co_await blocking(runtime_, [scout = scout_, before] { return scout->read_again(before); }))
+  for (const auto& [partition, digest] : co_await blocking(
+           runtime_, [scout = scout_, before] { return scout->read_again(before, kPatienceMin); }))
     positions_.at(partition).trail = Trail(Bookmark{before.at(partition).last + 1, digest.last});
 }
 
@@ -293,8 +298,13 @@ Task<Bookmarks> Reader::check_trails() {
       stretches[partition] = {read.first, read.last->offset};
   }
   std::map<TopicPartition, Digest> found;
+  const auto has_moved = [&](const TopicPartition& partition) {
+    return positions_.at(partition).trail.has_moved();
+  };
+  const Duration patience = kPatienceMin * (std::ranges::any_of(due, has_moved) ? slowness_ : 1);
   if (!stretches.empty())
-    found = co_await blocking(runtime_, [scout = scout_, stretches] { return scout->read_again(stretches); });
+    found = co_await blocking(
+        runtime_, [scout = scout_, stretches, patience] { return scout->read_again(stretches, patience); });
   std::vector<TopicPartition> changed;
   for (const auto& [partition, digest] : found) {
     if (digest != positions_.at(partition).trail.unchecked()) changed.push_back(partition);
@@ -306,7 +316,9 @@ Task<Bookmarks> Reader::check_trails() {
   for (const TopicPartition& partition : due) {
     Trail& trail = positions_.at(partition).trail;
     if (stretches.contains(partition) && !found.contains(partition)) {
-      if (trail.has_moved()) doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
+      if (!trail.has_moved()) continue;
+      doubt = Error(sqlstate::kUnavailable, "{} does not answer", feed_of(partition));
+      slowness_ = std::min<int64_t>(2 * patience / kPatienceMin, kSlownessMax);
     } else if (std::ranges::binary_search(changed, partition) && !expired.contains(partition)) {
       doubt = Error(kNoSuchPartition,
                     "{} no longer has the messages from offset {}, and is read again from its beginning",

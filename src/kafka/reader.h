@@ -92,6 +92,7 @@ class Reader {
   std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.
   std::set<TopicPartition> unmarked_;    // Their offsets were set without a landmark.
+  int64_t slowness_ = 1;
   std::string missing_topic_;
   std::map<TopicPartition, Position> positions_;
   ReaderStatus status_;

@@ -1,0 +1,10 @@
+# A Kafka backlog over a slow link was fetched again and again
+
+- **Found by** a model tester of the clients and connectors.
+- **How it showed.** At 30 Mbit/s, 654 MiB were fetched to save 8% of 155 MiB.
+- **Cause.** The second reading, which the fix of clients-2 had added, gave up after 3 s without a message, and one fetch could be 32 MiB. The reader then
+  dropped all that it had.
+- **Fix.** Fetches are smaller (drivers-11), and a reader doubles its patience each time that it runs out, up to 48 s. A look at partitions that have not
+  moved keeps the 3 s, or one dead broker would slow all the others.
+- **Cost.** After that, a broker that dies is noticed later.
+- **Test.** `test_a_slow_broker_is_read`.
