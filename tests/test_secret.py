@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from cluster import Cluster, Port, eventually, millrace
+from test_logins import basic
 
 
 @dataclass
@@ -131,5 +132,22 @@ def test_a_node_that_cannot_confirm_a_password_takes_none(secured: Secured) -> N
     for node in secured.cluster.nodes[:2]:
         node.pause()
     time.sleep(2)  # The node's lease.
-    with pytest.raises(psycopg.OperationalError, match="cannot confirm the user's password"):
-        connect(secured, "admin", secured.password)
+    for password in (secured.password, "perhaps a new one"):
+        with pytest.raises(psycopg.OperationalError, match="cannot confirm the user's password"):
+            connect(secured, "admin", password)
+    assert secured.cluster[2].http("/v1/sql", "SELECT 1", basic("admin", secured.password)).status == 503
+    assert secured.cluster[2].http("/metrics", headers=basic("admin", secured.password)).status == 200
+
+
+@pytest.mark.xfail(reason="drivers-17: status goes by the users that a node last knew", raises=AssertionError)
+def test_a_node_that_missed_a_drop_shows_the_user_no_status(secured: Secured) -> None:
+    *others, stale = secured.cluster.nodes
+    secured.sql("CREATE USER gone PASSWORD 'hers' SUPERUSER")
+    stale.sql("SELECT 1", user="gone", password="hers")
+    eventually(lambda: b"gone" in (stale.data / "catalog").read_bytes())
+    stale.kill()
+    secured.sql("DROP USER gone")
+    for node in others:
+        node.kill()
+    stale.start()
+    assert "NODE" not in secured.run_as("gone", "hers", "status")[1]

@@ -59,6 +59,7 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
                                 Describe request, Address& asked) {
   if (seeds.empty()) co_return fail(sqlstate::kInvalidParameter, "no address of the cluster was given");
   const Instant deadline = rpc.runtime().now() + timeout;
+  std::optional<Error> refusal;
   for (size_t tries = 1;; ++tries) {
     if (rpc.cluster() == 0 && seeds.size() > 1 && tries % seeds.size() == 1) {
       const Result<> chosen = co_await choose_cluster(rpc, {seeds.begin(), seeds.end()});
@@ -67,8 +68,12 @@ Task<Result<State>> ask_in_turn(Rpc& rpc, const std::vector<Address>& seeds, Dur
     asked = seeds[(tries - 1) % seeds.size()];
     Result<State> state = co_await rpc.call(asked, request, kCallTimeout);
     if (state) rpc.set_cluster(Rpc::tag_of(state->cluster));
-    if (state || !state.error().is(sqlstate::kUnavailable)) co_return state;
+    // A node that is cut off may go by an old password.
+    if (!state && state.error().is(sqlstate::kWrongPassword)) refusal = state.error();
+    if (state || !(state.error().is(sqlstate::kUnavailable) || state.error().is(sqlstate::kWrongPassword)))
+      co_return state;
     if (tries % seeds.size() > 0) continue;
+    if (refusal) co_return std::unexpected(*refusal);
     if (const Result<> same = co_await check_same_cluster(rpc, seeds); !same)
       co_return std::unexpected(same.error());
     if (rpc.runtime().now() >= deadline) co_return state;

@@ -15,9 +15,17 @@ Reader reader_of(const Bytes& stored) {
 
 }  // namespace
 
+void count_by_spelling(ViewPlan& plan) {
+  for (expr::State& state : plan.states) {
+    if (state.kind == expr::State::Kind::kDistinctSketch && state.inputs.at(0).type == expr::kJsonb)
+      state.inputs[0] = expr::cast(state.inputs[0], expr::kText);
+  }
+}
+
 ViewPlan parse_plan(const Bytes& stored) {
   Reader in = reader_of(stored);
   ViewPlan plan = decode<ViewPlan>(in);
+  if (plan.format < 3) count_by_spelling(plan);
   plan.format = kLayout;
   return plan;
 }

@@ -58,6 +58,9 @@ struct ViewPlan {
 
 // Throws if a later release stored it, or if it is nested too deeply.
 ViewPlan parse_plan(const Bytes& stored);
+// Has its sketches tell jsonb values apart by their text, as plans before format 3 do: finals must not
+// change.
+void count_by_spelling(ViewPlan& plan);
 // For work on all views, which one that cannot run must not stop.
 std::optional<ViewPlan> try_parse_plan(const Bytes& stored);
 // Just that part. Throws kUnsupported if a later release stored it.

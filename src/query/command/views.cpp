@@ -1,6 +1,7 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
 #include "catalog/rollups.h"
 #include "expr/rewrite.h"
+#include "expr/value_hash.h"
 #include "query/bind/stored_query.h"
 #include "query/command/command.h"
 #include "query/command/open_fields.h"
@@ -49,7 +50,7 @@ std::vector<catalog::Author> authors_of_replacement(const Environment& environme
   return {{user->name, user->incarnation}};
 }
 
-// As this release would store it, for a table that has come to have so many columns.
+// Whichever release stored it, for a table that has come to have so many columns.
 Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   window::ViewPlan plan = window::parse_plan(view.plan);
   const auto widen = [&](Expr& value) {
@@ -61,6 +62,9 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   std::ranges::for_each(plan.keys, widen);
   for (expr::State& state : plan.states) for_each_expr(state, widen);
   plan.table_columns = table_columns;
+  window::count_by_spelling(plan);
+  if (plan.top)
+    std::ranges::transform(plan.top->partition, plan.top->partition.begin(), expr::grouping_order);
   plan.format = kLayout;
   return to_bytes(plan);
 }

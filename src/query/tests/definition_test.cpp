@@ -152,6 +152,27 @@ TEST_F(DefinitionTest, AnotherDatabaseAndARoleWithoutLoginAreRefused) {
   run({"DROP TABLE millrace.public.t", "CREATE ROLE r LOGIN PASSWORD 'a'"});
 }
 
+TEST_F(DefinitionTest, ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsStatement) {
+  const std::string query = R"( AS SELECT * FROM (
+      SELECT window_end, extra->'area' AS area, id, approx_count_distinct(extra->'kwh') AS n,
+             rank() OVER (PARTITION BY window_end, extra->'area' ORDER BY count(*) DESC) AS place
+      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, 3) ranked WHERE place <= 3)";
+  run({"CREATE MATERIALIZED VIEW model" + query});
+  catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
+  window::ViewPlan plan = window::parse_plan(old.plan);
+  plan.format = 2;
+  plan.top->partition = {plan.top->partition.at(0).args.at(0)};
+  old.name = "v";
+  old.plan = to_bytes(plan);
+  or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  run({"ALTER MATERIALIZED VIEW v SET (retention = '1 year')",
+       R"(INSERT INTO t SELECT 1, to_timestamp(g), ('{"kwh": ' || rpad('2.5', 2 + g, '0') || '}')::jsonb
+          FROM generate_series(1, 2) g)"});
+  EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
+  EXPECT_THAT(cluster.sql(other, "SELECT n FROM model"), ElementsAre("1"));
+  run({"CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query});
+}
+
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {
   run({"CREATE VIEW p AS SELECT t.id FROM t, TUMBLE(t, ts, '1 s') w"});
   Binder binder{{.catalog = cluster[0].catalog.state()}};

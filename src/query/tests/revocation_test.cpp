@@ -1,4 +1,5 @@
 // Once a right is gone, nothing new is read or changed by it.
+#include "catalog/client.h"
 #include "query/tests/statement_test.h"
 
 namespace millrace::query {
@@ -114,6 +115,18 @@ TEST_F(RevocationTest, ANodeThatIsCutOffConfirmsNoPassword) {
   cluster.world.isolate(SqlCluster::address(2));
   run({"ALTER USER bob PASSWORD 'new'"});
   EXPECT_FALSE(cluster.world.run(cut_off.confirm_login("bob")));
+}
+
+TEST_F(RevocationTest, ACommandGetsPastANodeThatMissedItsNewPassword) {
+  const std::vector<Address> seeds{SqlCluster::address(2), SqlCluster::address(0)};
+  for (const size_t node : {0, 1}) cluster.world.cut(SqlCluster::address(node), seeds[0]);
+  run({"ALTER USER bob PASSWORD 'new'"});
+  const auto fetch_with = [&](std::string password) {
+    sim::Machine& laptop = cluster.world.add_client({"bob", std::move(password)});
+    return cluster.world.run(catalog::fetch_state(laptop.emplace<Rpc>(laptop.runtime()), seeds));
+  };
+  EXPECT_TRUE(fetch_with("new"));
+  EXPECT_EQ(fetch_with("neither").error().code(), sqlstate::kWrongPassword);
 }
 
 class LoginWithoutCatalog : public RevocationTest {

@@ -132,12 +132,18 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   Call call{services_, connection, request, {std::string(kAnonymous)}};
   co_await services_.catalog.sync_if_out_of_touch();
   if (needs_login(*services_.catalog.state(), channel)) {
-    call.login = co_await authenticate(std::string(request.header("authorization")));
+    call.login =
+        co_await authenticate(std::string(request.header("authorization")), request.path != "/metrics");
   }
   co_await route(call);
 }
 
-Task<catalog::Login> Port::authenticate(std::string authorization) {
+// Metrics must tell of a node that can confirm nothing.
+Task<catalog::Login> Port::authenticate(std::string authorization, bool must_confirm) {
+  const auto find_confirmed = [&](std::string name) -> Task<std::shared_ptr<const catalog::User>> {
+    if (must_confirm) or_throw(co_await services_.catalog.confirm_login(name));
+    co_return co_await find_user(services_, std::move(name));
+  };
   if (authorization.empty())
     throw Error(sqlstate::kWrongPassword, "this cluster has users: send a password or a token");
   const std::string credentials = authorization.substr(authorization.find(' ') + 1);
@@ -145,14 +151,14 @@ Task<catalog::Login> Port::authenticate(std::string authorization) {
   if (absl::StartsWithIgnoreCase(authorization, "bearer ")) {
     const auto token = Token::claimed_by(credentials);
     if (token && token->expiry > services_.runtime.wall_time()) {
-      const auto user = co_await find_user(services_, token->user);
+      const auto user = co_await find_confirmed(token->user);
       if (user && catalog::secrets_equal(token->signed_by(*user), credentials))
         co_return login_of(*user, token->expiry);
     }
   } else if (absl::StartsWithIgnoreCase(authorization, "basic ") &&
              absl::Base64Unescape(credentials, &pair) && pair.contains(':')) {
     const size_t colon = pair.find(':');
-    const auto user = co_await find_user(services_, pair.substr(0, colon));
+    const auto user = co_await find_confirmed(pair.substr(0, colon));
     if (co_await passwords_.accepts(services_.runtime, user, pair.substr(colon + 1)))
       co_return login_of(*user);
   }

@@ -15,7 +15,7 @@ class Port {
  private:
   Task<> serve_request(Connection& connection);
   Task<> answer(Connection& connection, const Request& request);
-  Task<catalog::Login> authenticate(std::string authorization);
+  Task<catalog::Login> authenticate(std::string authorization, bool must_confirm);
 
   const Services& services_;
   TlsContext tls_;

@@ -177,8 +177,8 @@ Task<catalog::Login> Port::authenticate(Wire& wire, std::string user, Instant de
 
   const std::optional<std::string> signature =
       scram.answer_final((co_await read_sasl(wire, deadline)).rest());
-  // Until this node's copy is confirmed, a password that it takes may be an old one.
-  if (signature) or_throw(co_await services_.catalog.confirm_login(user));
+  // Until this node's copy is confirmed, it may go by an old password.
+  or_throw(co_await services_.catalog.confirm_login(user));
   const auto current = catalog::find(services_.catalog.state()->users, user);
   if (!signature || !current || current->verifier != known->verifier) {
     ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
