@@ -203,10 +203,10 @@ def test_a_transaction_creates_a_table_with_its_rollups_and_records(cluster: Clu
 
 
 def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--memory", "1GiB"])
+    cluster = make_cluster(arguments=["--memory", "4GiB"])
     cluster.form()
     node = cluster[0]
-    node.sql("""CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts))
+    node.sql("""CREATE TABLE w (k text, ts timestamptz, PRIMARY KEY (k, ts))
                 WITH (event_time = 'ts', partitions = 4)""")
     node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
                 SELECT window_end, k, 1 / (place - 1) AS x
@@ -214,7 +214,8 @@ def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[...
                              row_number() OVER (PARTITION BY window_end, k ORDER BY count(*)) AS place
                       FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 1""")
     node.sql("CALL open_feed('w', 'hold')")
-    node.sql("INSERT INTO w SELECT generate_series(1, 600000), '2026-01-05 10:00:30Z'")
+    node.sql("""INSERT INTO w SELECT i || repeat('x', 400), '2026-01-05 10:00:30Z'
+                FROM generate_series(1, 200000) i""")
     node.sql("CALL seal('w', '2026-01-05 10:01Z')")
     eventually(lambda: node.sql("SELECT saved_through >= '2026-01-05 10:01Z' FROM millrace.views")[0][0])
     node.sql("CALL seal('w', '2026-01-05 13:00Z')")
@@ -225,3 +226,18 @@ def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[...
         return node.metric("millrace_window_saved_reads_total") > 0
 
     eventually(is_read_as_saved)
+
+
+@pytest.mark.xfail(reason="K24: a top is ranked on one node, so tied rows must fit there", strict=False)
+def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    node.sql("CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts')")
+    node.sql("INSERT INTO w SELECT generate_series(1, 1500000), '2026-01-05 10:00:30Z'")
+    node.sql("CALL seal('w', '2026-01-05 13:00Z')")
+    node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
+                SELECT * FROM (SELECT window_end, k, count(*) AS n,
+                                      rank() OVER (PARTITION BY window_end ORDER BY count(*)) AS place
+                               FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 1""")
+    eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 12)

@@ -19,6 +19,7 @@ def form_with_records(cluster: Cluster) -> Cluster:
 
 def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cluster]) -> None:
     cluster = form_with_records(make_cluster(5))
+    cluster.await_health()
     holders = {node for node, in cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")}
     *right, one, other = sorted(cluster.nodes, key=lambda node: node.address in holders)
     set_shims([one, other], "clock_shift_s", 540)
@@ -28,11 +29,11 @@ def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cl
         node.start()
     cluster.await_health()
 
-    [(started,)] = right[0].sql("SELECT now()")
+    [(started,)] = right[-1].sql("SELECT now()")
     passed = f"SELECT watermark > '{started}'::timestamptz + '3 seconds' FROM millrace.tables"
-    eventually(lambda: right[0].sql(passed) == [(True,)])
-    assert right[0].sql("SELECT watermark < now() + '1 minute' FROM millrace.tables") == [(True,)]
-    assert right[0].sql("SELECT count(*) FROM t") == [(100,)]
+    eventually(lambda: right[-1].sql(passed) == [(True,)])
+    assert right[-1].sql("SELECT watermark < now() + '1 minute' FROM millrace.tables") == [(True,)]
+    assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
 
 
 def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Cluster]) -> None:

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace millrace::partition {
 namespace {
 
@@ -145,6 +147,42 @@ TEST_F(TimekeeperTest, WindowsNameTheFeedsThatASealOrIdleAdvanceHasPassed) {
   wait(3s);
   EXPECT_THAT(marks().missing_feeds({at(300), at(400)}), ElementsAre("north"));
   EXPECT_THAT(marks().missing_feeds({at(400), at(500)}), ElementsAre("north", "south"));
+}
+
+// Whatever moves the watermark, and though the clock fails over.
+TEST_F(TimekeeperTest, TimeThatAFeedHadNotReachedIsCrossedOnlyInItsName) {
+  moment_.options.idle_advance = 20s;
+  moment_.options.lateness = 0s;
+  std::mt19937 random(1);
+  std::map<std::string, Timestamp> reached{{"a", {}}, {"b", {}}, {"c", {}}};
+  for (auto& [feed, time] : reached) hear({.feed = feed, .stated = {time = moment_.cluster_time}});
+  std::vector<std::pair<TimeRange, std::vector<std::string>>> crossed;
+  for (int step = 0; step < 2'000; ++step) {
+    const Timestamp before = *marks().watermark;
+    const Timestamp lately = moment_.cluster_time - 1s * (random() % 5);
+    if (const uint32_t dice = random() % 40; dice == 0) {
+      fail_over();
+    } else if (dice == 1) {
+      perform(ClockCommand::Seal{lately});
+    } else if (dice == 2) {
+      wait(25s);
+    } else {
+      // Each feed in turn is away for a while.
+      auto& [feed, time] = *std::next(reached.begin(), (step / 100 + random() % 2) % 3);
+      time = std::max(time, lately);
+      hear({.feed = feed, .stated = {lately}});
+      wait(1s);
+    }
+    const TimeRange window{before, *marks().watermark};
+    if (window.begin == window.end) continue;
+    const std::vector<std::string> named = marks().missing_feeds(window);
+    for (const auto& [feed, time] : reached) {
+      if (time < window.end) ASSERT_THAT(named, testing::Contains(feed)) << step;
+    }
+    crossed.emplace_back(window, named);
+  }
+  ASSERT_GT(crossed.size(), 100);
+  for (const auto& [window, named] : crossed) ASSERT_EQ(marks().missing_feeds(window), named);
 }
 
 TEST_F(TimekeeperTest, RetiringFeedsReleasesNoTimeThatOneHadNotReached) {

@@ -1,0 +1,9 @@
+# A saved window that lost part of its rows fails
+
+- **Found by** the project's own list of known issues.
+- **How it showed.** After an accepted loss it gives XX001, and cannot be restated.
+- **Cause.** Its records have expired, and every copy of some of its pages was given up.
+- **Fix.** None is possible: the rows exist nowhere, and the rest alone would be a wrong answer. Windows that still have their records are saved again. A
+  backup is the remedy.
+- **Cost.** None.
+- **Test.** test_saved_windows_follow_an_accepted_loss covers those that have records. None covers the error.

@@ -1,0 +1,8 @@
+# A load that fails part way holds finals
+
+- **Found by** the project's own list of known issues.
+- **How it showed.** They wait for feed_timeout, or until the feed is closed.
+- **Cause.** The load is partly in, and its feed stays open.
+- **Fix.** None was made. Closing the feed would publish short finals and make the rest of the load late. The error names the feed and both ways on.
+- **Cost.** None.
+- **Test.** test_a_failed_load_holds_the_watermark_only_if_partly_in.
