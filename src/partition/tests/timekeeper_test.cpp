@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
+#include "sim/random.h"
 
 namespace millrace::partition {
 namespace {
@@ -153,14 +153,14 @@ TEST_F(TimekeeperTest, WindowsNameTheFeedsThatASealOrIdleAdvanceHasPassed) {
 TEST_F(TimekeeperTest, TimeThatAFeedHadNotReachedIsCrossedOnlyInItsName) {
   moment_.options.idle_advance = 20s;
   moment_.options.lateness = 0s;
-  std::mt19937 random(1);
+  sim::Random random(1);
   std::map<std::string, Timestamp> reached{{"a", {}}, {"b", {}}, {"c", {}}};
   for (auto& [feed, time] : reached) hear({.feed = feed, .stated = {time = moment_.cluster_time}});
   std::vector<std::pair<TimeRange, std::vector<std::string>>> crossed;
   for (int step = 0; step < 2'000; ++step) {
     const Timestamp before = *marks().watermark;
-    const Timestamp lately = moment_.cluster_time - 1s * (random() % 5);
-    if (const uint32_t dice = random() % 40; dice == 0) {
+    const Timestamp lately = moment_.cluster_time - 1s * static_cast<int>(random.below(5));
+    if (const uint64_t dice = random.below(40); dice == 0) {
       fail_over();
     } else if (dice == 1) {
       perform(ClockCommand::Seal{lately});
@@ -168,7 +168,7 @@ TEST_F(TimekeeperTest, TimeThatAFeedHadNotReachedIsCrossedOnlyInItsName) {
       wait(25s);
     } else {
       // Each feed in turn is away for a while.
-      auto& [feed, time] = *std::next(reached.begin(), (step / 100 + random() % 2) % 3);
+      auto& [feed, time] = *std::next(reached.begin(), (step / 100 + static_cast<int>(random.below(2))) % 3);
       time = std::max(time, lately);
       hear({.feed = feed, .stated = {lately}});
       wait(1s);
