@@ -22,6 +22,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       courier_(router.rpc()),
       intake_(
           router.runtime(), [&scheduler] { return shortage_of(scheduler); },
+          [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       pacer_(router.runtime()),
       totals_(router.runtime().metrics()),

@@ -10,7 +10,7 @@ using Cause = Slowdown::Cause;
 constexpr Duration kWatchPeriod = 20ms;
 // Short of the longest that a sender waits for an answer.
 constexpr Duration kWaitMax = 20s;
-// Leaders leave a node whose disk is full, so its senders should look for them.
+// Leaders leave a node whose disk is full or fails its flushes, so its senders should look for them.
 constexpr Duration kDiskWaitMax = 1s;
 constexpr Duration kInvitationLifetime = 1s;
 constexpr Duration kSlowdownMin = 250ms;
@@ -18,9 +18,11 @@ constexpr size_t kSlowdownsMax = 256;
 
 }  // namespace
 
-Intake::Intake(Runtime& runtime, Shortage shortage, Precedence::FinalsAreLate finals_are_late)
+Intake::Intake(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
+               Precedence::FinalsAreLate finals_are_late)
     : runtime_(runtime),
       shortage_(std::move(shortage)),
+      is_stuck_(std::move(is_stuck)),
       precedence_(std::move(finals_are_late)),
       charge_(runtime.memory()) {}
 
@@ -144,7 +146,7 @@ void Intake::watch() {
   const Instant now = runtime_.now();
   limit_.note_turn(now - watched_at_);
   note_overdue_work(now);
-  const Duration wait_max = shortage_() == Cause::kDiskSpace ? kDiskWaitMax : kWaitMax;
+  const Duration wait_max = shortage_() == Cause::kDiskSpace || is_stuck_() ? kDiskWaitMax : kWaitMax;
   while (!waiters_.empty() && now - waiters_.begin()->second.arrived_at >= wait_max)
     stop_waiting(waiters_.begin()->first);
 

@@ -28,7 +28,9 @@ class Intake {
     Duration age{};  // Since its sender first tried.
   };
 
-  Intake(Runtime& runtime, Shortage shortage, Precedence::FinalsAreLate finals_are_late);
+  // While it `is_stuck`, a shortage of memory will not end by itself.
+  Intake(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
+         Precedence::FinalsAreLate finals_are_late);
   ~Intake();
 
   // Null if the request is to be sent again now: because `let_go` was called, or it has waited too long.
@@ -74,6 +76,7 @@ class Intake {
 
   Runtime& runtime_;
   Shortage shortage_;
+  std::function<bool()> is_stuck_;
   Precedence precedence_;
   WorkLimit limit_;
   uint64_t last_number_ = 0;

@@ -61,9 +61,11 @@ class IntakeTest : public testing::Test {
   sim::World world;
   Runtime& runtime = world.add_node("a:1").runtime();
   std::optional<Cause> shortage;
+  bool is_stuck = false;
   bool finals_are_late = false;
   Duration age{};
-  Intake intake{runtime, [this] { return shortage; }, [this](TableId) { return finals_are_late; }};
+  Intake intake{runtime, [this] { return shortage; }, [this] { return is_stuck; },
+                [this](TableId) { return finals_are_late; }};
   std::deque<Call> calls;
 };
 
@@ -108,6 +110,16 @@ TEST_F(IntakeTest, ANodeWhoseDiskIsFullSoonSendsRequestsAway) {
   shortage = Cause::kDiskSpace;
   const Call& call = send("north", 0);
   world.run_for(1100ms);
+  EXPECT_TRUE(call.answered && !call.place);
+}
+
+TEST_F(IntakeTest, ANodeThatCannotFlushSoonSendsRequestsAway) {
+  shortage = Cause::kMemory;
+  const Call& call = send("north", 0);
+  world.run_for(2s);
+  EXPECT_FALSE(call.answered);
+  is_stuck = true;
+  world.run_for(100ms);
   EXPECT_TRUE(call.answered && !call.place);
 }
 
