@@ -135,6 +135,17 @@ Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration t
   co_return co_await ask_in_turn(rpc, seeds, timeout, request, answering);
 }
 
+Task<State> fetch_state_with(Rpc& rpc, std::vector<Address> seeds, std::string relation) {
+  State state = or_throw(co_await fetch_state(rpc, std::move(seeds)));
+  if (state.has_relation(relation)) co_return state;
+  const std::vector<Address> keepers = state.keepers;
+  co_await for_each_index(rpc.runtime(), keepers.size(), keepers.size(), [&](size_t i) -> Task<> {
+    Result<State> other = co_await fetch_state(rpc, {keepers[i]}, 0s);
+    if (other && other->version > state.version) state = std::move(*other);
+  });
+  co_return state;
+}
+
 Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes) {
   if (rpc.cluster() == 0) co_return {};
   const std::set<Address> distinct(nodes.begin(), nodes.end());

@@ -17,6 +17,9 @@ namespace millrace::catalog {
 Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration timeout = 10s,
                                 Describe request = {});
 
+// As fetch_state(), but a node that is cut off does not settle that there is no such relation. Throws Error.
+Task<State> fetch_state_with(Rpc& rpc, std::vector<Address> seeds, std::string relation);
+
 // Fails with kOtherCluster if most of `nodes` belong to another cluster than `rpc`, and none to its own.
 Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes);
 

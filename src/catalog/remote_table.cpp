@@ -5,7 +5,7 @@
 namespace millrace::catalog {
 
 Task<> RemoteTable::open(std::string name) {
-  const State state = or_throw(co_await fetch_state(rpc_, seeds_));
+  const State state = co_await fetch_state_with(rpc_, seeds_, name);
   version_ = state.version;
   table_ = state.stream_table(name);
   if (!table_) throw Error(sqlstate::kUndefinedTable, "stream table \"{}\" does not exist", name);
@@ -27,6 +27,8 @@ Task<> RemoteTable::follow() {
 Task<bool> RemoteTable::refresh() {
   std::vector<Address> nodes = seeds_;
   nodes.insert(nodes.end(), table_->clock.begin(), table_->clock.end());
+  // The first that answers may be cut off from the catalog, so they take turns.
+  std::ranges::rotate(nodes, nodes.begin() + ++refreshes_ % nodes.size());
   const Result<State> state = co_await fetch_state(rpc_, std::move(nodes));
   if (!state && state.error().is(sqlstate::kOtherCluster)) replaced_ = state.error();
   if (!state || state->version < version_) co_return false;

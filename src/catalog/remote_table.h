@@ -27,6 +27,7 @@ class RemoteTable {
   std::vector<Address> seeds_;
   partition::TablePtr table_;
   uint64_t version_ = 0;  // Of the newest catalog that was seen.
+  size_t refreshes_ = 0;
   bool dropped_ = false;
   std::optional<Error> replaced_;  // Another cluster has the addresses.
   partition::Router router_{rpc_, [this](partition::TableId) { return look_up(); },

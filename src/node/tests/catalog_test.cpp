@@ -1,3 +1,4 @@
+#include "catalog/remote_table.h"
 #include "node/tests/simulated_cluster.h"
 
 namespace millrace::node {
@@ -99,6 +100,25 @@ TEST(CatalogTest, ANodeThatIsCutOffFromAllItKnowsReachesTheCatalogThroughANewPee
   ASSERT_TRUE(cluster.change(0, cluster.table("u", 1)));
   EXPECT_TRUE(cluster.world.run(cluster[1].catalog.sync()));
   EXPECT_TRUE(cluster[1].catalog.state()->tables.contains("u"));
+}
+
+TEST(CatalogTest, AClientIsNotHeldToTheCatalogOfASeedThatIsCutOff) {
+  SimulatedCluster cluster(3);
+  ASSERT_TRUE(cluster.found());
+  for (const char* other : {"n1:1", "n2:1"}) {
+    cluster.world.cut("n0:1", other);
+    cluster.world.cut(other, "n0:1");
+  }
+  cluster.world.run_for(5s);
+  ASSERT_TRUE(cluster.change(1, cluster.table("t", 4)));
+  auto& remote = cluster.laptop.emplace<catalog::RemoteTable>(cluster.client, cluster.addresses());
+  ASSERT_NO_THROW(cluster.world.run(remote.open("t")));
+
+  partition::TableDef wider = *cluster[1].catalog.state()->tables.at("t");
+  wider.schema.push_back({"volts", {TypeId::kBigint}});
+  ASSERT_TRUE(cluster.change(1, catalog::AlterTable{wider}));
+  for (int tries = 0; tries < 2; ++tries) cluster.world.run(remote.router().refresh());
+  EXPECT_EQ(remote.router().table(wider.id)->schema.size(), 3);
 }
 
 TEST(CatalogTest, EveryNodeInTurnComesBackFromAnEmptyDisk) {
