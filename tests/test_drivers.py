@@ -278,7 +278,8 @@ def test_a_padded_parameter_loses_its_spaces(shared_cluster: Cluster) -> None:
 
 
 def test_a_batch_converts_its_parameters_as_single_inserts_do(shared_cluster: Cluster) -> None:
-    rows = [(key, datetime(2024, 3, 31, key % 24), Decimal(key) / 7, key / 3, None if key % 5 else str(key))
+    times = [datetime(2024, 3, 31, hour) for hour in range(24) if hour != 2]  # The clocks skip that one.
+    rows = [(key, times[key % len(times)], Decimal(key) / 7, key / 3, None if key % 5 else str(key))
             for key in range(200)]
     with shared_cluster[0].connect() as connection:
         connection.execute("SET TimeZone = 'Europe/Berlin'")

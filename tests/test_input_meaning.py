@@ -5,9 +5,11 @@ import json
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
+import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, eventually
@@ -130,6 +132,47 @@ def test_a_column_added_during_a_load_is_read_by_its_conventions(shared_cluster:
                 write(part)
     saved = f"SELECT kwh, phases, hops, seen::text, extra FROM {meters.table} WHERE meter = 2"
     assert meters.node.sql(saved) == [(Decimal(1250), [1, 2], None, "2026-02-03 09:00:00+00", None)]
+
+
+@pytest.mark.parametrize("way", ["literal", "long", "cast", "query", "execute", "text", "datetime", "many"])
+def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    into = f"INSERT INTO {meters.table} (meter, ts)"
+    with meters.node.connect() as connection:
+        cursor = connection.cursor()
+        cursor.execute("SET TIME ZONE 'Europe/Berlin'")
+        cursor.execute(f"PREPARE p AS {into} VALUES (1, $1)")
+
+        def insert(time: str) -> None:
+            statements = {"literal": f"{into} VALUES (1, '{time}')",
+                          "long": f"{into} VALUES " + ",".join([f"(1, '{time}')"] * 200),
+                          "cast": f"{into} VALUES (1, '{time}'::timestamptz)",
+                          "query": f"{into} SELECT 1, t FROM (VALUES (timestamp '{time}')) AS times(t)",
+                          "execute": f"EXECUTE p('{time}')"}
+            if way in statements:
+                cursor.execute(statements[way])
+            else:
+                value = time if way == "text" else datetime.fromisoformat(time)
+                cursor.executemany(f"{into} VALUES (1, %s)", [(value,)] * (3 if way == "many" else 1))
+
+        for time, cause in ("2025-10-26 02:30", "comes twice"), ("2025-03-30 02:30", "is skipped"):
+            with pytest.raises(psycopg.DataError, match=cause):
+                insert(time)
+        assert meters.count() == 0
+        insert("2025-10-26 03:00")
+        if way != "query":
+            insert("2025-10-26 02:30+02:00")
+        assert cursor.execute("SELECT '2025-10-26 02:30'::timestamptz::text").fetchone() == (
+            "2025-10-26 02:30:00+01",)
+    assert meters.count() == (1 if way == "query" else 2)
+
+
+@pytest.mark.xfail(reason="K13: in a load, a timestamp other than the event time takes the later pass")
+def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN until timestamptz")
+    meters.post("meter,ts,until\n1,2025-10-26 01:45,2025-10-26 02:00\n", "text/csv", zone="Europe/Berlin")
+    assert meters.node.sql(f"SELECT * FROM {meters.table} WHERE until > ts + interval '15 minutes'") == []
 
 
 @pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend", strict=True)

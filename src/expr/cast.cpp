@@ -67,6 +67,13 @@ Expr convert(Expr value, Type to, const Context& context) {
   }
   const bool reads_date = value.type == kText && is_time(to);
   const bool zoned = reads_date || value.type == kTimestamp || to == kTimestamp;
+  if (context.refuses_unclear_times && to == kTimestamp && value.type != kDate && context.zone != "UTC") {
+    const Type from = value.type;
+    value = make_call("clear time", from, moved(value));
+    value.args.push_back(text(context.zone));
+    value.args.push_back(text(context.date_order));
+    value = fold(std::move(value));
+  }
   Expr converted = make_call("cast", to, moved(value));
   if (zoned) converted.args.push_back(text(context.zone));
   if (reads_date) converted.args.push_back(text(context.date_order));

@@ -80,6 +80,8 @@ struct Context {
   std::optional<Timestamp> now;
   std::string date_order = "MDY";
   Duration into_transaction{};  // From `now` until the statement began.
+  // For values that can never be corrected: no local time that the zone has twice, or never, is converted.
+  bool refuses_unclear_times = false;
 };
 
 Expr column(uint32_t index, Type type);

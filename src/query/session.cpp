@@ -164,6 +164,7 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
       bound = co_await bind_by_copy(session, environment, statement);
     prepared.columns = std::move(bound->command.columns);
     prepared.rows_per_execution = bound->command.rows_per_execution;
+    prepared.refuses_unclear_times = bound->binder.environment.context.refuses_unclear_times;
   }
   co_return prepared;
 }
@@ -192,6 +193,7 @@ Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt
   if (execute.n_params != prepared.parameter_types.size()) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
+  binder.environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
   std::vector<Column> parameters;
   for (const Node* node : MILLRACE_LIST(execute, params)) {
     parameters.push_back(

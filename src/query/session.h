@@ -31,6 +31,7 @@ struct Prepared {
   std::optional<size_t> rows_per_execution;
   ArrayParameters array_parameters;
   std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
+  bool refuses_unclear_times = false;   // Among its parameters. See expr::Context.
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure

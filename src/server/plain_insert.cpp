@@ -29,7 +29,7 @@ class Inserted final : public query::Execution {
 class TupleReader {
  public:
   TupleReader(std::string_view text, const Schema& columns, const format::Options& options)
-      : rest_(text), columns_(columns), rows_(types_of(columns)) {
+      : rest_(text), columns_(columns), options_(options), rows_(types_of(columns)) {
     for (const Field& column : columns) parsers_.emplace_back(column.type, options);
   }
 
@@ -64,7 +64,9 @@ class TupleReader {
     const Type type = columns_[column].type;
     ColumnBuilder& out = rows_[column];
     if (take("'")) {
-      parsers_[column].append(take_string(), out);
+      const std::string_view text = take_string();
+      parsers_[column].append(text, out);
+      if (type.id == TypeId::kTimestamp) format::refuse_unclear_time(text, options_);
       require(!take("::") || take(pg::wire_type_of(type).name));
     } else if (take("null")) {
       require(!columns_[column].not_null);
@@ -106,6 +108,7 @@ class TupleReader {
 
   std::string_view rest_;
   const Schema& columns_;
+  const format::Options& options_;
   std::vector<format::ValueParser> parsers_;
   BatchBuilder rows_;
   std::string string_;

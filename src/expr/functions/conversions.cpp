@@ -5,6 +5,7 @@
 #include "expr/json.h"
 #include "expr/resolve.h"
 #include "format/parse.h"
+#include "format/readers/local_times.h"
 #include "format/writer.h"
 
 namespace millrace::expr {
@@ -210,6 +211,20 @@ Kernel from_jsonb(const Expr& call) {
   });
 }
 
+// Gives its text or local timestamp as it is, or throws.
+Kernel clear_time(const Expr& call) {
+  return [options = options_of(call)](Operands operands, size_t rows) {
+    const Column& times = operands[0].column;
+    for (size_t row = 0; row < rows; ++row) {
+      if (times.is_null(row)) continue;
+      times.type == kText
+          ? format::refuse_unclear_time(times.string(row), options)
+          : format::refuse_unclear_time(absl::FromUnixMicros(times.as<int64_t>()[row]), options.zone);
+    }
+    return times;
+  };
+}
+
 Kernel prepare_cast(const Expr& call) {
   const Type from = call.args[0].type;
   const Type to = call.type;
@@ -236,6 +251,7 @@ void add_conversions(Registry& registry) {
       throw Error(code, "{}", message);
     };
   });
+  registry.add_generic("clear time", clear_time);
   registry.add_generic("cast", prepare_cast).can_fail = [](const Expr& call) {
     const Type from = call.args[0].type;
     return !widens(from, call.type) && call.type != kText && !(is_fixed(from) && is_float(call.type));

@@ -81,6 +81,19 @@ bool is_local_time(std::string_view text, const Options& values) {
   return wall_time(text, values).has_value();
 }
 
+void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
+  const absl::CivilSecond time = absl::ToCivilSecond(wall, absl::UTCTimeZone());
+  const auto kind = zone.At(time).kind;
+  if (kind == absl::TimeZone::TimeInfo::UNIQUE) return;
+  throw Error(kInvalidDatetime, "{} {} in {}, so write it with its offset", absl::FormatCivilTime(time),
+              kind == absl::TimeZone::TimeInfo::REPEATED ? "comes twice" : "is skipped", zone_name(zone));
+}
+
+void refuse_unclear_time(std::string_view text, const Options& values) {
+  if (values.zone == absl::UTCTimeZone()) return;
+  if (const std::optional<absl::Time> wall = wall_time(text, values)) refuse_unclear_time(*wall, values.zone);
+}
+
 const std::optional<LocalTimes::Change>& LocalTimes::change_near(int64_t micros) {
   const int64_t day = micros / kMicrosPerDay;
   if (std::exchange(day_, day) == day) return change_near_day_;

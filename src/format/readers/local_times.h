@@ -16,6 +16,11 @@ namespace millrace::format {
 // Whether a valid timestamp has a time of day, and names no zone.
 bool is_local_time(std::string_view text, const Options& values);
 
+// These throw at a local time that the zone has twice or never, for values that have no neighbours to place
+// them.
+void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone);
+void refuse_unclear_time(std::string_view text, const Options& values);
+
 // A valid row whose event time is one of two.
 struct Doubt {
   uint64_t row = 0;

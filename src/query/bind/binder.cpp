@@ -83,7 +83,8 @@ Query bind_query(Binder& binder, const Node& select) {
   return query;
 }
 
-Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table) {
+Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
+                 const expr::Context& storing) {
   refuse_if(!insert.select_stmt, "DEFAULT VALUES");
   std::vector<std::string> names;
   for (const Node* node : MILLRACE_LIST(insert, cols)) {
@@ -106,7 +107,7 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
   Project whole;
   for (const Field& field : table) whole.values.push_back(expr::null(field.type));
   for (size_t i = 0; i < rows.values.size(); ++i) {
-    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], level.context());
+    whole.values[columns[i]] = expr::assign(std::move(rows.values[i]), types[i], storing);
   }
   rows.plan.add(std::move(whole));
   if (binder.subscribes) check_subscriptions(rows.plan, false);

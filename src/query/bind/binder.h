@@ -81,7 +81,8 @@ struct Query {
 Query bind_query(Binder& binder, const Node& select);
 
 // The rows that an INSERT writes, with all of the table's columns.
-Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table);
+Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema& table,
+                 const expr::Context& storing);
 
 // A reference table's rows as an UPDATE leaves them, then whether each met the WHERE clause. Without
 // assignments it serves for DELETE.

@@ -211,7 +211,12 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   refuse_if(insert.on_conflict_clause, "ON CONFLICT");
   refuse_if(insert.n_returning_list > 0, "RETURNING");
   const Target target(binder, *insert.relation);
-  Plan plan = bind_insert(binder, insert, target.columns());
+  expr::Context storing = binder.environment.context;
+  storing.refuses_unclear_times = target.stream != nullptr;
+  // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
+  if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
+    binder.environment.context = storing;
+  Plan plan = bind_insert(binder, insert, target.columns(), storing);
   const std::optional<size_t> rows = count_plain_values(insert, plan);
   if (std::optional<Batch> batch = parameters_as_rows(binder.environment, insert, target.columns())) {
     return {{},
@@ -223,7 +228,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   for (size_t set = 1; set < binder.environment.parameter_sets.size(); ++set) {
     binder.environment.set_parameters(binder.environment.parameter_sets[set]);
     binder.copied_nodes = 0;
-    Plan more = bind_insert(binder, insert, target.columns());
+    Plan more = bind_insert(binder, insert, target.columns(), storing);
     std::ranges::move(std::get<Values>(more.source).rows,
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }

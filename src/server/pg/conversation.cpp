@@ -1,5 +1,6 @@
 #include "server/pg/conversation.h"
 
+#include "format/readers/local_times.h"
 #include "query/errors.h"
 #include "server/parse_sql.h"
 #include "server/pg/catalog_dialect.h"
@@ -209,8 +210,12 @@ Task<> Conversation::bind(Message message) {
     } else if (formats.binary(index) && bound.prepared.array_parameters.contains(index)) {
       bound.parameters.push_back(parse_binary_array(message.bytes(size)));
     } else {
-      bound.parameters.push_back(parse_parameter(message.bytes(size), formats.binary(index), types[index],
+      const std::string_view value = message.bytes(size);
+      bound.parameters.push_back(parse_parameter(value, formats.binary(index), types[index],
                                                  declared_oid(bound.prepared, index), options));
+      if (bound.prepared.refuses_unclear_times && types[index].id == TypeId::kTimestamp &&
+          !formats.binary(index))
+        format::refuse_unclear_time(value, options);
     }
   }
   std::vector<int16_t> result_codes = read_list<int16_t>(message);
