@@ -13,6 +13,8 @@ constexpr uint64_t kWindowBytes = 2 << 20;
 constexpr Duration kResendInterval = 200ms;
 // Under load, commits ride on the next entries well within this.
 constexpr Duration kCommitNoticeDelay = 40ms;
+// A follower that is full only until its next flush should not have to fetch a snapshot.
+constexpr Duration kFullPatience = 3s;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void Leadership::change_members(const Membership& members) {
       follower.named = named;
     }
   }
+  members_changed_at_ = world_.now();
   votes_ = members.votes(world_.self());
   recognised_ = members.recognises(world_.self(), lineage_);
   note_recognition();
@@ -134,7 +137,7 @@ void Leadership::flush(bool prompt_commits) {
     follower.due |= follower.round_sent < round_;
     follower.due |= prompt_commits && !follower.probing && follower.commit_sent < log_.commit();
     if ((!follower.due && follower.next > log_.last_index()) || !world_.hears(address)) continue;
-    if (follower.next <= log_.base().last.index) {
+    if (follower.next <= log_.base().last.index || must_skip_ahead(follower)) {
       if (!follower.probing) probe(follower, follower.next);
       if (follower.due) send_rebase(address, follower);
       continue;
@@ -142,6 +145,21 @@ void Leadership::flush(bool prompt_commits) {
     if (!follower.probing && !follower.full) feed(address, follower);
     if (follower.due) send_append(address, follower, {});
   }
+}
+
+// A voter is recognised by commits of all the voters, and one that is full has no room for what it has
+// missed. It may give that up once all the others have it.
+bool Leadership::must_skip_ahead(const Follower& full) const {
+  if (!full.full || !full.votes || !has_unrecognised_ || full.next > log_.commit()) return false;
+  if (log_.last_membership_index() <= log_.commit() || world_.now() - members_changed_at_ < kFullPatience)
+    return false;
+  size_t others = 0;
+  for (const auto& [address, other] : followers_) {
+    if (&other == &full || !other.votes) continue;
+    if (!other.has_state || other.synced < log_.last_membership_index()) return false;
+    ++others;
+  }
+  return others > 0;
 }
 
 void Leadership::feed(const Address& address, Follower& follower) {
@@ -190,7 +208,10 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
 void Leadership::send_rebase(const Address& address, Follower& follower) {
   // A leader that itself lacks a snapshot must not make the follower give up a state that may be the last.
   if (!world_.has_state()) return;
-  world_.send(address, Rebase{stamp(follower), log_.base()});
+  if (!must_skip_ahead(follower)) return world_.send(address, Rebase{stamp(follower), log_.base()});
+  const LogIndex commit = log_.commit();
+  const Base base{log_.id_at(commit), log_.last_command_through(commit), log_.members_at(commit)};
+  world_.send(address, Rebase{stamp(follower), base, true});
 }
 
 Quorum Leadership::start_quorum(uint64_t own) const {

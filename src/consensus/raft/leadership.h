@@ -86,6 +86,7 @@ class Leadership {
 
   void note_recognition();
   bool may_commit_more() const;
+  bool must_skip_ahead(const Follower& full) const;
   void probe(Follower& follower, LogIndex next);
   void feed(const Address& address, Follower& follower);
   void send_append(const Address& address, Follower& follower, std::vector<Entry> entries);
@@ -100,6 +101,7 @@ class Leadership {
   GroupLog& log_;
   LogIndex first_index_;
   Lineage lineage_;
+  Instant members_changed_at_;
   bool votes_ = false;
   bool recognised_ = false;
   bool has_unrecognised_ = false;

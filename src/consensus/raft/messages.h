@@ -43,6 +43,7 @@ struct Append {
 struct Rebase {
   Stamp stamp;
   Base base;
+  bool is_needed = false;  // For a quorum, so even a full follower must take it.
 };
 
 struct AppendReply {

@@ -185,7 +185,7 @@ void Raft::handle(const Address& from, Rebase& rebase) {
   if (last.index > log_.commit() && !log_.holds(last)) {
     // It costs a write, and frees nothing if the log has been restarted in this term already.
     const bool is_in_vain = log_.last_index() == log_.base().last.index && log_.last().term == term();
-    if (is_in_vain && world_.is_full()) return reply(false, log_.last_index());
+    if (is_in_vain && !rebase.is_needed && world_.is_full()) return reply(false, log_.last_index());
     world_.count("raft_rebases_total");
     log_.reset(std::move(rebase.base));
   }

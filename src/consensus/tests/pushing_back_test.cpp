@@ -96,5 +96,23 @@ TEST(PushingBack, AFollowerStopsShortOfAFullDiskAndResumesWhenThereIsRoom) {
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
 }
 
+TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {
+  for (const size_t rebooted : {0, 1}) {  // The leader, and a follower.
+    Cluster cluster({.host = {}});
+    ASSERT_TRUE(cluster.converge());
+    cluster.machine(2).disk_faults.capacity_bytes = 10 << 20;
+    cluster.world.run_for(1s);
+    for (int reboots = 0; reboots < 2; ++reboots) {
+      ASSERT_EQ(write_steadily(cluster, 20), 20);
+      cluster.machine(rebooted).lose_power();
+      cluster.start(rebooted);
+      ASSERT_TRUE(cluster.write("after the reboot", 0, 15s)) << cluster.describe();
+    }
+    cluster.machine(2).disk_faults.capacity_bytes.reset();
+    EXPECT_TRUE(cluster.converge()) << cluster.describe();
+    EXPECT_TRUE(cluster.history().violations.empty());
+  }
+}
+
 }  // namespace
 }  // namespace millrace::consensus
