@@ -141,7 +141,7 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
   // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
   set(config, {{"auto.offset.reset", "error"}});
   if (purpose == Purpose::kLooking)
-    set(config, {{"fetch.wait.max.ms", "10"}, {"queued.min.messages", "1000"}});
+    set(config, {{"fetch.wait.max.ms", "10"}, {"queued.min.messages", "1000"}, {"max.partition.fetch.bytes", "262144"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
       config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {

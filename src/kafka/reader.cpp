@@ -292,7 +292,9 @@ Task<Bookmarks> Reader::check_trails() {
   std::vector<TopicPartition> due;
   Stretches stretches;
   for (const auto& [partition, position] : positions_) {
-    if (unmarked_.contains(partition) || (!sweep && !position.trail.is_due(runtime_.now()))) continue;
+    // One that waits its turn is checked when it moves. A look costs a whole fetch there.
+    const bool is_swept = sweep && !position.is_behind;
+    if (unmarked_.contains(partition) || (!is_swept && !position.trail.is_due(runtime_.now()))) continue;
     due.push_back(partition);
     if (const Digest& read = position.trail.unchecked(); read.last)
       stretches[partition] = {read.first, read.last->offset};
@@ -421,13 +423,14 @@ Task<> Reader::watch() {
   status_.lag = 0;
   std::vector<Task<>> reports;
   for (const auto& [partition, end] : ends) {
-    const Position& position = positions_.at(partition);
+    Position& position = positions_.at(partition);
     const std::optional<int64_t>& acknowledged = position.acknowledged;
     status_.lag = status_.lag && acknowledged
                       ? std::optional(*status_.lag + std::max<int64_t>(end - *acknowledged, 0))
                       : std::nullopt;
     const Duration quiet = runtime_.now() - position.last_message_at;
-    if (acknowledged < end) {
+    position.is_behind = acknowledged < end;
+    if (position.is_behind) {
       // It waits its turn behind other partitions' backlogs, which must not count as silence.
       if (quiet >= kWatchPeriod) reports.push_back(report(partition, {Progress::Kind::kUnchanged}));
     } else if (settings_.idle_after && quiet >= *settings_.idle_after && furthest &&

@@ -30,6 +30,7 @@ class Reader {
     Instant last_message_at;
     std::string trouble;                // Why it last stopped, until it gets further.
     std::optional<Instant> resumes_at;  // While it is stopped.
+    bool is_behind = false;  // When Kafka was last asked.
   };
 
   struct Parcel {
