@@ -6,5 +6,8 @@
   dropped all that it had.
 - **Fix.** Fetches are smaller (drivers-11), and a reader doubles its patience each time that it runs out, up to 48 s. A look at partitions that have not
   moved keeps the 3 s, or one dead broker would slow all the others.
+  Partitions that wait their turn are not looked at, and a second reading takes 256 KiB of a partition at a time; 128 KiB was slower.
+- **Left.** The link is now busy with useful work throughout, but a second reading fetches past what it checks. The tester's case saved 85% in the 110 s that it
+  allows, having fetched 342 MiB. `test_a_backlog_is_fetched_little_more_than_twice` is expected to fail.
 - **Cost.** After that, a broker that dies is noticed later.
 - **Test.** `test_a_slow_broker_is_read`.

@@ -87,6 +87,8 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
         self.lagging_answers = 0  # So many fetches of a message find the high watermark before it.
         self.seconds_per_answer = 0.0  # For a fetch that has messages.
         self.fetch_bytes_asked: set[int] = set()
+        self.keeps_offsets = True
+        self.bytes_served = 0
         self.commits = 0
         self.served = 0  # How far the last fetch went.
         self.answers: dict[int, tuple[int, Callable[[Request], bytes]]] = {
@@ -135,14 +137,15 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
 
     def fetch(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
-            found, (offset, _) = self.log(topic, number), request.numbers("qi")
+            found, (offset, bytes_max) = self.log(topic, number), request.numbers("qi")
             log, size = [*(found or [])], self.batch_size or 1
             error = (UNKNOWN_TOPIC if found is None
                      else 0 if self.first.get(topic, 0) <= offset <= len(log) else OUT_OF_RANGE)
             if self.lagging_answers and offset < len(log):
                 self.lagging_answers, log = self.lagging_answers - 1, log[:offset]
             starts = range(offset // size * size, len(log), size) if not error and offset < len(log) else ()
-            data = b"".join(self.stored(log, start) for start in starts)
+            data = b"".join(self.stored(log, start) for start in starts)[:bytes_max]
+            self.bytes_served += len(data)
             self.served = len(log) if data else self.served
             time.sleep(self.seconds_per_answer if data else 0)
             end = -1 if error else len(log)
@@ -166,7 +169,9 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
 
     def commit(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
-            self.offsets[topic, number] = request.numbers("q")[0], request.text()
+            offset = request.numbers("q")[0], request.text()
+            if self.keeps_offsets:
+                self.offsets[topic, number] = offset
             return b"\0\0"
 
         request.text(), request.numbers("i"), request.text(), request.numbers("q")

@@ -128,9 +128,10 @@ def test_a_change_is_noticed_before_any_message_was_read(topic: Topic) -> None:
 
 
 def test_a_new_topic_that_has_deleted_up_to_the_old_offset_is_a_loss(topic: Topic) -> None:
-    read_from_start(topic)
-    await_stored_bookmarks(topic)
-    topic.broker.offsets.clear()
+    topic.broker.keeps_offsets = False  # As if they went with the topic, just after each commit.
+    topic.make(topic.messages(100))
+    topic.subscribe("earliest")
+    eventually(lambda: topic.broker.commits > 1)
     topic.broker.first[topic.table] = 100
     topic.make(topic.messages(150))
     await_loss(topic)
@@ -171,6 +172,16 @@ def test_a_slow_broker_is_read(topic: Topic) -> None:
     log += topic.messages(50)
     topic.await_commit(150)
     assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
+
+
+@pytest.mark.xfail(reason="drivers-14: a second reading fetches past what it checks", strict=False)
+def test_a_backlog_is_fetched_little_more_than_twice(make_topic: Callable[..., Topic]) -> None:
+    topic = make_topic(None)
+    topic.broker.seconds_per_answer = 0.02
+    topic.make(*([message.ljust(2000) for message in topic.messages(1500)] for _ in range(4)))
+    topic.subscribe("earliest")
+    eventually(lambda: [offset for offset, _ in topic.broker.offsets.values()] == [1500] * 4)
+    assert topic.broker.bytes_served < 2.1 * 4 * 1500 * 2034
 
 
 def test_a_fetch_leaves_room_to_be_decompressed(topic: Topic) -> None:

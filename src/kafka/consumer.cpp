@@ -8,7 +8,6 @@
 
 #include <array>
 #include <ranges>
-#include <set>
 
 #include "base/bytes.h"
 
@@ -141,12 +140,29 @@ Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_b
   // Whatever the subscription says, this is asked only when an offset is out of range, which must be told.
   set(config, {{"auto.offset.reset", "error"}});
   if (purpose == Purpose::kLooking)
-    set(config, {{"fetch.wait.max.ms", "10"}, {"queued.min.messages", "1000"}, {"max.partition.fetch.bytes", "262144"}});
+    set(config, {{"fetch.wait.max.ms", "10"},
+                 {"queued.min.messages", "1000"},
+                 {"max.partition.fetch.bytes", "262144"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
       config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {
         if (level <= LOG_WARNING) static_cast<Consumer*>(rd_kafka_opaque(handle))->complain(text);
       });
+  rd_kafka_conf_set_offset_commit_cb(config.get(), [](rd_kafka_t* /*handle*/, rd_kafka_resp_err_t code,
+                                                      rd_kafka_topic_partition_list_t* offsets,
+                                                      void* opaque) {
+    auto& self = *static_cast<Consumer*>(opaque);
+    if (code != RD_KAFKA_RESP_ERR_NO_ERROR)
+      return self.complain(fmt::format("committing: {}", rd_kafka_err2str(code)));
+    for (const rd_kafka_topic_partition_t& entry : std::span(offsets->elems, offsets->cnt)) {
+      if (entry.err != RD_KAFKA_RESP_ERR_NO_ERROR) {
+        self.complain(fmt::format("committing for topic {}: {}", entry.topic, rd_kafka_err2str(entry.err)));
+        continue;
+      }
+      const std::scoped_lock lock(self.mutex_);
+      self.committed_.insert({entry.topic, entry.partition});
+    }
+  });
 
   ErrorText error{};
   handle_ = rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), error.data(), error.size());
@@ -305,6 +321,11 @@ std::map<TopicPartition, Digest> Consumer::read_again(Stretches stretches, Durat
     if (!cut_short.contains(partition)) found.erase(partition);
   }
   return found;
+}
+
+std::set<TopicPartition> Consumer::take_committed() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(committed_, {});
 }
 
 std::string Consumer::take_complaint() {

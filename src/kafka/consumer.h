@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "base/time.h"
 #include "kafka/bookmark.h"
@@ -55,6 +56,8 @@ class Consumer {
   // No other offsets are ever committed. The first only starts to, and a failure is a complaint.
   void commit(const Bookmarks& bookmarks);
   void commit_and_wait(const Bookmarks& bookmarks);
+  // Those for which Kafka has confirmed a commit since the previous call, as far as poll() has heard.
+  std::set<TopicPartition> take_committed();
 
   // Waits. For each partition that answers, what it has of the stretch; nothing, unless it has its start.
   // It ends when no message has come for `patience`.
@@ -70,6 +73,7 @@ class Consumer {
 
   std::mutex mutex_;
   std::string complaint_;
+  std::set<TopicPartition> committed_;
   rd_kafka_s* handle_;
 };
 

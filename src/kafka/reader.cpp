@@ -81,6 +81,7 @@ Task<> Reader::run() {
   while (true) {
     if (const std::optional<Error> error = co_await server::failure_of(connect_and_read()))
       note_health(error->message());
+    if (consumer_) committed_.merge(consumer_->take_committed());
     consumer_.reset();
     scout_.reset();
     discovered_.clear();
@@ -115,14 +116,14 @@ Task<> Reader::discover() {
   FeedStates states;
   for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_))
     states[feed.feed] = feed.state;
-  const std::shared_ptr<const catalog::SourceDef> known = source();
+  // Taken first, since an offset that is committed meanwhile is not in the answer.
+  const std::set<TopicPartition> known = with_offsets(found);
   Bookmarks starts =
       co_await blocking(runtime_, [consumer = consumer_, found] { return consumer->committed(found); });
   // Kafka deletes a topic's offsets with it. A feed is closed if an earlier subscription has read it.
   const auto forgotten = std::ranges::find_if(found, [&](const TopicPartition& partition) {
-    const std::string feed = feed_of(partition);
     return !starts.contains(partition) && !replaced_.contains(partition) &&
-           (states[feed] == "closed" || (is_mine(partition) && known->bookmarked.contains(feed)));
+           (states[feed_of(partition)] == "closed" || (is_mine(partition) && known.contains(partition)));
   });
   if (forgotten != found.end()) {
     co_await note_loss(
@@ -162,7 +163,7 @@ Task<std::vector<TopicPartition>> Reader::list_partitions() {
       continue;
     }
     missing = some.error().message();
-    if (!source()->bookmarked.contains(feed_of({topic, 0}))) throw Error(kNoSuchPartition, "{}", missing);
+    if (with_offsets({{topic, 0}}).empty()) throw Error(kNoSuchPartition, "{}", missing);
   }
   missing_topic_ = std::move(missing);
   co_return found;
@@ -233,6 +234,7 @@ Task<> Reader::fetch(Load& load) {
   co_await resume_stopped();
   auto polled = co_await blocking(
       runtime_, [consumer = consumer_, bytes = queue_bytes(runtime_) / 8] { return consumer->poll(bytes); });
+  committed_.merge(consumer_->take_committed());
   co_await find_landmarks();
   for (const auto& [partition, messages] : polled) co_await note_polled(partition, messages);
   std::erase_if(polled, [](const auto& entry) { return !entry.second.next_offset; });
@@ -340,13 +342,12 @@ Task<Bookmarks> Reader::check_trails() {
 Task<std::set<TopicPartition>> Reader::expired_among(std::vector<TopicPartition> changed) {
   std::set<TopicPartition> expired;
   if (changed.empty()) co_return expired;
-  const std::shared_ptr<const catalog::SourceDef> known = source();
+  const std::set<TopicPartition> known = with_offsets(changed);
   const auto [firsts, committed] = co_await blocking(runtime_, [consumer = consumer_, changed] {
     return std::pair(consumer->first_offsets(changed), consumer->committed(changed));
   });
   for (const auto& [partition, first] : firsts) {
-    const bool is_forgotten =
-        !committed.contains(partition) && known->bookmarked.contains(feed_of(partition));
+    const bool is_forgotten = !committed.contains(partition) && known.contains(partition);
     if (first > positions_.at(partition).trail.unchecked().first && !is_forgotten) expired.insert(partition);
   }
   co_return expired;
@@ -488,6 +489,17 @@ std::shared_ptr<const catalog::SourceDef> Reader::source() const {
   const auto found = catalog::find(catalog_.state()->sources, source_);
   if (!found) throw Error(sqlstate::kUndefinedObject, "the subscription has been dropped");
   return found;
+}
+
+// Those that are known to have had an offset in Kafka.
+std::set<TopicPartition> Reader::with_offsets(const std::vector<TopicPartition>& partitions) const {
+  const std::shared_ptr<const catalog::SourceDef> stored = source();
+  std::set<TopicPartition> known;
+  for (const TopicPartition& partition : partitions) {
+    if (committed_.contains(partition) || stored->bookmarked.contains(feed_of(partition)))
+      known.insert(partition);
+  }
+  return known;
 }
 
 bool Reader::is_mine(const TopicPartition& partition) const {

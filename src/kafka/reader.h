@@ -30,7 +30,7 @@ class Reader {
     Instant last_message_at;
     std::string trouble;                // Why it last stopped, until it gets further.
     std::optional<Instant> resumes_at;  // While it is stopped.
-    bool is_behind = false;  // When Kafka was last asked.
+    bool is_behind = false;             // When Kafka was last asked.
   };
 
   struct Parcel {
@@ -72,6 +72,7 @@ class Reader {
   Task<> note_bookmarks();
 
   std::shared_ptr<const catalog::SourceDef> source() const;
+  std::set<TopicPartition> with_offsets(const std::vector<TopicPartition>& partitions) const;
   bool is_mine(const TopicPartition& partition) const;
   std::string feed_of(const TopicPartition& partition) const;
 
@@ -93,6 +94,7 @@ class Reader {
   std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.
   std::set<TopicPartition> unmarked_;    // Their offsets were set without a landmark.
+  std::set<TopicPartition> committed_;   // By this reader, whether or not the catalog knows.
   int64_t slowness_ = 1;
   std::string missing_topic_;
   std::map<TopicPartition, Position> positions_;

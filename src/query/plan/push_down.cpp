@@ -195,9 +195,15 @@ bool reads_cursor(const Join& join, const Expr& term) {
 Terms pass(Op& op, size_t position, uint32_t width, Terms& terms) {
   auto* join = std::get_if<Join>(&op);
   const auto follows_join = [&](const Term& term) { return join && reads_cursor(*join, term.value); };
-  const bool joins_in = join && join->kind == Join::Kind::kInner && std::ranges::none_of(terms, follows_join);
-  Terms moved = join ? spread_condition(*join, position, width, joins_in ? std::exchange(terms, {}) : Terms())
-                     : Terms();
+  Terms joining;
+  if (join && join->kind == Join::Kind::kInner) {
+    // One that can fail may be guarded by one that stays.
+    for (Term& term : std::exchange(terms, {})) {
+      const bool stays = follows_join(term) || (!terms.empty() && expr::can_fail(term.value));
+      (stays ? terms : joining).push_back(std::move(term));
+    }
+  }
+  Terms moved = join ? spread_condition(*join, position, width, std::move(joining)) : Terms();
   Guards guards;
   Terms right;
   Terms staying;

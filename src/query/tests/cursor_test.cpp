@@ -95,6 +95,12 @@ TEST_F(CursorTest, AFilterSeesTheCursorAsTheJoinLeavesIt) {
               ElementsAre(EndsWith("| 3 | t")));
 }
 
+TEST_F(CursorTest, TheOtherTermsOfThatFilterStillJoin) {
+  EXPECT_THAT(
+      subscribed("s, generate_series(1, 9) rate WHERE (meter < 4 OR cursor IS NOT NULL) AND rate = meter", 4),
+      ElementsAre(EndsWith("f"), EndsWith("f"), EndsWith("f"), EndsWith("t")));
+}
+
 TEST_F(CursorTest, ACursorThatAJoinCouldNotFindIsRefused) {
   EXPECT_THAT(subscribed("(SELECT meter, cursor || '' AS cursor FROM s) s JOIN tariffs ON id = meter", 1),
               ElementsAre(StartsWith("ERROR 0A000")));

@@ -18,7 +18,7 @@ class Restatements : public ClusterTest {
     return decoded(*compile(view, *table), *reply->answer->editions.at(0))->result.status;
   }
 
-  // Leaves a node only the shard's replicas. In time it would hear the clock through the merger.
+  // Leaves a node only the shard's replicas.
   void cut_from_clock(const Address& node) {
     for (const Node& other : nodes) {
       const Address& address = other.machine->address();
@@ -54,6 +54,8 @@ TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) 
     TaskScope restating;
     restating.spawn(partition::restate(*router, table->id, window));
     world->run_for(1200ms);
+    cut_from_clock(merger.address());  // It has heard of the end, and must not lead the others to it.
+    world->run_for(2800ms);
     merger.pause();
     world->run_for(3s);
     for (const Address& replica : replicas)
