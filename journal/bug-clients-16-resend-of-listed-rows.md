@@ -12,4 +12,4 @@ the reply lists every row. A 429 would say the same, but senders that follow the
 
 **Cost.** A longer reply and resend, in that case alone.
 
-**Test.** `test_sending_the_listed_rows_again_saves_every_reading` in `tests/test_input_meaning.py`.
+**Test.** `test_sending_the_listed_rows_again_saves_every_reading` in `tests/test_input_meaning.py`, and `tests/test_following_replies.py` for random bodies while some partitions have no majority.
