@@ -3,13 +3,14 @@
 import json
 import re
 import subprocess
-import threading
 import time
 from base64 import b64encode
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 from random import Random
+from typing import TypeVar
 
 import psycopg
 import pytest
@@ -17,6 +18,7 @@ import pytest
 from cluster import PROGRAM, Cluster, Node, eventually
 
 LIMIT_MIB = 256
+T = TypeVar("T")
 MakeCluster = Callable[..., Cluster]
 
 
@@ -36,21 +38,22 @@ def peak_mib(node: Node) -> int:
     return (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10
 
 
-def assert_fits(nodes: Iterable[Node], work: Callable[[], object]) -> None:
-    """Fails as soon as a node is too large, so that the test's end stops it. The work may be refused."""
-    ended = threading.Event()
-
-    def attempt() -> None:
-        with suppress(psycopg.Error, OSError, AssertionError):
-            work()
-        ended.set()
-
-    threading.Thread(target=attempt, daemon=True).start()
+def within_memory(nodes: Iterable[Node], work: Callable[[], T]) -> T:
+    """The work's result. Fails as soon as a node is too large, so that the test's end stops it."""
+    pool = ThreadPoolExecutor(1)
+    outcome = pool.submit(work)
+    pool.shutdown(wait=False)
     while True:
-        is_last = ended.wait(0.005)
+        has_ended = wait([outcome], 0.005).done
         assert max(map(peak_mib, nodes)) <= LIMIT_MIB
-        if is_last:
-            return
+        if has_ended:
+            return outcome.result()
+
+
+def assert_fits(nodes: Iterable[Node], work: Callable[[], object]) -> None:
+    """For work that may be refused."""
+    with suppress(psycopg.Error):
+        within_memory(nodes, work)
 
 
 @pytest.fixture
@@ -64,17 +67,15 @@ def total(cluster: Cluster, metric: str) -> int:
     return sum(node.metric(f"millrace_{metric}") for node in cluster.nodes)
 
 
-@pytest.mark.xfail(reason="store-1: every distinct row is remembered, uncharged")
 def test_a_count_of_many_records_set_aside(small: Cluster) -> None:
     create_table(small[0], "kw int")
     small[0].sql("CALL seal('t', now())")
-    for second in range(7):
+    for second in (*range(7), 3):
         insert_late = f"INSERT INTO t SELECT g, to_timestamp({second}), 1 FROM generate_series(1, 1000000) g"
         small[0].sql(insert_late, options="-c millrace.on_error=aside")
-    assert_fits(small.nodes, lambda: small[0].sql("SELECT count(*) FROM t_aside"))
+    assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM t_aside")) == [(7000000,)]
 
 
-@pytest.mark.xfail(reason="store-3: a flush holds all its blocks, each with its own dictionary")
 def test_a_flush_of_repeated_long_texts(small: Cluster) -> None:
     create_table(small[0], "note text")
     rng = Random(1)
@@ -83,10 +84,10 @@ def test_a_flush_of_repeated_long_texts(small: Cluster) -> None:
         rows = "".join(f"{row},2020-01-01T00:00Z,{rng.choice(texts)}\n" for row in range(first, first + 500))
         assert small[0].http("/v1/tables/t/records", "id,ts,note\n" + rows).status == 200
     small[0].sql("CALL seal('t', now())")
-    assert_fits(small.nodes, lambda: eventually(lambda: total(small, "lsm_flushed_bytes_total")))
+    within_memory(small.nodes, lambda: eventually(lambda: total(small, "lsm_flushed_bytes_total")))
+    assert small[0].sql("SELECT count(*), count(DISTINCT note) FROM t") == [(30000, 12)]
 
 
-@pytest.mark.xfail(reason="store-9: a merge decodes a copy of the document for each row")
 def test_a_merge_of_repeated_documents(small: Cluster) -> None:
     create_table(small[0], "document jsonb")
     rng = Random(1)
@@ -101,10 +102,10 @@ def test_a_merge_of_repeated_documents(small: Cluster) -> None:
         small[0].sql(f"CALL seal('t', to_timestamp({second + 10}))")
     eventually(lambda: total(small, "lsm_flushed_bytes_total") > flushed)
     small[0].sql("CALL pause_merges('0')")
-    assert_fits(small.nodes, lambda: eventually(lambda: total(small, "lsm_merges_total")))
+    within_memory(small.nodes, lambda: eventually(lambda: total(small, "lsm_merges_total")))
+    assert small[0].sql("SELECT count(*), count(DISTINCT document) FROM t") == [(225000, 100)]
 
 
-@pytest.mark.xfail(reason="store-8: a new leader decodes its whole log before it flushes")
 def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
     cluster[0].arguments[cluster[0].arguments.index("--memory") + 1] = "2GiB"
@@ -114,7 +115,13 @@ def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
     for second in range(0, 100, 10):
         insert(cluster[0], 200000, f"md5(g || ' {second}') || repeat('x', 180)", second)
     cluster[0].kill()
-    assert_fits(cluster.nodes[1:], lambda: cluster[1].sql("SELECT count(*) FROM t"))
+
+    def count() -> object:
+        with suppress(psycopg.errors.CannotConnectNow):
+            return cluster[1].sql("SELECT count(*), count(DISTINCT id) FROM t")
+        return None
+
+    assert within_memory(cluster.nodes[1:], lambda: eventually(count)) == [(2000000, 200000)]
 
 
 @pytest.mark.xfail(reason="record-3: panes are charged only once they are unpacked", strict=False)
@@ -154,11 +161,16 @@ def test_a_view_with_long_computed_keys(small: Cluster) -> None:
         small[0].sql("SELECT count(*) FROM v")))
 
 
-@pytest.mark.xfail(reason="access-9: batches are cut by rows, however wide")
 def test_an_insert_into_a_wide_table(small: Cluster) -> None:
-    create_table(small[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1598)), partitions=4)
-    assert_fits(small.nodes, lambda: small[0].sql(
-        "INSERT INTO t (id, ts) SELECT g, now() FROM generate_series(1, 100000) g"))
+    create_table(small[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1598)))
+
+    def write_and_read() -> object:
+        small[0].sql("INSERT INTO t (id, ts) SELECT g, to_timestamp(0) FROM generate_series(1, 30000) g")
+        small[0].sql("CALL seal('t', now())")
+        eventually(lambda: total(small, "lsm_flushed_bytes_total"))
+        return small[0].sql("SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE id % 1000 = 0) sample")
+
+    assert within_memory(small.nodes, write_and_read) == [(30,)]
 
 
 def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
@@ -169,9 +181,10 @@ def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
 
 
 def test_a_text_expression_over_wide_rows(small: Cluster) -> None:
-    assert_fits(small.nodes, lambda: small[0].sql(
-        """SELECT count(*) FROM generate_series(1, 10000) g
-           WHERE upper(g || repeat('some words ', 2700)) LIKE '%FUSE%'"""))
+    text = "g || repeat('some words ', 2700)"
+    assert within_memory(small.nodes, lambda: small[0].sql(
+        f"""SELECT count(*), sum(length({text})), length(max({text})) FROM generate_series(1, 10000) g
+            WHERE upper({text}) LIKE '%WORDS '""")) == [(10000, 297038894, 29701)]
 
 
 def test_with_queries_that_double_at_each_level(small: Cluster) -> None:

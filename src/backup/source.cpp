@@ -17,7 +17,7 @@ constexpr Duration kRestMax = 60s;
 // Used on one worker at a time.
 class Source::Reading {
  public:
-  Reading(const partition::TableDef& table, uint32_t columns, const partition::View& view)
+  Reading(const partition::TableDef& table, uint32_t columns, const partition::View& view, size_t bytes_max)
       : header_(view.header) {
     if (columns != table.schema.size()) {
       throw Error(sqlstate::kCancelled, "table {} was altered during the backup", table.name);
@@ -25,7 +25,7 @@ class Source::Reading {
     lsm::ScanSpec spec{.time = {.begin = header_.cutoff}, .columns = std::vector<uint32_t>(columns)};
     std::iota(spec.columns.begin(), spec.columns.end(), 0);
     cursors_ = view.records.scan(spec);
-    cursors_.push_back(std::make_unique<partition::AsideReader>(table, view));
+    cursors_.push_back(std::make_unique<partition::AsideReader>(table, view, bytes_max));
   }
 
   ReadChunk::Reply next_chunk() {
@@ -65,7 +65,7 @@ Task<ReadChunk::Reply> Source::read(ReadChunk request) {
     const partition::Views views =
         co_await partitions_.read(request.table, {request.partition}, request.level);
     if (views.served.empty()) co_return ReadChunk::Reply{.redirected = views.redirected};
-    reading = std::make_shared<Reading>(*router_.table(request.table), request.columns, views.served.front());
+    reading = std::make_shared<Reading>(*router_.table(request.table), request.columns, views.served.front(), router_.runtime().memory().limit_bytes() / 32);
   } else if (const auto found = resting_.extract(request.reading);
              found && found.mapped().next_step == request.step) {
     reading = found.mapped().reading;

@@ -5,7 +5,7 @@
 
 #include "base/simd.h"
 #include "column/builder.h"
-#include "column/entries.h"
+#include "column/integers.h"
 #include "column/flags.h"
 
 namespace millrace {
@@ -174,9 +174,12 @@ Column JsonFields::join() const {
   std::vector<Column> values;
   values.reserve(fields.size());
   for (const JsonField& field : fields) values.push_back(field.all_values());
-  Entries whole;
-  Buffer codes;
+  // Equal documents must share an entry again, since a block's length was chosen for that.
+  ColumnBuilder all(rest.type);
+  all.reserve(rest.size());
+  std::string whole;
   for (uint32_t row = 0; row < rest.size(); ++row) {
+    whole.clear();
     std::string_view left = rest.string(row);
     for (size_t marks = 0;; ++marks) {
       const size_t plain = std::ranges::find_if(left, is_mark) - left.begin();
@@ -187,10 +190,9 @@ Column JsonFields::join() const {
       whole.append(values[field].string(row));
       left.remove_prefix(plain + 1);
     }
-    whole.end();
-    codes.put(row);
+    all.add_string(whole);
   }
-  return {rest.type, codes.share(), {}, whole.finish()};
+  return all.view();
 }
 
 }  // namespace millrace

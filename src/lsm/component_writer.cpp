@@ -10,9 +10,9 @@ namespace {
 
 constexpr std::string_view kMagic = "Millrace";
 
-constexpr size_t kIndexEntryBytes = 64;     // Generously, for one column of one block.
-constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
-constexpr size_t kStripeBytes = 384 << 10;  // A merge holds one of each input too.
+constexpr size_t kStripeBytes = 384 << 10;  // A merge holds one of each input.
+// Past this a file is written as it is made, and not kept in memory for its first readers.
+constexpr size_t kBufferedBytesMax = 16 << 20;
 
 // One column of several blocks.
 struct EncodedBlocks {
@@ -68,20 +68,26 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
 std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<NarrowColumn>> columns,
                                                  RowSpan rows) const {
   size_t fixed_bytes = 0;
-  std::vector<const NarrowColumn*> long_texts;
+  size_t all_chars = 0;
+  std::vector<const NarrowColumn*> texts;
   for (size_t i = 0; i < columns.size(); ++i) {
     fixed_bytes += shape_.types[i].width();
-    if (columns[i] && columns[i]->strings().chars.size() > kBlockBytesMax / 4)
-      long_texts.push_back(&*columns[i]);
+    if (!columns[i]) continue;
+    texts.push_back(&*columns[i]);
+    all_chars += columns[i]->strings().chars.size();
   }
+  // A block has each string once, so small dictionaries need no counting.
+  std::erase_if(texts, [&](const NarrowColumn* column) {
+    return column->strings().chars.size() <= kBlockBytesMax / (all_chars <= kBlockBytesMax ? 4 : 4 * columns.size());
+  });
   const size_t rows_max = std::min(block_rows(), kBlockBytesMax / fixed_bytes + 1);
 
   std::vector<RowSpan> blocks;
   while (!rows.empty()) {
     // A short last block joins the one before it.
     size_t count = rows.size() < rows_max + rows_max / 2 ? rows.size() : rows_max;
-    for (size_t i = 0, chars = 0; i < count && !long_texts.empty(); ++i) {
-      for (const NarrowColumn* column : long_texts) chars += column->string(rows[i]).size();
+    for (size_t i = 0, chars = 0; i < count && !texts.empty(); ++i) {
+      for (const NarrowColumn* column : texts) chars += column->string(rows[i]).size();
       if (chars > kBlockBytesMax) count = i + 1;
     }
     blocks.push_back(rows.first(count));
@@ -117,7 +123,10 @@ void ComponentWriter::add(const RowSource& source) {
   columns.reserve(made.size());
   for (uint32_t i = 0; i < made.size(); ++i) {
     const NarrowColumn column = made[i] ? *std::exchange(made[i], {}) : NarrowColumn(pieces_of(i));
-    columns.push_back(encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
+    // Each block has a dictionary of its own, so together they may take far more than the column does.
+    const size_t chars = column.strings().chars.size();
+    if (chars * blocks.size() > kBufferedBytesMax / made.size()) made[i] = column;
+    columns.push_back(made[i] ? EncodedBlocks() : encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
     edges.columns.push_back(column.take(edge_rows));
   }
   edges = project(edges, order_);
@@ -125,16 +134,20 @@ void ComponentWriter::add(const RowSource& source) {
   size_t bytes = stripe_bytes_ + kDirectAlignment;
   for (const EncodedBlocks& column : columns)
     bytes += column.bytes.size() + (blocks.size() + 16) * kIndexEntryBytes;
-  file_.reserve(bytes);
+  const Tuning& tuning = component_->folder->storage().tuning;
+  file_.reserve(std::min(bytes, kBufferedBytesMax));
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(edges, block, block + 1);
     for (size_t i = 0; i < columns.size(); ++i) {
-      stripe_bytes_ += stripe_.emplace_back(columns[i].block(block)).size();
-      page_.zones[i].append(columns[i].zones, 2 * block, 2 * block + 2);
+      if (made[i]) columns[i] = encode_blocks(*made[i], shape_.types[i], {&blocks[block], 1}, i == order_[0]);
+      const size_t at = made[i] ? 0 : block;
+      stripe_bytes_ += stripe_.emplace_back(columns[i].block(at)).size();
+      page_.zones[i].append(columns[i].zones, 2 * at, 2 * at + 2);
     }
     if (stripe_bytes_ >= kStripeBytes) end_stripe();
-    if (page_.rows.size() == component_->folder->storage().tuning.page_blocks) end_page();
+    if (page_.rows.size() == tuning.page_blocks) end_page();
+    if (file_.size() > kBufferedBytesMax) file_.write_some();
   }
   last_key_ = edges.slice(blocks.size(), edges.rows);
   component_->info.rows += rows.size();

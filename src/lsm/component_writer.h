@@ -7,6 +7,9 @@
 
 namespace millrace::lsm {
 
+inline constexpr size_t kIndexEntryBytes = 64;     // Generously, for one column of one block.
+inline constexpr size_t kBlockBytesMax = 1 << 20;  // Decoded. A merge holds a block of each input.
+
 // The file is deleted unless the component that finish() returns gets into the manifest. Throws kIo.
 class ComponentWriter {
  public:

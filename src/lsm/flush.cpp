@@ -7,6 +7,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr size_t kCarriedBytesMax = 2 << 20;
+constexpr size_t kCarriedDecodedBytesMax = 8 << 20;
 constexpr size_t kSharedPartBytesMax = 64 << 20;
 
 // The earliest time that at most `count` of `times` reach.
@@ -57,7 +58,7 @@ class Undecided {
     if (rows.empty()) return {};
     // Rows that were carried through a restart have position zero, and stand for any up to the checkpoint.
     const Position last = strays_.position_of(rows.back());
-    return {strays_.rows.take(rows), last > 0 ? last : flushed_at_};
+    return {strays_.rows, rows, last > 0 ? last : flushed_at_};
   }
 
  private:
@@ -72,7 +73,8 @@ class Undecided {
 StraySplit split_strays(const SliceView& strays, const Shape& shape, const StrayRules& rules) {
   StraySplit split{std::vector<Strays>(rules.slices.size())};
   if (strays.size() == 0) return split;
-  const size_t affordable_rows = strays.size() * kCarriedBytesMax / strays.memory_bytes;
+  const size_t affordable_rows = 
+      std::min(strays.size() * kCarriedBytesMax / strays.memory_bytes, kCarriedDecodedBytesMax / slot_bytes(shape.types));
   const size_t few_rows = std::min(rules.carried_rows_max, affordable_rows);
 
   Undecided left(strays, shape.time, rules.position);
@@ -85,7 +87,7 @@ StraySplit split_strays(const SliceView& strays, const Shape& shape, const Stray
     const TimeRange written{
         .end = after_all_but(left.times(), std::max(few_rows / 2, spares_unsettled ? unsettled : 0))};
     for (const TimeRange part : cut_by_time(left.times().take(rows_within(left.times(), written)), rules)) {
-      if (Strays taken = left.take(intersection(part, written)); taken.batch.rows > 0)
+      if (Strays taken = left.take(intersection(part, written)); !taken.rows.empty())
         split.written.push_back(std::move(taken));
     }
   }
@@ -95,10 +97,10 @@ StraySplit split_strays(const SliceView& strays, const Shape& shape, const Stray
 }
 
 void FlushPart::add(Strays strays) {
-  if (strays.batch.rows == 0) return;
-  rows_ += strays.batch.rows;
+  if (strays.rows.empty()) return;
+  rows_ += strays.rows.size();
   last_position_ = std::max(last_position_, strays.last_position);
-  strays_.push_back(std::move(strays.batch));
+  strays_.push_back(std::move(strays));
 }
 
 void FlushPart::add(const SliceView& slice, size_t begin, size_t end) {
@@ -112,10 +114,20 @@ void FlushPart::add(const SliceView& slice, size_t begin, size_t end) {
 RowSource FlushPart::source() && {
   RowSource source;
   for (const Stretch& stretch : stretches_) source.pieces.push_back(stretch.end - stretch.begin);
-  for (const Batch& batch : strays_) source.pieces.push_back(batch.rows);
-  source.read = [slices = std::move(slices_), stretches = std::move(stretches_), strays = std::move(strays_)](
+  std::vector<std::pair<size_t, Rows>> picks;  // From one of `slices_`.
+  for (Strays& strays : strays_) {
+    for (const RowSpan part : strays.all.by_chunk(strays.rows)) {
+      source.pieces.push_back(part.size());
+      picks.emplace_back(slices_.size(), Rows(part.begin(), part.end()));
+    }
+    slices_.push_back(std::move(strays.all));
+  }
+  source.read = [slices = std::move(slices_), stretches = std::move(stretches_), picks = std::move(picks)](
                     size_t piece, uint32_t column) {
-    if (piece >= stretches.size()) return strays[piece - stretches.size()].columns[column];
+    if (piece >= stretches.size()) {
+      const auto& [slice, rows] = picks[piece - stretches.size()];
+      return slices[slice].take(column, rows);
+    }
     const auto [slice, begin, end] = stretches[piece];
     slices[slice].prefetch(column, end);
     return slices[slice].read(column, begin, end);
@@ -126,7 +138,16 @@ RowSource FlushPart::source() && {
 std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySplit& strays, size_t rows_max,
                                       Timestamp settled_before) {
   std::vector<FlushPart> parts;
-  for (Strays& written : strays.written) parts.emplace_back().add(std::move(written));
+  for (Strays& joining : strays.joining) {
+    if (joining.rows.size() > rows_max) strays.written.push_back(std::exchange(joining, {}));
+  }
+  for (const auto& [all, rows, last_position] : strays.written) {
+    const size_t count = rows.size() / (rows_max + rows_max / 2) + 1;
+    for (size_t i = 0; i < count; ++i) {
+      const Rows some(rows.begin() + rows.size() * i / count, rows.begin() + rows.size() * (i + 1) / count);
+      parts.emplace_back().add({all, some, last_position});
+    }
+  }
   size_t part_bytes = 0;
   for (size_t i = 0; i < slices.size(); ++i) {
     const SliceView& slice = slices[i];

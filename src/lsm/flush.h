@@ -8,14 +8,15 @@ namespace millrace::lsm {
 
 // Some of the strays.
 struct Strays {
-  Batch batch;
+  PackedRows::View all;
+  Rows rows;  // They ascend.
   Position last_position = 0;
 };
 
 // What a flush does with the strays. Those in none of these have expired.
 struct StraySplit {
   std::vector<Strays> joining;  // For each of the slices that are being flushed, those of its period.
-  std::vector<Strays> written;  // Each is to be a component.
+  std::vector<Strays> written;  // Each is to be a component, unless it is too large.
   Rows carried;
   Bytes carried_bytes;
 };
@@ -53,7 +54,7 @@ class FlushPart {
 
   std::vector<PackedRows::View> slices_;
   std::vector<Stretch> stretches_;
-  std::vector<Batch> strays_;
+  std::vector<Strays> strays_;
   size_t rows_ = 0;
   Position last_position_ = 0;
 };

@@ -16,18 +16,19 @@ Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().b
 }  // namespace
 
 MemoryTable::MemoryTable(Shape shape, const Tuning& tuning)
-    : shape_(std::move(shape)), tuning_(tuning), strays_({}, shape_.types, tuning.block_rows, 0) {}
+    : shape_(std::move(shape)), row_bytes_(slot_bytes(shape_.types)), tuning_(tuning), strays_({}, shape_.types, tuning.block_rows, 0) {}
 
 void MemoryTable::widen(std::span<const Type> types) {
   for (size_t i = shape_.types.size(); i < types.size(); ++i) {
     shape_.types.push_back(types[i]);
+    row_bytes_ += types[i].width();
     strays_.add_column(types[i]);
     for (const auto& slice : slices_) slice->add_column(types[i]);
   }
 }
 
 size_t MemoryTable::memory_bytes() const {
-  size_t bytes = waiting_.memory_bytes() + strays_.memory_bytes();
+  size_t bytes = waiting_.memory_bytes() + waiting_.rows() * row_bytes_ + strays_.memory_bytes();
   for (const auto& slice : slices_) bytes += slice->memory_bytes();
   return bytes;
 }
@@ -188,7 +189,7 @@ void MemoryTable::commit(Position position, const Commit& preceding) {
   commit(strays_);
   for (const auto& slice : slices_) commit(*slice);
   // Rows that are committed can be packed as they are filled in.
-  if (waiting_.rows() >= tuning_.block_rows || waiting_.memory_bytes() >= kWaitingBytesMax ||
+  if (waiting_.rows() >= strays_.rows().chunk_rows() || waiting_.memory_bytes() >= kWaitingBytesMax ||
       waiting_.entries() >= kWaitingEntriesMax) {
     fill_slices();
   }

@@ -59,6 +59,7 @@ class MemoryTable {
   void ensure_identity(Slice& slice, size_t more);
 
   Shape shape_;
+  size_t row_bytes_;  // What a waiting row will take as it is filled in.
   const Tuning& tuning_;
   Slices slices_;
   WaitingFrames waiting_;

@@ -10,6 +10,13 @@ namespace {
 
 using Chunk = PackedRows::Chunk;
 
+// Unpacked, and apart from the characters of strings.
+constexpr size_t kChunkBytesMax = size_t{2} << 20;
+
+size_t rows_per_chunk(std::span<const Type> types, size_t rows_max) {
+  return std::min(rows_max, kChunkBytesMax / slot_bytes(types) + 1);
+}
+
 // They are about equally long, so the first guess is seldom far off.
 const Chunk* likely_chunk(std::span<const Chunk> chunks, size_t packed_rows, size_t row) {
   return &chunks[row * chunks.size() / packed_rows];
@@ -70,19 +77,31 @@ void PackedRows::View::prefetch(uint32_t column, size_t row) const {
   if (column < chunk.column_count) chunk.columns[column].prefetch();
 }
 
-Batch PackedRows::View::take(RowSpan rows) const {
-  const size_t begin = rows.empty() ? size() : rows.front();
-  const size_t end = rows.empty() ? size() : rows.back() + 1;
+std::vector<RowSpan> PackedRows::View::by_chunk(RowSpan rows) const {
+  std::vector<RowSpan> parts;
+  for (; !rows.empty(); rows = rows.subspan(parts.back().size()))
+    parts.emplace_back(rows.begin(), std::ranges::lower_bound(rows, chunk_end(rows.front())));
+  return parts;
+}
+
+Column PackedRows::View::take(uint32_t column, RowSpan rows) const {
   Rows offsets(rows.begin(), rows.end());
-  for (uint32_t& offset : offsets) offset -= begin;
-  Batch batch{.rows = rows.size()};
-  for (uint32_t column = 0; column < column_count(); ++column)
-    batch.columns.push_back(read(column, begin, end).take(offsets));
-  return batch;
+  for (uint32_t& offset : offsets) offset -= rows.front();
+  return read_within_chunk(column, rows.front(), rows.back() + 1).take(offsets);
+}
+
+Batch PackedRows::View::take(RowSpan rows) const {
+  BatchBuilder taken(types_of(tail_));
+  taken.reserve(rows.size());
+  for (const RowSpan part : by_chunk(rows)) {
+    for (uint32_t column = 0; column < column_count(); ++column)
+      taken[column].append(take(column, part), 0, part.size());
+  }
+  return taken.view();
 }
 
 PackedRows::PackedRows(std::span<const Type> types, size_t chunk_rows)
-    : chunk_rows_(chunk_rows), types_(types.begin(), types.end()), tail_(types) {}
+    : chunk_rows_(rows_per_chunk(types, chunk_rows)), types_(types.begin(), types.end()), tail_(types) {}
 
 // A buffer moves only when it grows.
 void PackedRows::after_change() {
@@ -150,6 +169,7 @@ void PackedRows::truncate(size_t rows) {
 
 void PackedRows::add_column(Type type) {
   types_.push_back(type);
+  chunk_rows_ = rows_per_chunk(types_, chunk_rows_);
   tail_.add_column(type);
   after_change();
 }

@@ -13,7 +13,7 @@ namespace millrace::lsm {
 
 class PackedRows {
  public:
-  // Where a chunk is. Chunks have about chunk_rows() rows.
+  // Where a chunk is. Chunks have about chunk_rows() rows, which are fewer if they are wide.
   struct Chunk {
     const PackedColumn* columns;
     uint32_t column_count;  // Columns that were added since are NULL.
@@ -32,8 +32,11 @@ class PackedRows {
     Batch read(std::span<const uint32_t> columns, size_t begin, size_t end) const;
     // Before reading a column of the chunk that holds `row`.
     void prefetch(uint32_t column, size_t row) const;
-    // `rows` ascend.
+    // Here `rows` ascend.
+    std::vector<RowSpan> by_chunk(RowSpan rows) const;
     Batch take(RowSpan rows) const;
+    // They are one of the parts from by_chunk().
+    Column take(uint32_t column, RowSpan rows) const;
 
    private:
     friend class PackedRows;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/handle.h"
+#include "lsm/component_writer.h"
 
 namespace millrace::lsm {
 namespace {
@@ -13,6 +14,9 @@ constexpr Duration kTick = 500ms;
 constexpr uint64_t kFreshTicks = 15s / kTick;
 constexpr uint64_t kSearchAidTicks = 3s / kTick;
 constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one more column.
+constexpr size_t kFlushBytesPerBlockColumn = 384;
+constexpr size_t kLongStringBytes = 128;  // Enough to fill a block. Longer ones make it shorter.
+constexpr size_t kMergeInputsMin = 4;
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 
@@ -54,8 +58,32 @@ void Scheduler::note_resident(size_t bytes) {
   poke();
 }
 
-size_t Scheduler::flush_rows_max() const {
+size_t Scheduler::narrow_flush_rows_max() const {
   return std::clamp<size_t>(runtime_.memory().limit_bytes() / 16 / kFlushBytesPerRow, 1 << 16, 1 << 20);
+}
+
+// Wide rows make short blocks, of which a flush holds each column.
+size_t Scheduler::flush_rows_max(const Shape& shape) const {
+  const size_t blocks = narrow_flush_rows_max() * kFlushBytesPerRow / kFlushBytesPerBlockColumn / shape.types.size();
+  return std::min(narrow_flush_rows_max(), (blocks + 1) * (kBlockBytesMax / slot_bytes(shape.types) + 1));
+}
+
+size_t Scheduler::merge_inputs_max(const Shape& shape) const {
+  const Tuning& tuning = storage_->tuning;
+  const bool has_strings =
+      std::ranges::any_of(shape.types, [](Type type) { return type.layout() == Layout::kString; });
+  const size_t row_bytes = slot_bytes(shape.types) + (has_strings ? kLongStringBytes : 0);
+  const size_t block_bytes = std::min(kBlockBytesMax, 2 * tuning.block_rows * row_bytes);
+  // The block, and its copy in what is being written.
+  const size_t input_bytes = 2 * block_bytes +
+                             shape.types.size() * tuning.page_blocks * kIndexEntryBytes;
+  const size_t affordable = runtime_.memory().limit_bytes() / 7 / input_bytes;
+  return std::min(std::max(affordable, kMergeInputsMin), tuning.merge_inputs_max);
+}
+
+// Leaders stop taking writes sooner, so they alone do not hold up a replay.
+bool Scheduler::is_too_full_to_replay() const {
+  return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 16 * 17 && !is_stuck();
 }
 
 void Scheduler::pause_merges(Duration time) {
@@ -110,7 +138,7 @@ Scheduler::Turn Scheduler::take_turn(size_t& running) {
 
 // Flushes leave about half of the workers to panes, whose finals are waited for.
 void Scheduler::start_flushes() {
-  const size_t affordable = runtime_.memory().limit_bytes() / 8 / (flush_rows_max() * kFlushBytesPerRow);
+  const size_t affordable = runtime_.memory().limit_bytes() / 8 / (narrow_flush_rows_max() * kFlushBytesPerRow);
   const size_t flushes_max = std::clamp<size_t>(affordable, 1, runtime_.worker_count() / 2 + 1);
   const size_t routine_max = std::min(routine_flushes_max_, flushes_max);
   for (size_t asked = 0; asked < members_.size() && flushes_running_ < routine_max; ++asked) {

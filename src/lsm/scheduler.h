@@ -7,6 +7,7 @@
 #include "base/runtime.h"
 #include "lsm/merge_pace.h"
 #include "lsm/scrubber.h"
+#include "lsm/shape.h"
 
 namespace millrace::lsm {
 
@@ -74,7 +75,12 @@ class Scheduler {
   // How much may be written before the old is deleted.
   uint64_t spare_disk_bytes() const { return free_disk_bytes_ / 2; }
   // Bounds the time and the memory that one step of a flush takes. A larger slice makes several components.
-  size_t flush_rows_max() const;
+  size_t flush_rows_max(const Shape& shape) const;
+  // Likewise for a merge, which holds a decoded block and a page of the index for each input.
+  size_t merge_inputs_max(const Shape& shape) const;
+  // Whether entries that were deferred should wait for a flush before more of them are decoded.
+  bool is_too_full_to_replay() const;
+  bool is_flushing() const { return flushes_running_ > 0; }
   // Until the returned handle is destroyed.
   [[nodiscard]] std::shared_ptr<void> enrol(Member& member);
   // Has the members asked again soon, rather than at the next tick.
@@ -84,6 +90,7 @@ class Scheduler {
 
  private:
   bool short_of_memory() const;
+  size_t narrow_flush_rows_max() const;
   Turn take_turn(size_t& running);
   void tick();
   void start_flushes();

@@ -18,6 +18,13 @@ using SameRecord = std::function<bool(const Batch&, size_t, const Batch&, size_t
 // That argument, for a row of a batch.
 using ReadingOf = std::function<std::string_view(size_t)>;
 
+// What a decoded row takes, apart from the characters of its strings.
+inline size_t slot_bytes(std::span<const Type> types) {
+  size_t bytes = 0;
+  for (const Type type : types) bytes += type.width();
+  return bytes;
+}
+
 struct Shape {
   std::vector<Type> types;
   // The columns of a record's identity, which include `time` and are never NULL. If there are none, records

@@ -76,9 +76,10 @@ void Slice::discard_staged() {
 
 void Slice::retain(Rows rows, size_t rest, const Commit& preceding) {
   for (size_t row = rest; row < size(); ++row) rows.push_back(row);
-  const Batch kept_rows = rows_.view(size()).take(rows);
-  rows_ = PackedRows(rows_.types(), rows_.chunk_rows());
-  if (!rows.empty()) rows_.append(kept_rows, consecutive(rows.size()), 0);
+  const PackedRows old_rows = std::exchange(rows_, PackedRows(rows_.types(), rows_.chunk_rows()));
+  const PackedRows::View from = old_rows.view(size());
+  const size_t kept_committed = std::ranges::lower_bound(rows, committed_) - rows.begin();
+  for (const RowSpan part : from.by_chunk(rows)) rows_.append(from.take(part), consecutive(part.size()), kept_committed);
 
   const Buffer old_marks = std::exchange(marks_, {});
   committed_marks_ = 0;

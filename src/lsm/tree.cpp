@@ -251,6 +251,7 @@ Task<> Tree::catch_up() {
     co_await impl_->contents.fetch_and_replay_some();
     if (!impl_->contents.has_deferred()) co_return;
     co_await sleep(impl_->runtime, 0us);
+    co_await impl_->upkeep.await_room();
   }
 }
 

@@ -93,7 +93,7 @@ class Tree {
   void set_log(Reread reread);
   void expect_to_lead(bool expected);
   // Decodes what was deferred, in short steps. Otherwise the first call that needs it does so all at once.
-  // Throws as the log does.
+  // What does not fit in memory is flushed on the way. Throws as the log does.
   Task<> catch_up();
 
   // The last position committed, and its note. After opening or install() it is durable_position().

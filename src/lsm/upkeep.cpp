@@ -9,6 +9,7 @@ namespace millrace::lsm {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRoomCheckInterval = 5ms;
 // How long a slice must go without new rows to be flushed: after the owner's hint, and without one.
 constexpr Duration kHintedQuietMin = 500ms;
 constexpr Duration kQuietMin = 40s;
@@ -77,7 +78,15 @@ void Upkeep::check_strays() {
   if (strays_overflow() && can_flush()) scheduler_.poke();
 }
 
-// A checkpoint must not go back, so none is made while the log is replayed up to the last one.
+Task<> Upkeep::await_room() {
+  while (scheduler_.is_too_full_to_replay()) {
+    scheduler_.poke();
+    co_await sleep(runtime_, kRoomCheckInterval);
+    if (!scheduler_.is_flushing()) break;
+  }
+}
+
+// A checkpoint must not go back, so none is made until the log has been given up to the last one.
 bool Upkeep::can_flush() const {
   return pauses_ == 0 && !flushing_ && contents_.latest().position >= contents_.store().checkpoint().through;
 }
@@ -150,6 +159,20 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
   return plan;
 }
 
+// The replay has yet to reach the last checkpoint, which alone says which rows of the entries up to there are
+// unsaved. So that part of it stays, and all that has been replayed is saved.
+Upkeep::FlushPlan Upkeep::plan_flush_in_replay() const {
+  ++runtime_.metrics()["lsm_replay_flushes_total"];
+  const MemoryTable& memory = contents_.memory();
+  FlushPlan plan{contents_.applied(), memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max,
+                 contents_.store().checkpoint()};
+  plan.checkpoint.durable = plan.at;
+  plan.checkpoint.types = plan.shape.types;
+  plan.checkpoint.unflushed_rows -= std::min<uint64_t>(plan.checkpoint.unflushed_rows, memory.committed_rows());
+  for (const auto& slice : memory.slices()) plan.slices.push_back(slice->view());
+  return plan;
+}
+
 void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   ++runtime_.metrics()["lsm_flushes_started_total"];
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
@@ -167,23 +190,27 @@ Task<ComponentPtr> Upkeep::write(FlushPart part, const Shape& shape) {
 
 Task<> Upkeep::run_flush(bool to_free_memory) {
   for (const Position latest = contents_.latest().position; contents_.applied().position < latest;) {
+    if (scheduler_.is_too_full_to_replay() && contents_.memory().committed_rows() > 0) {
+      to_free_memory = true;
+      break;
+    }
     co_await contents_.fetch_and_replay_some();
     co_await sleep(runtime_, 0us);
   }
   leader_merges_ = false;
   contents_.memory().fill_slices();
-  FlushPlan plan = plan_flush(to_free_memory);
+  FlushPlan plan = contents_.applied().position < contents_.store().checkpoint().through ? plan_flush_in_replay() : plan_flush(to_free_memory);
   Store::Edit edit{.cutoff = contents_.cutoff()};
 
   std::vector<SliceView> written = plan.slices;
   std::erase_if(written,
                 [&](const SliceView& slice) { return slice.size() == 0 || slice.time.end <= edit.cutoff; });
-  StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max, {}, plan.at.position};
+  StrayRules rules{edit.cutoff, flush_before_, plan.carried_rows_max, {}, plan.checkpoint.through};
   for (const SliceView& slice : written) rules.slices.push_back(slice.time);
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(), rules.settled_before))
+  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before))
     edit.added.push_back(co_await write(std::move(part), plan.shape));
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
@@ -224,7 +251,9 @@ const std::vector<Components>& Upkeep::due_merges() {
                                              : kEndOfTime};
   const auto& components = contents_.store().components();
   if (planned_components_.lock() != components || planned_marks_ != marks) {
-    due_merges_ = plan_merges(*components, marks, tuning_);
+    Tuning tuning = tuning_;
+    tuning.merge_inputs_max = scheduler_.merge_inputs_max(contents_.memory().shape());
+    due_merges_ = plan_merges(*components, marks, tuning);
     std::ranges::sort(due_merges_, {}, bytes_of);
     planned_components_ = components;
     planned_marks_ = marks;

@@ -26,6 +26,8 @@ class Upkeep final : public Scheduler::Member {
   // After a commit.
   void check_strays();
   uint64_t merge_backlog_bytes();
+  // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
+  Task<> await_room();
 
   bool flush_due() override;
   void free_spare_memory() override { contents_.leave_rows_to_log(); }
@@ -46,6 +48,7 @@ class Upkeep final : public Scheduler::Member {
   bool strays_overflow() const;
   bool has_expired_component() const;
   FlushPlan plan_flush(bool to_free_memory) const;
+  FlushPlan plan_flush_in_replay() const;
   Task<ComponentPtr> write(FlushPart part, const Shape& shape);
   Task<> run_flush(bool to_free_memory);
   void note_flush(const FlushPlan& plan, const Components& written);

@@ -23,7 +23,7 @@ bool is_late(const Batch& stored, size_t row) {
 }
 
 bool was_moved(const Header& header, const Batch& stored, uint32_t event_time, size_t row) {
-  return is_late(stored, row) && std::ranges::any_of(header.moved, [&](const Moved& moved) {
+  return !header.moved.empty() && is_late(stored, row) && std::ranges::any_of(header.moved, [&](const Moved& moved) {
            return time_at(stored, kAt, row) <= moved.set_aside_through &&
                   moved.period.contains(time_at(stored, kFirstOfTable + event_time, row));
          });
@@ -158,11 +158,19 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
   }
 }
 
-AsideReader::AsideReader(const TableDef& table, const View& view)
-    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.aside_cutoff(), table)) {
+AsideReader::AsideReader(const TableDef& table, const View& view, size_t bytes_max)
+    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.aside_cutoff(), table)), repeats_(bytes_max) {
   if (table.options.open_column) moved_fields_.emplace(table.schema, *table.options.open_column);
-  cursors_ = view_.aside.scan(spec_);
+  start_pass();
+}
+
+void AsideReader::start_pass() {
+  lsm::ScanSpec spec = spec_;
+  if (!knows_repeats_ && !moved_fields_)
+    spec.columns.resize(1 + (view_.header.moved.empty() ? kDigest : kFirstOfTable + event_time_));
+  cursors_ = view_.aside.scan(spec);
   std::ranges::reverse(cursors_);
+  rows_read_ = 0;
 }
 
 std::optional<Batch> AsideReader::next_stored() {
@@ -172,23 +180,30 @@ std::optional<Batch> AsideReader::next_stored() {
   return std::nullopt;
 }
 
+void AsideReader::note_repeats(const Batch& stored) {
+  const std::vector<Int128> digests = digests_in(stored, moved_fields_);
+  const auto arrivals = stored.columns[kAt].as<int64_t>();
+  for (uint32_t row = 0; row < stored.rows; ++row, ++rows_read_) {
+    if (!was_moved(view_.header, stored, event_time_, row)) repeats_.note(rows_read_, digests[row], arrivals[row]);
+  }
+}
+
 std::optional<Batch> AsideReader::next() {
-  std::optional<Batch> stored = next_stored();
-  if (!stored && std::exchange(first_pass_, false)) {
-    cursors_ = view_.aside.scan(spec_);
-    std::ranges::reverse(cursors_);
-    stored = next_stored();
+  const std::optional<Batch> stored = next_stored();
+  if (!knows_repeats_) {
+    if (stored) {
+      note_repeats(*stored);
+    } else {
+      knows_repeats_ = repeats_.end_pass();
+      start_pass();
+    }
+    return Batch();
   }
   if (!stored) return std::nullopt;
 
   Rows shown;
-  const std::vector<Int128> digests = digests_in(*stored, moved_fields_);
-  for (uint32_t row = 0; row < stored->rows; ++row) {
-    if (was_moved(view_.header, *stored, event_time_, row)) continue;
-    const int64_t at = stored->columns[kAt].as<int64_t>()[row];
-    int64_t& first = first_arrival_.try_emplace(digests[row], at).first->second;
-    first = std::min(first, at);
-    if (!first_pass_ && first == at) shown.push_back(row);
+  for (uint32_t row = 0; row < stored->rows; ++row, ++rows_read_) {
+    if (!repeats_.contains(rows_read_) && !was_moved(view_.header, *stored, event_time_, row)) shown.push_back(row);
   }
   Batch arranged = records_in(*stored);
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);

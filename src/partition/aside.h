@@ -4,12 +4,11 @@
 // aside never waits for a search. A row that is sent twice is stored twice, and AsideReader shows it once.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "column/builder.h"
 #include "format/readers/moved_fields.h"
 #include "lsm/shape.h"
 #include "partition/view.h"
+#include "partition/repeats.h"
 
 namespace millrace::partition {
 
@@ -36,30 +35,30 @@ class AsideWriter {
   BatchBuilder rows_;
 };
 
-// Reads <table>_aside for one partition, on a worker. It holds 24 bytes for each distinct row.
+// Reads <table>_aside for one partition, on a worker. It first reads the rows to find the repeats: the more
+// often, the more they exceed its memory.
 class AsideReader : public lsm::Cursor {
  public:
   // Batches have the columns of aside_schema(table).
-  AsideReader(const TableDef& table, const View& view);
+  AsideReader(const TableDef& table, const View& view, size_t bytes_max = size_t{16} << 20);
 
   TimeRange extent() const override { return {}; }
   std::optional<Batch> next() override;
+  size_t memory_bytes() const { return repeats_.memory_bytes(); }
 
  private:
-  struct DigestHash {
-    size_t operator()(Int128 digest) const { return static_cast<size_t>(digest); }
-  };
-
+  void start_pass();
   std::optional<Batch> next_stored();
+  void note_repeats(const Batch& stored);
 
   uint32_t event_time_;
   std::optional<format::MovedFields> moved_fields_;
   View view_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
-  // The first pass finds when each content first arrived, and the second returns those rows.
-  bool first_pass_ = true;
-  boost::unordered_flat_map<Int128, int64_t, DigestHash> first_arrival_;
+  uint64_t rows_read_ = 0;  // In this pass.
+  Repeats repeats_;
+  bool knows_repeats_ = false;
 };
 
 // Some of a period's late records, in order of arrival. One that was sent twice is there twice.

@@ -23,7 +23,8 @@ class FragmentRunner {
 
   Task<RunFragment::Reply> run() {
     std::vector<Task<>> lanes;
-    while (lanes.size() < std::min({runtime_.worker_count(), work_->partitions.size(), kLanesMax}))
+    work_->lanes = std::min({runtime_.worker_count(), work_->partitions.size(), kLanesMax});
+    while (lanes.size() < work_->lanes)
       lanes.push_back(run_lane(lanes.size()));
     co_await when_all(runtime_, std::move(lanes));
     if (shards_) engine_.shelf.put(inbox_, shards_);

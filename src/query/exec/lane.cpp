@@ -116,7 +116,7 @@ bool Lane::open_next_partition() {
   const std::optional<partition::View> view = work_->take_partition();
   if (!view) return false;
   partition_ = view->partition;
-  reader_.emplace(fragment_, *work_->table, *view, work_->unread.at(partition_));
+  reader_.emplace(fragment_, *work_->table, *view, work_->unread.at(partition_), work_->memory, work_->lanes);
   return true;
 }
 

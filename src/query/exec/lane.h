@@ -20,6 +20,7 @@ struct FragmentWork {
   Unread unread;
   partition::TablePtr table;
   MemoryPtr memory;
+  size_t lanes = 1;
   std::atomic<uint64_t> rows_scanned = 0;
   std::mutex mutex;
   std::vector<partition::View> partitions;

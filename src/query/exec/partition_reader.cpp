@@ -1,15 +1,15 @@
 #include "query/exec/partition_reader.h"
 
-#include "partition/aside.h"
-
 namespace millrace::query {
 
 PartitionReader::PartitionReader(const Fragment& fragment, const partition::TableDef& table,
-                                 const partition::View& view, Timestamp before)
-    : fragment_(fragment), table_(table) {
+                                 const partition::View& view, Timestamp before, const MemoryPtr& memory, size_t readers)
+    : fragment_(fragment), table_(table), holding_(memory) {
   if (before == kBeginningOfTime) return;
   if (fragment.aside) {
-    cursors_.push_back(std::make_unique<partition::AsideReader>(table, view));
+    auto aside = std::make_unique<partition::AsideReader>(table, view, memory->limit_bytes() / 2 / readers);
+    aside_ = aside.get();
+    cursors_.push_back(std::move(aside));
   } else {
     lsm::ScanSpec scan = fragment.scan;
     scan.time.end = std::min(scan.time.end, before);
@@ -24,6 +24,7 @@ std::optional<Batch> PartitionReader::next() {
   boundary_.reset();
   if (cursors_.empty()) return std::nullopt;
   std::optional<Batch> batch = cursors_.back()->next();
+  if (aside_ != nullptr) holding_.set(aside_->memory_bytes());
   if (!batch) end_cursor();
   if (!batch || batch->rows == 0) return Batch();
   return fragment_.aside ? wanted_aside(*batch) : std::move(batch);

@@ -1,7 +1,8 @@
 // The records of one partition that a fragment wants.
 #pragma once
 
-#include "partition/view.h"
+#include "partition/aside.h"
+#include "query/exec/memory.h"
 #include "query/plan/fragment.h"
 
 namespace millrace::query {
@@ -9,9 +10,10 @@ namespace millrace::query {
 // Reads newest first, which lets ORDER BY time DESC LIMIT drop the most rows. For a worker.
 class PartitionReader {
  public:
-  // Leaves out records from `before` on. The fragment and the table must outlive it.
+  // Leaves out records from `before` on. The fragment and the table must outlive it. So many
+  // `readers` may draw on `memory` at once.
   PartitionReader(const Fragment& fragment, const partition::TableDef& table, const partition::View& view,
-                  Timestamp before);
+                  Timestamp before, const MemoryPtr& memory, size_t readers);
 
   // Nothing at the end. Before that, a batch may have no rows.
   std::optional<Batch> next();
@@ -31,6 +33,8 @@ class PartitionReader {
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;  // The next is at the back.
   std::vector<Timestamp> ends_;                        // Of each cursor and all those in front of it.
   std::optional<Timestamp> boundary_;
+  const partition::AsideReader* aside_ = nullptr;  // If that is the cursor.
+  Holding holding_;
 };
 
 }  // namespace millrace::query
