@@ -50,6 +50,8 @@ def await_idleness(cluster: Cluster) -> None:
     f"SELECT 1 LIMIT {QUADRATIC}",
     f"SELECT count(*) FROM generate_series(1, {QUADRATIC})",
     "SELECT regexp_count((SELECT repeat('a', 1000000)), 'a.*b|a')",
+    f"PREPARE p (int) AS SELECT $1; EXECUTE p ({QUADRATIC})",
+    f"CALL pause_merges({QUADRATIC} * interval '1 ms')",
     f"SELECT (SELECT s FROM generate_series(1, 2) s WHERE s < g + {QUADRATIC} ORDER BY 1 LIMIT 1)"
     " FROM generate_series(1, 2) g",
     "SELECT sum(power(g::numeric(38, 30) + 0.5, 1000.5)) FROM generate_series(1, 100000) g",

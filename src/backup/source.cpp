@@ -65,7 +65,8 @@ Task<ReadChunk::Reply> Source::read(ReadChunk request) {
     const partition::Views views =
         co_await partitions_.read(request.table, {request.partition}, request.level);
     if (views.served.empty()) co_return ReadChunk::Reply{.redirected = views.redirected};
-    reading = std::make_shared<Reading>(*router_.table(request.table), request.columns, views.served.front(), router_.runtime().memory().limit_bytes() / 32);
+    reading = std::make_shared<Reading>(*router_.table(request.table), request.columns, views.served.front(),
+                                        router_.runtime().memory().limit_bytes() / 32);
   } else if (const auto found = resting_.extract(request.reading);
              found && found.mapped().next_step == request.step) {
     reading = found.mapped().reading;

@@ -5,8 +5,8 @@
 
 #include "base/simd.h"
 #include "column/builder.h"
-#include "column/integers.h"
 #include "column/flags.h"
+#include "column/integers.h"
 
 namespace millrace {
 namespace {

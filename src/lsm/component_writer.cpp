@@ -78,7 +78,8 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<N
   }
   // A block has each string once, so small dictionaries need no counting.
   std::erase_if(texts, [&](const NarrowColumn* column) {
-    return column->strings().chars.size() <= kBlockBytesMax / (all_chars <= kBlockBytesMax ? 4 : 4 * columns.size());
+    return column->strings().chars.size() <=
+           kBlockBytesMax / (all_chars <= kBlockBytesMax ? 4 : 4 * columns.size());
   });
   const size_t rows_max = std::min(block_rows(), kBlockBytesMax / fixed_bytes + 1);
 
@@ -126,7 +127,8 @@ void ComponentWriter::add(const RowSource& source) {
     // Each block has a dictionary of its own, so together they may take far more than the column does.
     const size_t chars = column.strings().chars.size();
     if (chars * blocks.size() > kBufferedBytesMax / made.size()) made[i] = column;
-    columns.push_back(made[i] ? EncodedBlocks() : encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
+    columns.push_back(made[i] ? EncodedBlocks()
+                              : encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
     edges.columns.push_back(column.take(edge_rows));
   }
   edges = project(edges, order_);

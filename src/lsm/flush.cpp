@@ -73,8 +73,8 @@ class Undecided {
 StraySplit split_strays(const SliceView& strays, const Shape& shape, const StrayRules& rules) {
   StraySplit split{std::vector<Strays>(rules.slices.size())};
   if (strays.size() == 0) return split;
-  const size_t affordable_rows = 
-      std::min(strays.size() * kCarriedBytesMax / strays.memory_bytes, kCarriedDecodedBytesMax / slot_bytes(shape.types));
+  const size_t affordable_rows = std::min(strays.size() * kCarriedBytesMax / strays.memory_bytes,
+                                          kCarriedDecodedBytesMax / slot_bytes(shape.types));
   const size_t few_rows = std::min(rules.carried_rows_max, affordable_rows);
 
   Undecided left(strays, shape.time, rules.position);

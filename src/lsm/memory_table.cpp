@@ -16,7 +16,10 @@ Timestamp begin_of(const std::unique_ptr<Slice>& slice) { return slice->time().b
 }  // namespace
 
 MemoryTable::MemoryTable(Shape shape, const Tuning& tuning)
-    : shape_(std::move(shape)), row_bytes_(slot_bytes(shape_.types)), tuning_(tuning), strays_({}, shape_.types, tuning.block_rows, 0) {}
+    : shape_(std::move(shape)),
+      row_bytes_(slot_bytes(shape_.types)),
+      tuning_(tuning),
+      strays_({}, shape_.types, tuning.block_rows, 0) {}
 
 void MemoryTable::widen(std::span<const Type> types) {
   for (size_t i = shape_.types.size(); i < types.size(); ++i) {

@@ -64,7 +64,8 @@ size_t Scheduler::narrow_flush_rows_max() const {
 
 // Wide rows make short blocks, of which a flush holds each column.
 size_t Scheduler::flush_rows_max(const Shape& shape) const {
-  const size_t blocks = narrow_flush_rows_max() * kFlushBytesPerRow / kFlushBytesPerBlockColumn / shape.types.size();
+  const size_t blocks =
+      narrow_flush_rows_max() * kFlushBytesPerRow / kFlushBytesPerBlockColumn / shape.types.size();
   return std::min(narrow_flush_rows_max(), (blocks + 1) * (kBlockBytesMax / slot_bytes(shape.types) + 1));
 }
 
@@ -75,8 +76,7 @@ size_t Scheduler::merge_inputs_max(const Shape& shape) const {
   const size_t row_bytes = slot_bytes(shape.types) + (has_strings ? kLongStringBytes : 0);
   const size_t block_bytes = std::min(kBlockBytesMax, 2 * tuning.block_rows * row_bytes);
   // The block, and its copy in what is being written.
-  const size_t input_bytes = 2 * block_bytes +
-                             shape.types.size() * tuning.page_blocks * kIndexEntryBytes;
+  const size_t input_bytes = 2 * block_bytes + shape.types.size() * tuning.page_blocks * kIndexEntryBytes;
   const size_t affordable = runtime_.memory().limit_bytes() / 7 / input_bytes;
   return std::min(std::max(affordable, kMergeInputsMin), tuning.merge_inputs_max);
 }
@@ -138,7 +138,8 @@ Scheduler::Turn Scheduler::take_turn(size_t& running) {
 
 // Flushes leave about half of the workers to panes, whose finals are waited for.
 void Scheduler::start_flushes() {
-  const size_t affordable = runtime_.memory().limit_bytes() / 8 / (narrow_flush_rows_max() * kFlushBytesPerRow);
+  const size_t affordable =
+      runtime_.memory().limit_bytes() / 8 / (narrow_flush_rows_max() * kFlushBytesPerRow);
   const size_t flushes_max = std::clamp<size_t>(affordable, 1, runtime_.worker_count() / 2 + 1);
   const size_t routine_max = std::min(routine_flushes_max_, flushes_max);
   for (size_t asked = 0; asked < members_.size() && flushes_running_ < routine_max; ++asked) {

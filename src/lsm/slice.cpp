@@ -79,7 +79,8 @@ void Slice::retain(Rows rows, size_t rest, const Commit& preceding) {
   const PackedRows old_rows = std::exchange(rows_, PackedRows(rows_.types(), rows_.chunk_rows()));
   const PackedRows::View from = old_rows.view(size());
   const size_t kept_committed = std::ranges::lower_bound(rows, committed_) - rows.begin();
-  for (const RowSpan part : from.by_chunk(rows)) rows_.append(from.take(part), consecutive(part.size()), kept_committed);
+  for (const RowSpan part : from.by_chunk(rows))
+    rows_.append(from.take(part), consecutive(part.size()), kept_committed);
 
   const Buffer old_marks = std::exchange(marks_, {});
   committed_marks_ = 0;

@@ -164,11 +164,12 @@ Upkeep::FlushPlan Upkeep::plan_flush(bool to_free_memory) const {
 Upkeep::FlushPlan Upkeep::plan_flush_in_replay() const {
   ++runtime_.metrics()["lsm_replay_flushes_total"];
   const MemoryTable& memory = contents_.memory();
-  FlushPlan plan{contents_.applied(), memory.shape(), {}, memory.strays().view(), tuning_.carried_rows_max,
-                 contents_.store().checkpoint()};
+  FlushPlan plan{contents_.applied(),    memory.shape(),           {},
+                 memory.strays().view(), tuning_.carried_rows_max, contents_.store().checkpoint()};
   plan.checkpoint.durable = plan.at;
   plan.checkpoint.types = plan.shape.types;
-  plan.checkpoint.unflushed_rows -= std::min<uint64_t>(plan.checkpoint.unflushed_rows, memory.committed_rows());
+  plan.checkpoint.unflushed_rows -=
+      std::min<uint64_t>(plan.checkpoint.unflushed_rows, memory.committed_rows());
   for (const auto& slice : memory.slices()) plan.slices.push_back(slice->view());
   return plan;
 }
@@ -199,7 +200,9 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   }
   leader_merges_ = false;
   contents_.memory().fill_slices();
-  FlushPlan plan = contents_.applied().position < contents_.store().checkpoint().through ? plan_flush_in_replay() : plan_flush(to_free_memory);
+  FlushPlan plan = contents_.applied().position < contents_.store().checkpoint().through
+                       ? plan_flush_in_replay()
+                       : plan_flush(to_free_memory);
   Store::Edit edit{.cutoff = contents_.cutoff()};
 
   std::vector<SliceView> written = plan.slices;
@@ -210,7 +213,8 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before))
+  for (FlushPart& part :
+       cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before))
     edit.added.push_back(co_await write(std::move(part), plan.shape));
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();

@@ -23,7 +23,8 @@ bool is_late(const Batch& stored, size_t row) {
 }
 
 bool was_moved(const Header& header, const Batch& stored, uint32_t event_time, size_t row) {
-  return !header.moved.empty() && is_late(stored, row) && std::ranges::any_of(header.moved, [&](const Moved& moved) {
+  return !header.moved.empty() && is_late(stored, row) &&
+         std::ranges::any_of(header.moved, [&](const Moved& moved) {
            return time_at(stored, kAt, row) <= moved.set_aside_through &&
                   moved.period.contains(time_at(stored, kFirstOfTable + event_time, row));
          });
@@ -159,7 +160,10 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
 }
 
 AsideReader::AsideReader(const TableDef& table, const View& view, size_t bytes_max)
-    : event_time_(table.event_time), view_(view), spec_(all_columns_from(view.header.aside_cutoff(), table)), repeats_(bytes_max) {
+    : event_time_(table.event_time),
+      view_(view),
+      spec_(all_columns_from(view.header.aside_cutoff(), table)),
+      repeats_(bytes_max) {
   if (table.options.open_column) moved_fields_.emplace(table.schema, *table.options.open_column);
   start_pass();
 }
@@ -184,7 +188,8 @@ void AsideReader::note_repeats(const Batch& stored) {
   const std::vector<Int128> digests = digests_in(stored, moved_fields_);
   const auto arrivals = stored.columns[kAt].as<int64_t>();
   for (uint32_t row = 0; row < stored.rows; ++row, ++rows_read_) {
-    if (!was_moved(view_.header, stored, event_time_, row)) repeats_.note(rows_read_, digests[row], arrivals[row]);
+    if (!was_moved(view_.header, stored, event_time_, row))
+      repeats_.note(rows_read_, digests[row], arrivals[row]);
   }
 }
 
@@ -203,7 +208,8 @@ std::optional<Batch> AsideReader::next() {
 
   Rows shown;
   for (uint32_t row = 0; row < stored->rows; ++row, ++rows_read_) {
-    if (!repeats_.contains(rows_read_) && !was_moved(view_.header, *stored, event_time_, row)) shown.push_back(row);
+    if (!repeats_.contains(rows_read_) && !was_moved(view_.header, *stored, event_time_, row))
+      shown.push_back(row);
   }
   Batch arranged = records_in(*stored);
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);

@@ -7,8 +7,8 @@
 #include "column/builder.h"
 #include "format/readers/moved_fields.h"
 #include "lsm/shape.h"
-#include "partition/view.h"
 #include "partition/repeats.h"
+#include "partition/view.h"
 
 namespace millrace::partition {
 

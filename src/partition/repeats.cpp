@@ -10,8 +10,8 @@ constexpr size_t kSlotBytes = 33;
 
 }  // namespace
 
-// A table has a power of two of slots, of which a little over three quarters can be used. While it doubles, it
-// takes half as much again.
+// A table has a power of two of slots, of which a little over three quarters can be used. While it doubles,
+// it takes half as much again.
 Repeats::Repeats(size_t bytes_max)
     : firsts_max_(std::bit_floor(std::max<size_t>(bytes_max / kSlotBytes * 2 / 3, 16)) / 4 * 3) {}
 
@@ -41,6 +41,8 @@ bool Repeats::end_pass() {
   return low_ == 0;
 }
 
-size_t Repeats::memory_bytes() const { return firsts_.bucket_count() * kSlotBytes + is_repeat_.capacity() / 8; }
+size_t Repeats::memory_bytes() const {
+  return firsts_.bucket_count() * kSlotBytes + is_repeat_.capacity() / 8;
+}
 
 }  // namespace millrace::partition

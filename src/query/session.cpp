@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "base/stoppable.h"
 #include "expr/evaluator.h"
 #include "query/command/contention.h"
 #include "query/command/retention.h"
@@ -41,17 +42,17 @@ Environment environment_of(const SessionState& session) {
 Task<std::shared_ptr<Bound>> bind_by_copy(SessionState& session, Environment given, Statement statement) {
   session.check_login();
   given.catalog = co_await session.draft.catalog();
-  const auto bound = std::make_shared<Bound>(std::move(statement), Binder{std::move(given)});
-  const auto work = [bound] { bound->command = bind_command(bound->binder, bound->statement); };
-  const Environment& environment = bound->binder.environment;
-  const size_t runs = std::max<size_t>(1, environment.parameter_sets.size());
-  if (bound->statement.text().size() * runs > kShortStatementBytes || !environment.array_parameters.empty() ||
-      !environment.catalog->plain_views.empty()) {
-    co_await offload(session.engine.runtime(), Priority::kIntake, work);
-  } else {
-    work();
-  }
-  co_return bound;
+  const size_t runs = std::max<size_t>(1, given.parameter_sets.size());
+  const bool is_long = statement.text().size() * runs > kShortStatementBytes ||
+                       !given.array_parameters.empty() || !given.catalog->plain_views.empty();
+  auto work = [statement = std::move(statement), given = std::move(given)] {
+    const auto bound = std::make_shared<Bound>(statement, Binder{given});
+    bound->command = bind_command(bound->binder, bound->statement);
+    return bound;
+  };
+  Runtime& runtime = session.engine.runtime();
+  if (is_long) co_return co_await offload_stoppable(runtime, Priority::kIntake, std::move(work));
+  co_return co_await compute_here_if_short(runtime, Priority::kIntake, std::move(work));
 }
 
 // Whether the partitions of what it reads vouch for this node's copy. Writes are fenced by theirs instead.
@@ -185,20 +186,25 @@ Task<ExecutionPtr> run_prepare(SessionState& session, Statement statement) {
   co_return completed("PREPARE");
 }
 
-Task<ExecutionPtr> run_execute(SessionState& session, const PgQuery__ExecuteStmt& execute) {
-  Binder binder{environment_of(session)};
-  binder.environment.catalog = co_await session.draft.catalog();
-  binder.environment.parameters.emplace();
+Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
+  const PgQuery__ExecuteStmt& execute = *statement.tree().execute_stmt;
+  Environment environment = environment_of(session);
+  environment.catalog = co_await session.draft.catalog();
+  environment.parameters.emplace();
   const Prepared prepared = find_prepared(session, execute.name);
   if (execute.n_params != prepared.parameter_types.size()) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
-  binder.environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
-  std::vector<Column> parameters;
-  for (const Node* node : MILLRACE_LIST(execute, params)) {
-    parameters.push_back(
-        expr::repeat(*binder.constant(*node, prepared.parameter_types[parameters.size()], "EXECUTE")));
-  }
+  environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
+  const auto evaluate = [environment, statement, types = prepared.parameter_types] {
+    Binder binder{environment};
+    std::vector<Column> values;
+    for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params))
+      values.push_back(expr::repeat(*binder.constant(*node, types[values.size()], "EXECUTE")));
+    return values;
+  };
+  std::vector<Column> parameters =
+      co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
   co_return co_await run(session, prepared, {std::move(parameters)});
 }
 
@@ -222,7 +228,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
   if (is(&node, PG_QUERY__NODE__NODE_PREPARE_STMT))
     co_return co_await run_prepare(session, prepared.statement);
   if (is(&node, PG_QUERY__NODE__NODE_EXECUTE_STMT))
-    co_return co_await run_execute(session, *node.execute_stmt);
+    co_return co_await run_execute(session, prepared.statement);
   for (Contention contention(session.engine.runtime());; co_await contention.pause()) {
     const CatalogPtr before = session.engine.catalog.state();
     try {

@@ -24,8 +24,7 @@ class FragmentRunner {
   Task<RunFragment::Reply> run() {
     std::vector<Task<>> lanes;
     work_->lanes = std::min({runtime_.worker_count(), work_->partitions.size(), kLanesMax});
-    while (lanes.size() < work_->lanes)
-      lanes.push_back(run_lane(lanes.size()));
+    while (lanes.size() < work_->lanes) lanes.push_back(run_lane(lanes.size()));
     co_await when_all(runtime_, std::move(lanes));
     if (shards_) engine_.shelf.put(inbox_, shards_);
     runtime_.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work_->rows_scanned);

@@ -3,7 +3,8 @@
 namespace millrace::query {
 
 PartitionReader::PartitionReader(const Fragment& fragment, const partition::TableDef& table,
-                                 const partition::View& view, Timestamp before, const MemoryPtr& memory, size_t readers)
+                                 const partition::View& view, Timestamp before, const MemoryPtr& memory,
+                                 size_t readers)
     : fragment_(fragment), table_(table), holding_(memory) {
   if (before == kBeginningOfTime) return;
   if (fragment.aside) {
