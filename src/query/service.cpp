@@ -1,5 +1,6 @@
 #include "query/service.h"
 
+#include "base/stoppable.h"
 #include "query/activity.h"
 #include "query/bind/binder.h"
 #include "query/command/retention.h"
@@ -7,7 +8,6 @@
 #include "query/errors.h"
 #include "query/exec/delivery.h"
 #include "query/system_views.h"
-#include "base/stoppable.h"
 
 namespace millrace::query {
 namespace {
@@ -93,13 +93,13 @@ std::shared_ptr<SpillSpace> Service::spill_space() const { return engine_->pool-
 Task<> Service::add_filter(window::SubscribeRequest& request, std::string condition, std::string user) {
   Binder binder{{.catalog = engine_->catalog.state(), .virtual_tables = &tables(), .user = std::move(user)}};
   request.filters = co_await offload_stoppable(engine_->runtime(), Priority::kIntake,
-                                     [binder, condition, views = request.views]() mutable {
-                                       const Statement filter = parse_row_filter(condition);
-                                       std::map<uint32_t, Expr> filters;
-                                       for (const window::ViewPtr& view : views)
-                                         filters[view->id] = bind_row_filter(binder, filter, *view);
-                                       return filters;
-                                     });
+                                               [binder, condition, views = request.views]() mutable {
+                                                 const Statement filter = parse_row_filter(condition);
+                                                 std::map<uint32_t, Expr> filters;
+                                                 for (const window::ViewPtr& view : views)
+                                                   filters[view->id] = bind_row_filter(binder, filter, *view);
+                                                 return filters;
+                                               });
 }
 
 }  // namespace millrace::query
