@@ -92,6 +92,14 @@ TEST_F(SessionTest, AUserMayDoOnlyWhatWasGranted) {
   EXPECT_THAT(cluster.sql(ann, "TABLE t"), denied);
 }
 
+// A nested loop would not end here. That is why these are in no script, whose statements are also garbled.
+TEST_F(SessionTest, AGuardedEqualityMakesNoNestedLoop) {
+  const std::string pairs = "SELECT count(*) FROM generate_series(1, 300000) a, generate_series(1, 300000) b";
+  EXPECT_THAT(cluster.sql(pairs + " WHERE a % 2 = b % 2 AND a + 2 = b"), ElementsAre("299998"));
+  EXPECT_THAT(cluster.sql(pairs + ", generate_series(1, 300000) c WHERE b = c AND a + 2 = b"),
+              ElementsAre("299998"));
+}
+
 TEST_F(SessionTest, DeepStatementsAreRefusedAndLongFlatOnesRun) {
   std::string doubling = "WITH q0 AS (SELECT 1 AS a)";
   for (int i = 1; i < 40; ++i)

@@ -58,9 +58,3 @@ SELECT count(*) FROM readings JOIN meters USING (id) WHERE NOT is_number AND val
 > ERROR 22P02: invalid input syntax for type integer: "open"
 SELECT count(*) FROM readings r JOIN meters m ON r.id = m.id AND value::int = m.id;
 > ERROR 22P02: invalid input syntax for type integer: "open"
-
--- No guarded equality makes a nested loop, which would not end here.
-SELECT count(*) FROM generate_series(1, 300000) a, generate_series(1, 300000) b WHERE a % 2 = b % 2 AND a + 2 = b;
-> 299998
-SELECT count(*) FROM generate_series(1, 300000) a, generate_series(1, 300000) b, generate_series(1, 300000) c WHERE b = c AND a + 2 = b;
-> 299998
