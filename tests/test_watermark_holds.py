@@ -101,3 +101,21 @@ def test_a_restored_table_waits_for_the_feeds_that_were_open(make_cluster: Calla
     assert meters.watermark() == at(10)
     meters.save(reading(2, 20), feed="south", progress=at(400))
     assert meters.watermark() == at(400)
+
+
+def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"""INSERT INTO {meters.table} (meter, ts)
+                 SELECT %s, timestamptz '{at(0)}' + generate_series(0, 100) * interval '1 second'""".encode()
+    with meters.node.connect() as one, meters.node.connect() as other:
+        one.execute("BEGIN")
+        one.execute(insert, [0])
+        for meter in range(1, 10):
+            other.execute("BEGIN")
+            other.execute(insert, [meter])
+            one.execute(insert, [-meter])
+            one.execute("COMMIT")
+            assert meters.watermark() in (None, at(0))
+            one, other = other, one
+        one.execute("COMMIT")
+    eventually(lambda: meters.watermark() == at(45))

@@ -50,10 +50,12 @@ Task<> Channel::announce(uint64_t request) {
   accounts_.at(request).announced = true;
 }
 
-std::shared_ptr<void> Channel::note_write(uint64_t request, std::span<const int64_t> event_times) {
+void Channel::hold_from(uint64_t request, Timestamp time) {
   std::optional<Timestamp>& earliest = accounts_.at(request).earliest;
-  if (!named() && !event_times.empty())
-    earliest = std::min(earliest.value_or(kEndOfTime), timestamp(std::ranges::min(event_times)));
+  earliest = std::min(earliest.value_or(time), time);
+}
+
+std::shared_ptr<void> Channel::note_write() {
   next_.active = true;
   ++writes_;
   return {this, [](Channel* channel) { --channel->writes_; }};

@@ -21,7 +21,9 @@ class Channel {
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
   // Keeps the feed from being taken for silent while the result lives.
-  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request, std::span<const int64_t> event_times);
+  [[nodiscard]] std::shared_ptr<void> note_write();
+  // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
+  void hold_from(uint64_t request, Timestamp time);
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);

@@ -69,18 +69,27 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const Instant deadline = channel->router().runtime().now() + patience;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
-  const std::shared_ptr<void> writing = number_ ? channel->note_write(*number_, times) : nullptr;
+  const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
   std::vector<Outcome> outcomes =
       co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
-  if (number_ && !aside_as) channel->note_outcomes(*number_, times, outcomes);
+  if (!number_ || aside_as) co_return outcomes;
+  channel->note_outcomes(*number_, times, outcomes);
+  // Not the others, or one stale record that every request repeats would stop the watermark.
+  int64_t earliest = micros(earliest_saved_);
+  for (size_t row = 0; row < outcomes.size(); ++row) {
+    if (outcomes[row] == Outcome::kSaved) earliest = std::min(earliest, times[row]);
+  }
+  channel->hold_from(*number_, earliest_saved_ = timestamp(earliest));
   co_return outcomes;
 }
 
 Task<> Request::hold() { return channel_->announce(number_.value()); }
+
+void Request::hold_for(const Request& other) { channel_->hold_from(number_.value(), other.earliest_saved_); }
 
 Task<> Request::finish(Progress progress) {
   const std::shared_ptr<Channel> channel = std::move(channel_);

@@ -79,6 +79,8 @@ class Request {
 
   // For a request that is to hold the watermark without writing: returns once it does. It must be no resend.
   Task<> hold();
+  // Makes it hold the watermark behind the records that another request has saved so far.
+  void hold_for(const Request& other);
 
   // Of all writes so far.
   const Tally& tally() const { return tally_; }
@@ -101,6 +103,7 @@ class Request {
   Sender sender_;
   std::optional<uint64_t> number_;  // In the channel, which is not told of a resend.
   Tally tally_;
+  Timestamp earliest_saved_ = kEndOfTime;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };
 

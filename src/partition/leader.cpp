@@ -128,7 +128,7 @@ Timestamp Leader::expired_before(Timestamp now) const {
   // A window is saved however old it is, since its records may outlast the retention.
   if (context_.table->rollup) return header_.cutoff;
   const Marks& marks = context_.clock->reading().marks;
-  return std::max({header_.cutoff, marks.rollups.frozen_before(marks.cutoff),
+  return std::max({header_.cutoff, marks.rollups.frozen_before(marks.cutoff, context_.window_ends),
                    header_.retention ? now - *header_.retention : kBeginningOfTime});
 }
 

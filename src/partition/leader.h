@@ -25,6 +25,7 @@ struct TableContext {
   std::shared_ptr<ClockFollower> clock;
   // Slices before this have been offered for flushing, so records there are likely to need a search.
   Timestamp settled_before = kBeginningOfTime;
+  WindowEnds window_ends;
 };
 
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.

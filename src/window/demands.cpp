@@ -15,6 +15,16 @@ Duration window_size_of(const catalog::ViewDef& view) {
   }
 }
 
+void add_window_ends(partition::WindowEnds& ends, const catalog::ViewDef& view) {
+  try {
+    ends.of_view[view.plan_id()] = [windows = Windows(window_of(view.plan))](Timestamp time) {
+      return windows.last_starting_by(time - 1us).end;
+    };
+  } catch (const Error&) {
+    return;  // Its size then stands in.
+  }
+}
+
 }  // namespace
 
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
@@ -27,6 +37,7 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);
+    add_window_ends(demands[view->table].window_ends, *view);
     demands[view->table].rollups.push_back({view->plan_id(), view->name, table->id, window_size_of(*view),
                                             table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});
   }

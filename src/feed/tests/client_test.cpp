@@ -268,6 +268,20 @@ TEST_F(FeedTest, ARunningWriteHoldsTheWatermarkWhileTheClockFailsOver) {
   EXPECT_EQ(clock().marks.watermark, at(100));
 }
 
+TEST_F(FeedTest, ARecordThatOverlappingWritesAllRepeatDoesNotStopTheWatermark) {
+  write({{1, 10}}, {Progress::Kind::kStated, at(10)});
+  std::deque<Request> running;
+  for (int64_t step = 2; step <= 10; ++step) {
+    world_.run(running.emplace_back(client_->begin(table_, "")).write(batch_of(*table_, {{1, 10}}), 4s));
+    write({}, {Progress::Kind::kStated, at(10 * step)});
+    world_.run_for(1s);
+    if (running.size() < 2) continue;
+    world_.run(running.front().finish({Progress::Kind::kUnchanged}));
+    running.pop_front();
+  }
+  EXPECT_EQ(clock().marks.watermark, at(90));
+}
+
 TEST_F(FeedTest, ATableWithoutViewsHasNoLateRecords) {
   write({{1, 500}}, {Progress::Kind::kStated, at(500)});
   EXPECT_EQ(clock().marks.watermark, at(500));

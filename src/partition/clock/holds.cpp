@@ -12,9 +12,8 @@ constexpr Duration kPatience = 3s;
 constexpr Duration kLongRequest = 2s;
 constexpr Duration kLongPatience = 30s;
 
-// The depths from which a write gives way. One that has sent nothing has yet to show what it needs.
-constexpr uint64_t kYieldingDepth = 2;
-constexpr uint64_t kYieldingDepthWithoutRecords = 4;
+// The depth from which a write gives way.
+constexpr uint64_t kYieldingDepth = 4;
 
 }  // namespace
 
@@ -48,10 +47,8 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
     // A named feed is waited for until it has been silent for the timeout.
     if (sender.named && report.active) hold = {now};
     const auto earliest = report.earliest.find(request);
-    if (earliest == report.earliest.end()) continue;
-    hold.has_records = true;
-    // Or one stale record in every request would stop the watermark.
-    if (earliest->second > watermark) hold.limit = std::min(hold.limit, {earliest->second});
+    if (earliest != report.earliest.end() && earliest->second >= watermark)
+      hold.limit = std::min(hold.limit, {earliest->second});
   }
 }
 
@@ -76,7 +73,7 @@ bool Holds::any_named() const { return std::ranges::distance(in_force(true)) > 0
 
 std::optional<Timestamp> Holds::limited(std::optional<Timestamp> watermark) const {
   for (const Hold& hold : in_force(false)) {
-    if (hold.depth < (hold.has_records ? kYieldingDepth : kYieldingDepthWithoutRecords)) return std::nullopt;
+    if (hold.depth < kYieldingDepth) return std::nullopt;
     watermark = std::min(watermark, hold.limit);
   }
   return watermark;

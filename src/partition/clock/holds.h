@@ -33,7 +33,6 @@ class Holds {
     // 0 if no other write ran when it began, and otherwise one more than the least of theirs.
     uint64_t depth = 0;
     std::optional<Timestamp> limit;  // Counts only at some depth.
-    bool has_records = false;
     bool expired = false;
   };
   struct Sender {

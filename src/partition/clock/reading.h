@@ -48,6 +48,7 @@ struct ViewDemands {
   Duration window_size{};    // That view's.
   std::vector<RollupMark> rollups;
   size_t nodes = 0;  // Of the cluster, without those that are lost.
+  WindowEnds window_ends;
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.

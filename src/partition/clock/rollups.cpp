@@ -30,11 +30,13 @@ Timestamp RollupMarks::needed_from(Timestamp due) const {
   return std::max(from, kBeginningOfTime);
 }
 
-Timestamp RollupMarks::frozen_before(Timestamp cutoff) const {
+Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) const {
   Timestamp before = kBeginningOfTime;
   for (const RollupMark& rollup : all_) {
-    if (rollup.from < cutoff)
-      before = std::max(before, std::min(cutoff + rollup.window_size, rollup.saved.through));
+    if (rollup.from >= cutoff) continue;
+    const auto known = ends.of_view.find(rollup.view);
+    const Timestamp end = known == ends.of_view.end() ? cutoff + rollup.window_size : known->second(cutoff);
+    before = std::max(before, std::min(end, rollup.saved.through));
   }
   return before;
 }

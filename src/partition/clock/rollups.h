@@ -2,6 +2,8 @@
 // records retention must leave alone. See journal/rollups.md.
 #pragma once
 
+#include <functional>
+
 #include "partition/table.h"
 
 namespace millrace::partition {
@@ -26,6 +28,15 @@ struct RollupMark {
   bool operator==(const RollupMark&) const = default;
 };
 
+// Where the roll-ups' windows end. Each node makes its own, so it is not encoded.
+struct WindowEnds {
+  // By the id of a view's plan: the end of the last window that starts before a time.
+  std::map<uint32_t, std::function<Timestamp(Timestamp)>> of_view;
+
+  void encode(Buffer& /*out*/) const {}
+  static WindowEnds decode(Reader& /*in*/) { return {}; }
+};
+
 class RollupMarks {
  public:
   // Null if the view is no roll-up.
@@ -40,7 +51,7 @@ class RollupMarks {
   Timestamp needed_from(Timestamp due) const;
   // The time before which a new record might belong to a saved window that has lost others to `cutoff`, and
   // so cannot be computed again.
-  Timestamp frozen_before(Timestamp cutoff) const;
+  Timestamp frozen_before(Timestamp cutoff, const WindowEnds& ends) const;
   // One that has yet to save the windows that end by `through`, or what restatement `restated` changed.
   const RollupMark* behind(uint32_t restated, Timestamp through = kBeginningOfTime) const;
   const RollupMark* longest() const;

@@ -126,6 +126,8 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
       refusals.emplace(stated, allowed.error());
     }
   }
+  // The next write may begin before the next round, and so may the one after it.
+  if (was_held_ && report.feed.empty() && holds_.limited(kEndOfTime)) follow_feeds(moment);
   return refusals;
 }
 
@@ -216,6 +218,7 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& mom
   if (!record_.feeds.contains(command.feed))
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
   take_small_load(command.feed, moment);
+  if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
   close(command.feed, moment.now);
   end_absences([&](const std::string& absent) { return absent == command.feed; });
 }
@@ -232,7 +235,8 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& m
   end_absences([&](const std::string& absent) { return retired.contains(absent); });
   // Other feeds may now take the watermark over records that these had yet to send.
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
-  // Earlier unnamed writes must not.
+  // Earlier senders must not.
+  record_.reached_by_closed.reset();
   if (record_.unnamed)
     record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
 }
@@ -338,6 +342,12 @@ void Timekeeper::advance(const Moment& moment) {
   follow_views(moment.views);
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
+  follow_feeds(moment);
+  follow_retention(moment);
+}
+
+void Timekeeper::follow_feeds(const Moment& moment) {
+  was_held_ = !holds_.limited(kEndOfTime);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
     take_medians(moment);
@@ -350,7 +360,6 @@ void Timekeeper::advance(const Moment& moment) {
   }
   raise(watermark, least_progress());
   if (moment.now >= holds_renewed_at_) move_watermark(holds_.limited(watermark));
-  follow_retention(moment);
 }
 
 void Timekeeper::note_restated(const Census& census) {
@@ -407,7 +416,7 @@ std::optional<Timestamp> Timekeeper::least_progress() const {
     if (feed.state == FeedState::kOpen) least = std::min(least, feed.progress);
   }
   if (least != kEndOfTime) return least;
-  return record_.unnamed ? record_.unnamed->progress : std::nullopt;
+  return std::max(record_.reached_by_closed, record_.unnamed ? record_.unnamed->progress : std::nullopt);
 }
 
 // What retention deletes cannot be brought back, and most clocks may share one bad source. So when the

@@ -45,6 +45,8 @@ struct ClockRecord {
   std::optional<Timestamp> publishing;
   Duration publishing_for{};
   Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
+  // How far the feeds had come when one was closed. A write under way may have kept the watermark from there.
+  std::optional<Timestamp> reached_by_closed;
 
   static ClockRecord from_saved(Bytes saved);
 
@@ -108,6 +110,7 @@ class Timekeeper {
   ClockRecord::Feed& open(const std::string& name);
   void close(const std::string& name, Instant now);
   void take_small_load(const std::string& name, const Moment& moment);
+  void follow_feeds(const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
   void end_absences(const std::function<bool(const std::string& feed)>& is_back);
@@ -148,6 +151,7 @@ class Timekeeper {
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
   Holds holds_;
+  bool was_held_ = false;   // When the watermark last tried to move.
   TimeSample last_loaded_;  // The last records of feeds that have closed.
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.

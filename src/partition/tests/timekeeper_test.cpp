@@ -241,22 +241,44 @@ TEST_F(TimekeeperTest, AWriteThatBeginsWhileAnotherHoldsTheWatermarkHoldsItThere
   hear({.sender = 2, .running = {1}, .earliest = {{1, at(950)}}});
   hear({.sender = 1});
   EXPECT_EQ(marks().watermark, at(100));
-  hear({.sender = 3, .running = {1}, .earliest = {{1, at(300)}}});
-  hear({.sender = 2});
+}
+
+TEST_F(TimekeeperTest, ALongChainOfWritesLetsTheWatermarkComeOnlyToTheirRecords) {
+  state("north", 100);
+  for (uint64_t request = 0; request < 10; ++request) {
+    hear({.sender = 7,
+          .running = {request, request + 1},
+          .earliest = {{request, at(300)}, {request + 1, at(300)}}});
+    state("north", 900);
+  }
   EXPECT_EQ(marks().watermark, at(300));
 }
 
 TEST_F(TimekeeperTest, OverlappingWritesDoNotStopTheWatermark) {
-  for (const bool has_a_stale_record : {false, true}) {
-    const uint64_t start = has_a_stale_record ? 200 : 100;
-    for (uint64_t request = start; request < start + 10; ++request) {
-      FeedReport report{.sender = 7, .running = {request, request + 1}};
-      if (has_a_stale_record) report.earliest = {{request, at(150)}, {request + 1, at(150)}};
-      hear(report);
-      state("north", static_cast<int64_t>(request));
-    }
-    EXPECT_EQ(marks().watermark, at(static_cast<int64_t>(start) + 7));
+  for (uint64_t request = 100; request < 110; ++request) {
+    hear({.sender = 7, .running = {request, request + 1}});
+    state("north", static_cast<int64_t>(request));
   }
+  EXPECT_EQ(marks().watermark, at(107));
+}
+
+TEST_F(TimekeeperTest, WritesThatFollowEachOtherBetweenRoundsDoNotStopTheWatermark) {
+  hear({.sender = 7, .running = {1}});
+  state("north", 100);
+  keeper_.hear({.sender = 7}, moment_);
+  hear({.sender = 7, .running = {2}});
+  EXPECT_EQ(marks().watermark, at(100));
+}
+
+TEST_F(TimekeeperTest, AFeedThatClosesDuringAWriteMovesTheWatermarkAfterIt) {
+  hear({.sender = 7, .running = {1}});
+  state("north", 100);
+  perform(ClockCommand::CloseFeed{"north"});
+  fail_over();
+  wait(1s);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  hear({.sender = 7});
+  EXPECT_EQ(marks().watermark, at(100));
 }
 
 TEST_F(TimekeeperTest, IdleAdvanceWaitsForANamedFeedsRunningRequest) {

@@ -62,6 +62,8 @@ class StreamWriter : public Writer {
   Task<> follow(Task<std::vector<Outcome>> write) {
     try {
       co_await write;
+      if (const auto hold = session_.holds.find(request_.table()->id); hold != session_.holds.end())
+        hold->second.hold_for(request_);
       if (request_.tally()[Outcome::kSaved] + request_.tally()[Outcome::kUnacknowledged] > 0)
         session_.note_write();
     } catch (...) {

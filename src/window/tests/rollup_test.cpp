@@ -269,6 +269,12 @@ TEST_F(Rollups, ALongerRetentionTakesNoRecordForAWindowThatHasLostOthers) {
   write(std::vector<Record>{{3, start + 55s}}, {});
   EXPECT_EQ(count("expired"), 1);
   EXPECT_EQ(count("late"), 0);
+
+  // The next window has lost nothing.
+  world->run_for(15s);
+  ASSERT_GT(clock().marks.rollups.longest()->saved.through, start + 61s);
+  write(std::vector<Record>{{3, start + 1min}}, {});
+  EXPECT_EQ(count("late"), 1);
 }
 
 }  // namespace
