@@ -17,7 +17,7 @@ late, one reading twice, and the load exited with 0.
 
 No series proves itself in input that is mostly out of order, since some are then in order by chance. The hour includes its end, which makes files of interval ends load whole.
 
-Waiting rows keep their order, so outcomes, row numbers and progress work as before. Past 1 MiB they go to a file without a name. Holding only the doubtful rows was
+Waiting rows keep their order, so outcomes, row numbers and progress work as before. Past 64 KiB they go to a file without a name. Holding only the doubtful rows was
 rejected: later rows would have moved the progress past them.
 
 **What failed.** The property test found two faults in the first version. A swap across the change let the order of the whole input put both rows of an hourly series

@@ -6,8 +6,8 @@
 
 **Cause.** Rows after the hour were ignored until their series had been in it, so three evenly spaced rows passed for two passes. The property test reversed only whole nights, where the rows before the hour give it away.
 
-**Fix.** The reader remembers the series that were last seen after the hour. One that enters it from there proves nothing, and counts as disorder of the input. A row before the hour clears that, so overlapping exports still load. A reversed part that is wholly within the hour cannot be told from an ordered one.
+**Fix.** The reader remembers the series that were last seen in the five hours after it. One that enters it from there proves nothing, and counts as disorder of the input. A row before the hour clears that, so overlapping exports still load. A reversed part that is wholly within the hour cannot be told from an ordered one.
 
-**Cost.** A hash for each row within two days of the change, and up to 9 MiB.
+**Cost.** A hash for rows near the change, and up to 9 MiB.
 
 **Tests.** `RepeatedHour.NoPartWithTheNewestRowFirstMovesAReading`.

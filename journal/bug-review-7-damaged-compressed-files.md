@@ -11,6 +11,6 @@ aside as conflicts. In JSON, a number whose last digits were zero bytes was save
 other input waits in a `Spool`. A live pipe may have no end, so after 10 s of waiting for one checksum `millrace feed` says so and goes on unchecked. The first
 version left the window uncharged while a stalled upload had given no text, which `test_crowded_ports.py` caught.
 
-**Cost.** Compressed input is decompressed twice, and over HTTP nothing is saved until a member has arrived whole. Past 1 MiB that needs disk.
+**Cost.** Compressed input is decompressed twice, and over HTTP nothing is saved until a member has arrived whole. Past 64 KiB that needs disk.
 
 **Tests.** `RecordReader.NothingComesOfCompressedDataBeforeItsChecksum`, `RecordReader.AValueThatIsCutShortIsNotSaved`, and `tests/test_damaged_input.py`.

@@ -1,14 +1,20 @@
 """Nothing wrong is saved from input that is damaged or cut, and a load outlives its messages."""
 
 import gzip
+import http.client
 import os
 import subprocess
+import threading
+import time
 import zlib
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
 from cluster import PROGRAM, Cluster, eventually
-from meters import Meters
+from meters import Meters, at
 
 NINE = "2026-02-02T09:00:00Z"
 
@@ -68,3 +74,52 @@ def test_a_load_goes_on_when_nobody_reads_its_messages(shared_cluster: Cluster) 
 
         assert (status(), status("--on-error", "aside")) == (1, 0)
     assert meters.count() == 1
+
+
+@pytest.mark.parametrize("way", ["pipe", "http"])
+def test_a_feed_is_not_silent_while_its_input_waits_for_a_checksum(shared_cluster: Cluster, way: str) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '3 seconds'")
+    data = gzip.compress("".join(["meter,ts\n", *(f"{meter},{at(1)}\n" for meter in range(100))]).encode(), 0)
+    feeds = f"SELECT feed FROM millrace.feeds WHERE table_name = '{meters.table}'"
+
+    def pieces() -> Iterator[bytes]:
+        for start in range(0, len(data), len(data) // 30):
+            yield data[start:start + len(data) // 30]
+            eventually(lambda: ("slow",) in meters.node.sql(feeds))
+            meters.send(feed="live", progress=at(60))
+            time.sleep(0.2)
+
+    if way == "http":
+        with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+            connection.request("POST", meters.path(feed="slow"), pieces())
+            connection.getresponse().read()
+    else:
+        command = feed_command(shared_cluster, meters, "--hold", "--name", "slow")
+        with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as feed:
+            assert feed.stdin
+            feed.stdin.writelines(pieces())
+    assert (meters.count(), meters.aside()) == (100, [])
+
+
+def test_compressed_uploads_do_not_wait_for_one_another(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "512MiB"])
+    cluster.form()
+    meters = Meters(cluster[0], view=False)
+    data = gzip.compress(f"meter,ts\n1,{NINE}".encode() + b"\n" * 1_600_000, compresslevel=0)
+    senders = 40
+    together = threading.Barrier(senders)
+
+    def pieces() -> Iterator[bytes]:
+        for start in range(0, len(data), 100_000):
+            yield data[start:start + 100_000]
+            together.wait(60)
+            time.sleep(0.03)
+
+    def upload(_: int) -> int:
+        with closing(http.client.HTTPConnection(meters.node.http_address, timeout=25)) as connection:
+            connection.request("POST", meters.path(), pieces())
+            return connection.getresponse().status
+
+    meters.save({"meter": 1, "ts": NINE})
+    with ThreadPoolExecutor(senders) as pool:
+        assert set(pool.map(upload, range(senders))) <= {200, 503}  # A busy machine may give the latter.

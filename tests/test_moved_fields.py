@@ -69,3 +69,25 @@ def test_a_late_record_is_shown_once_and_restated_with_its_fields_moved(shared_c
     assert meters.node.sql(saved) == [(Decimal(1250), *rest, {"other": "x"})] * 2 + [
         (None, *rest, {"other": "x", "kwh": "many"})]
     assert meters.aside() == []
+
+
+def restated_number(meters: Meters, number: str, column_type: str, **options: str) -> tuple[object, int]:
+    """What a late record's number is restated as, and whether the record is then a duplicate."""
+    body = f'{{"meter": 1, "ts": "{NINE}", "f": {number}}}'
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    meters.post(body, "application/x-ndjson", **options)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN f {column_type}")
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    [(saved,)] = meters.node.sql(f"SELECT f FROM {meters.table}")
+    return saved, meters.post(body, "application/x-ndjson", **options).json()["duplicate"]
+
+
+def test_a_null_word_with_an_exponent_is_not_restated_as_a_value(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    assert restated_number(meters, "9.9E37", "float8", null="9.9E37") == (None, 1)
+
+
+@pytest.mark.xfail(reason="results-4: the open column does not keep how a JSON number was spelt")
+def test_a_number_with_an_exponent_is_restated_into_text_as_it_was_spelt(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    assert restated_number(meters, "1e3", "text") == ("1e3", 1)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "column/builder.h"
 #include "query/errors.h"
 #include "query/exec/spill_space.h"
 #include "query/service.h"
@@ -39,6 +40,7 @@ class SpilledInput final : public format::SpoolFile {
 RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source source)
     : runtime_(runtime),
       streams_(runtime.metrics()["intake_streams"]),
+      no_rows_(BatchBuilder(types_of(options.schema)).view()),
       reader_(std::make_shared<format::RecordReader>(std::move(options))),
       source_(std::move(source)) {
   ++streams_;
@@ -71,7 +73,10 @@ Task<Bytes> RecordStream::receive() {
 }
 
 Task<std::optional<format::Records>> RecordStream::next() {
-  while (true) {
+  constexpr Duration kSilenceMax = 200ms;
+  for (const Instant began = runtime_.now();;) {
+    if (runtime_.now() - began >= kSilenceMax && holds_records())
+      co_return format::Records{.batch = no_rows_};
     co_await make_room();
     // A source may overshoot, which should not leave a sliver for a batch of its own.
     const auto step = [reader = reader_, bytes = 2 * piece_bytes()] { return reader->next(bytes); };

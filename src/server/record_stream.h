@@ -27,7 +27,8 @@ class RecordStream {
   ~RecordStream() { --streams_; }
 
   // At least one record, or nothing at the end. Reads no more input than that takes. Throws as
-  // format::RecordReader does.
+  // format::RecordReader does. But while input comes and is held back, it gives a batch without rows a few
+  // times a second. Writing that keeps the feed from being taken for silent.
   Task<std::optional<format::Records>> next();
 
   // These are for the source, and as in format::RecordReader. After the last, it returns an empty piece at
@@ -43,6 +44,7 @@ class RecordStream {
 
   Runtime& runtime_;
   Metrics::Value& streams_;
+  Batch no_rows_;
   std::shared_ptr<format::RecordReader> reader_;
   Source source_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/time.h"
 #include "format/print.h"
 #include "format/readers/plain_line.h"
 #include "format/readers/splitter.h"
@@ -281,10 +282,29 @@ class CsvSplitter final : public Splitter {
                         "give it a line end, as `awk 1` does, or name the file"));
   }
 
-  // Whether a line, with its quotes taken for text, is as wide as a row and has an event time in its place.
-  bool looks_like_a_row(std::string_view line) const {
+  // A quote that is not closed at the end of a field of this line is taken for text.
+  std::vector<std::string_view> fields_alone(std::string_view line) const {
     std::vector<std::string_view> fields;
-    for (const auto field : std::views::split(line, delimiter_)) fields.emplace_back(field);
+    for (size_t at = 0; at <= line.size(); at += fields.back().size() + 1) {
+      const std::string_view rest = line.substr(at);
+      const auto end_from = [&](size_t from) { return std::min(rest.find(delimiter_, from), rest.size()); };
+      size_t end = end_from(0);
+      if (trim(rest.substr(0, end)).starts_with('"')) {
+        size_t close = rest.find('"', rest.find('"') + 1);
+        while (close < rest.size() && rest.substr(close).starts_with("\"\""))
+          close = rest.find('"', close + 2);
+        if (close < rest.size() && end_from(close) == close + 1) end = close + 1;
+      }
+      fields.push_back(rest.substr(0, end));
+    }
+    return fields;
+  }
+
+  // Whether a line by itself is as wide as a row, and has an event time in its place.
+  bool looks_like_a_row(std::string_view line) const {
+    // From 1980 to 2100. Under an epoch unit, a house's number is a time too.
+    constexpr TimeRange kLikely{timestamp(315'532'800'000'000), timestamp(4'102'444'800'000'000)};
+    const std::vector<std::string_view> fields = fields_alone(line);
     if (fields.size() < header_.size()) return false;
     std::map<size_t, std::string_view> parts;
     for (size_t index = 0; index < header_.size(); ++index) {
@@ -296,7 +316,7 @@ class CsvSplitter final : public Splitter {
     std::string time = fmt::format("{}", fmt::join(parts | std::views::values, " "));
     std::erase(time, '"');
     try {
-      return parse_timestamp(time, options_.values), true;
+      return kLikely.contains(timestamp(parse_timestamp(time, options_.values))) || time.contains(':');
     } catch (const Error&) {
       return false;
     }

@@ -107,7 +107,8 @@ size_t stated_zstd_window_bytes(std::string_view start) {
   const uint64_t bytes = (start[kMagicBytes] & kSingleSegment) != 0
                              ? ZSTD_getFrameContentSize(start.data(), start.size())
                              : uint64_t{1024} << (static_cast<uint8_t>(start[kMagicBytes + 1]) >> 3);
-  return std::min(bytes, uint64_t{1} << kZstdWindowLogMax);
+  constexpr size_t kContextBytesMax = 640 << 10;  // Or it would wait for more while it holds the window.
+  return std::min(bytes, uint64_t{1} << kZstdWindowLogMax) + kContextBytesMax;
 }
 
 // Null for plain input.
@@ -124,9 +125,7 @@ Decompressor::Decompressor(MakeSpoolFile make_file, ReadAgain read_again)
 Decompressor::~Decompressor() = default;
 
 size_t Decompressor::window_bytes() const {
-  return codec_     ? codec_->window_bytes() + spool_.memory_bytes()
-         : started_ ? 0
-                    : stated_zstd_window_bytes(input_.view());
+  return codec_ ? codec_->window_bytes() : started_ ? 0 : stated_zstd_window_bytes(input_.view());
 }
 
 void Decompressor::push(Bytes chunk) {

@@ -2,6 +2,7 @@
 
 #include "column/kernels.h"
 #include "format/readers/cells.h"
+#include "format/readers/json_object.h"
 
 namespace millrace::format {
 namespace {
@@ -60,6 +61,7 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
   const bool is_blank = is_cell && type.id != TypeId::kText && trim(text).empty();
   if (is_blank || field.json == "null" || std::ranges::count(null_words, trim(text)) > 0)
     return Column::all_null(type, 1);
+  if (may_be_null_word(field)) return std::nullopt;
   if (!takes_json && (field.json.starts_with('{') || field.json.starts_with('['))) return std::nullopt;
   if (is_cell && decimal_comma && is_number(type)) {
     const std::optional<std::string> number = with_decimal_point(text);
@@ -73,6 +75,18 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
   return value.view();
 } catch (const Error&) {
   return std::nullopt;
+}
+
+bool FieldReading::may_be_null_word(const OpenField& field) const {
+  return !field.string && std::ranges::any_of(null_words, [&](const std::string& word) {
+    return may_be_spelling_of(word, field);
+  });
+}
+
+bool may_be_spelling_of(std::string_view text, const OpenField& field) try {
+  return is_json_number(text) && normalize_jsonb(Bytes::copy_of(text).view()) == field.json;
+} catch (const Error&) {
+  return false;
 }
 
 std::optional<Column> read_in_any_load(const OpenField& field, Type type) {

@@ -30,9 +30,16 @@ struct FieldReading {
   // Nothing if it is empty, or cannot be had on this machine.
   static std::optional<FieldReading> unpack(std::string_view packed);
 
-  // The one value, or NULL, that it makes of a field for a column of `type`. Nothing if that is invalid.
+  // The one value, or NULL, that it makes of a field for a column of `type`. Nothing if that is invalid, or
+  // cannot be known.
   std::optional<Column> read(const OpenField& field, Type type) const;
+  // Whether the field is a number that may have been spelt as a null word, which the open column does not
+  // keep.
+  bool may_be_null_word(const OpenField& field) const;
 };
+
+// Whether `text` is a JSON number that the open column would keep as this field.
+bool may_be_spelling_of(std::string_view text, const OpenField& field);
 
 // As FieldReading::read, if all loads that could read the field would agree.
 std::optional<Column> read_in_any_load(const OpenField& field, Type type);

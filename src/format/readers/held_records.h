@@ -17,7 +17,6 @@ class HeldRecords {
   Records pass(Records records);
   // The oldest, once their times are placed or refused. Throws at one that is refused, unless those are kept.
   std::optional<Records> release();
-  size_t memory_bytes() const { return spool_.memory_bytes(); }
 
  private:
   void place(Records& records, std::vector<Doubt> doubts);

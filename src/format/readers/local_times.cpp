@@ -123,7 +123,8 @@ void LocalTimes::check_exists(std::string_view text, int64_t micros) {
 void LocalTimes::note_side(Change change, int64_t micros, absl::FunctionRef<uint64_t()> series) {
   if (micros < change.at - change.back_by) {
     if (!past_.empty()) past_.erase(series() ^ change.at);
-  } else if (micros > change.at + change.back_by && past_.size() < RepeatedHour::kSeriesMax) {
+  } else if (micros > change.at + change.back_by && micros <= change.at + 6 * change.back_by &&
+             past_.size() < RepeatedHour::kSeriesMax) {
     past_.insert(series() ^ change.at);
   }
 }

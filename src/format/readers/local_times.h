@@ -84,8 +84,8 @@ class LocalTimes {
   uint64_t forgotten_ = 0;
   size_t settled_bytes_ = 0;
   RepeatedHour::Habits habits_;
-  // The series, each hashed with a change, that were last seen after its hour. One that then enters it runs
-  // backwards.
+  // The series, each hashed with a change, that were last seen soon after its hour. One that then enters it
+  // runs backwards.
   absl::flat_hash_set<uint64_t> past_;
   std::vector<Doubt> doubts_;
 };

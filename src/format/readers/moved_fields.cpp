@@ -6,7 +6,7 @@
 #include "column/kernels.h"
 #include "format/parse.h"
 #include "format/print.h"
-#include "format/readers/json_object.h"
+#include "format/scan.h"
 
 namespace millrace::format {
 namespace {
@@ -42,17 +42,11 @@ struct MovedFields::Row {
       return value &&
              (is_null(column) ? value->is_null(0) : equal_values(*value, 0, batch.columns[column], number));
     };
-    if (is(reading.read(field, type))) return true;
+    if (is(reading.read(field, type)) || (is_null(column) && reading.may_be_null_word(field))) return true;
     reading.is_csv = !reading.is_csv;
     if (!reading.decimal_comma && is(reading.read(field, type))) return true;
     if (type.id != TypeId::kText || is_null(column) || field.string) return is(read_in_any_load(field, type));
-    // The open column does not keep how a number was spelt.
-    const std::string_view text = batch.columns[column].string(number);
-    try {
-      return is_json_number(text) && normalize_jsonb(Bytes::copy_of(text).view()) == field.json;
-    } catch (const Error&) {
-      return false;
-    }
+    return may_be_spelling_of(batch.columns[column].string(number), field);
   }
 };
 

@@ -74,9 +74,7 @@ class RecordReader::Impl {
   bool awaits_checksum() const { return input_.holds_input(); }
   void stop_awaiting_checksums() { input_.stop_checking(); }
   size_t unfinished_bytes() const { return starved_ ? rest().size() : 0; }
-  size_t window_bytes() const {
-    return input_.window_bytes() + cells_.remembered_bytes() + (held_ ? held_->memory_bytes() : 0);
-  }
+  size_t window_bytes() const { return input_.window_bytes() + cells_.remembered_bytes(); }
 
   bool has_much_to_do() const {
     return !starved_ || holds_records() || input_.is_compressed() ||

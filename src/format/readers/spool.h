@@ -31,10 +31,11 @@ class Spool {
   bool empty() const { return pieces_.empty(); }
   void push(std::string_view bytes);
   Bytes pop();
-  size_t memory_bytes() const { return kept_bytes_ + pieces_.size() * sizeof(Piece); }
 
  private:
-  static constexpr size_t kKeptBytesMax = size_t{1} << 20;
+  // So little that it fits a stream's own share of memory. Streams that waited for more would wait for one
+  // another.
+  static constexpr size_t kKeptBytesMax = size_t{64} << 10;
 
   struct Piece {
     Bytes kept;  // Empty if it is in the file.

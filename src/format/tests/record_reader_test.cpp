@@ -448,6 +448,16 @@ TEST(RecordReader, TwoStrayQuotesDoNotSwallowRows) {
             R"(1:["a,b\nc,d,e\n2026-02-03","2026-02-03T00:00:00Z",1])");
 }
 
+TEST(RecordReader, StrayQuotesAreToldFromProperOnes) {
+  ReadOptions options = told({{"epoch", "s"}, {"ignore", "note"}});
+  EXPECT_THAT(read(options, "meter,ts,note\n\"Smith, J\",2026-02-03,\"leak\nDoe,2026-02-03,pipe of 7\"\n"),
+              HasSubstr("look like rows"));
+  EXPECT_THAT(read(options, "meter,ts,note\na,1770076800,\"leak\nb,1770076800,pipe of 7\"\n"),
+              HasSubstr("look like rows"));
+  EXPECT_EQ(read(options, "meter,ts,note\na,1770076800,\"Acme\nMain Street, 12, Springfield\"\n"),
+            R"(1:["a","2026-02-03T00:00:00Z",null])");
+}
+
 TEST(RecordReader, AValueThatIsCutShortIsNotSaved) {
   ReadOptions piped = options_for(Syntax::kDetect);
   piped.may_be_cut = true;

@@ -105,7 +105,8 @@ Task<> Runner::receive_rows(Execution& copy) {
                        .make_spool_file = spool_files_of(queries_)},
                       [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });
   while (std::optional<format::Records> records = co_await stream.next()) {
-    if (records->batch.rows > 0) co_await guarded(copy.write(std::move(records->batch)));
+    if (records->batch.rows > 0 || records->invalid.empty())
+      co_await guarded(copy.write(std::move(records->batch)));
     if (!records->invalid.empty()) co_await guarded(copy.write_invalid(raw_rows_of(*records)));
   }
   co_await guarded(copy.finish());
