@@ -83,6 +83,15 @@ def test_a_topic_that_comes_back_with_fewer_partitions_is_read_whole(topic: Topi
     eventually(lambda: topic.count() == 250 and topic.readers("state, lag") == {("running", 0)})
 
 
+def test_the_feeds_of_partitions_that_are_gone_hold_no_finals(topic: Topic) -> None:
+    topic.make([], [], [])
+    topic.subscribe("earliest")
+    topic.make(topic.messages(100))
+    states = f"SELECT state FROM millrace.feeds WHERE feed LIKE '{topic.table}/%' ORDER BY feed"
+    eventually(lambda: topic.node.sql(states) == [("open",), ("closed",), ("closed",)])
+    eventually(topic.finals)
+
+
 @pytest.mark.parametrize("watched", [True, False])
 def test_latest_skips_only_what_was_there_at_first(topic: Topic, watched: bool) -> None:
     history = topic.messages(10), topic.messages(10)

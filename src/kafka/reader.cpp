@@ -131,7 +131,8 @@ Task<> Reader::discover() {
                     feed_of(*forgotten)));
   }
   for (const TopicPartition& partition : replaced_) starts.erase(partition);
-  co_await open_feeds(found, std::move(states), starts);
+  co_await open_feeds(found, states, starts);
+  co_await close_lost_feeds(found, std::move(states));
 
   std::vector<TopicPartition> mine;
   std::ranges::copy_if(found, std::back_inserter(mine), std::bind_front(&Reader::is_mine, this));
@@ -207,6 +208,21 @@ Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates sta
   co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, [&](size_t i) {
     return partition::open_feed(router_, table_, feed_of(partitions[i]));
   });
+}
+
+// A topic that is made anew may have fewer partitions, and the others' feeds would hold the watermark.
+Task<> Reader::close_lost_feeds(std::vector<TopicPartition> found, FeedStates states) {
+  std::set<std::string> prefixes;
+  for (const TopicPartition& partition : found) {
+    prefixes.insert(feed_prefix(subscription_) + partition.topic + '/');
+    states.erase(feed_of(partition));
+  }
+  for (const TopicPartition& partition : discovered_) states.erase(feed_of(partition));
+  std::vector<std::string> lost;
+  for (const auto& [feed, state] : states) {
+    if (state != "closed" && prefixes.contains(feed.substr(0, feed.rfind('/') + 1))) lost.push_back(feed);
+  }
+  if (!lost.empty()) co_await partition::retire_feeds(router_, table_, std::move(lost));
 }
 
 // Takes the message before each such offset for its landmark. The marker of a transaction may lie between.

@@ -53,6 +53,7 @@ class Reader {
   Task<std::vector<TopicPartition>> list_partitions();
   Task<> skip_history(std::string topic, std::vector<TopicPartition> partitions);
   Task<> open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts);
+  Task<> close_lost_feeds(std::vector<TopicPartition> found, FeedStates states);
   Task<> find_landmarks();
 
   Task<> keep_reading();
