@@ -8,6 +8,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster import PROGRAM, Cluster, Node, Port, eventually, millrace
 from meters import Meters, at, reading
 
@@ -29,7 +31,7 @@ def set_join(node: Node, addresses: str) -> None:
 def form_anew(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.wipe()
-    cluster.form()
+    cluster.form(founders=3)
 
 
 @contextmanager
@@ -64,7 +66,11 @@ def test_commands_keep_away_from_a_node_that_went_to_another_cluster(
     assert unclear.returncode == 1 and "different clusters" in unclear.stderr
 
 
-def test_a_feed_stops_when_another_cluster_is_formed_at_its_addresses(cluster: Cluster) -> None:
+@pytest.mark.parametrize("size", [3, 6])
+def test_a_feed_stops_when_another_cluster_is_formed_at_its_addresses(make_cluster: Callable[..., Cluster],
+                                                                      size: int) -> None:
+    cluster = make_cluster(size)
+    cluster.form()
     cluster[0].sql(f"CREATE TABLE power {SHAPE}")
     with running("feed", "power", "--cluster", cluster.addresses) as feed:
         assert feed.stdin
@@ -121,6 +127,16 @@ def test_a_directory_under_another_name_joins_only_what_join_names(cluster: Clus
     moved.start()
     eventually(lambda: count(cluster[0], "millrace.nodes") == 4)
     assert count(moved, "t") == 1
+
+
+def test_a_node_refuses_the_directory_of_another(cluster: Cluster) -> None:
+    cluster.await_health()
+    for node in cluster.nodes[:2]:
+        node.kill()
+    arguments = [cluster[1].data if each == cluster[0].data else each for each in cluster[0].arguments]
+    refused = millrace("node", *arguments, check=False, timeout=20)
+    assert refused.returncode == 1 and f"is that of node {cluster[1].address}" in refused.stderr
+    cluster.restart()
 
 
 def test_up_refuses_other_ports_than_its_cluster_has(tmp_path: Path) -> None:

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
+import pytest
+
 from cluster import Cluster, Node, eventually
 from meters import Meters, reading
 
@@ -72,3 +74,17 @@ def test_a_column_that_the_catalog_lost_is_added_again(cluster: Cluster) -> None
     meters.save(reading(3, 1, volts=110))
     for node in cluster.nodes:
         assert node.sql(f"SELECT meter, volts FROM {meters.table} ORDER BY 1") == [(1, None), (3, 110)]
+
+
+@pytest.mark.parametrize("lost, kept", [("7 days", "7 days"), ("2 hours", "1 day")])
+def test_a_retention_that_the_catalog_lost_is_set_again_if_it_is_longer(cluster: Cluster, lost: str,
+                                                                        kept: str) -> None:
+    meters = Meters(cluster[0], ", retention = '1 day'", view=False)
+    cluster.await_health()
+    cluster[2].kill()
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '{lost}')")
+    carry_on_without_two(cluster)
+
+    cluster[0].start()
+    take_back(cluster)
+    eventually(lambda: cluster[2].sql(f"SELECT retention = '{kept}' FROM millrace.tables") == [(True,)], 20)

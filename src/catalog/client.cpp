@@ -150,8 +150,8 @@ Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes) {
   if (rpc.cluster() == 0) co_return {};
   const std::set<Address> distinct(nodes.begin(), nodes.end());
   const auto counts = co_await count_clusters(rpc, distinct);
-  const auto has_most = [&](size_t count) { return 2 * count > distinct.size(); };
-  if (counts.contains(rpc.cluster()) || std::ranges::none_of(std::views::values(counts), has_most))
+  const auto has_taken_over = [&](size_t count) { return count >= kReplicas || 2 * count > distinct.size(); };
+  if (counts.contains(rpc.cluster()) || std::ranges::none_of(std::views::values(counts), has_taken_over))
     co_return {};
   co_return fail(sqlstate::kOtherCluster, "another cluster has been formed at {}, so start again",
                  fmt::join(distinct, ", "));

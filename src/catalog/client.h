@@ -20,7 +20,8 @@ Task<Result<State>> fetch_state(Rpc& rpc, std::vector<Address> seeds, Duration t
 // As fetch_state(), but a node that is cut off does not settle that there is no such relation. Throws Error.
 Task<State> fetch_state_with(Rpc& rpc, std::vector<Address> seeds, std::string relation);
 
-// Fails with kOtherCluster if most of `nodes` belong to another cluster than `rpc`, and none to its own.
+// Fails with kOtherCluster if three or most of `nodes` belong to another cluster than `rpc`, and none to its
+// own.
 Task<Result<>> check_same_cluster(Rpc& rpc, std::vector<Address> nodes);
 
 // Makes a change through the first of the `seeds` that belongs to a cluster. Throws Error.

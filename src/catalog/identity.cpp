@@ -33,6 +33,13 @@ Task<> check_name(Runtime& runtime, std::vector<Address> join) {
   if (identity && identity->node == self) co_return;
   const State state = Copy::read(runtime.disk()).value_or(Copy::Stored{}).state;
   const uint64_t cluster = identity ? identity->cluster : state.cluster;
+  if (identity && state.find_node(self)) {
+    throw Error(sqlstate::kInvalidParameter,
+                "the data directory is that of node {}, and {} is another node of its cluster. Start each "
+                "with its own "
+                "directory, or with an empty one",
+                identity->node, self);
+  }
   if (cluster == 0 || state.find_node(self)) co_return;
 
   Rpc rpc(runtime);  // It names no cluster, so copies cannot vouch for each other.

@@ -21,7 +21,7 @@ struct Identity {
 
 // Call it before a node starts. A directory under a name that its cluster does not know is being moved, or is
 // a copy which must not disturb the original. So this throws Error unless one of the `join` addresses belongs
-// to that cluster.
+// to that cluster. It also throws for a directory under the name of another node of its cluster.
 Task<> check_name(Runtime& runtime, std::vector<Address> join);
 
 }  // namespace millrace::catalog

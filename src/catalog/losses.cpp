@@ -35,6 +35,15 @@ bool is_same_table(const TableDef& a, const TableDef& b) {
          (a.rollup && b.rollup ? a.rollup->view == b.rollup->view : a.name == b.name);
 }
 
+std::optional<Duration> longer(std::optional<Duration> a, std::optional<Duration> b) {
+  return a && b ? std::max(a, b) : std::nullopt;
+}
+
+// Of the view, for saved windows. Their table's follows from it.
+std::optional<Duration> retention_of(const TableDef& table) {
+  return table.rollup ? table.rollup->retention : table.options.retention;
+}
+
 }  // namespace
 
 // A survivor may have missed an earlier loss too. The time puts it past that one's versions, and chance keeps
@@ -47,8 +56,8 @@ Resumption Resumption::after(const State& state, consensus::Term term, Timestamp
 
 State resumed(State state, const Resumption& resumption) {
   const uint32_t skipped = resumption.skipped;
+  state.losses.push_back({resumption.term, state.next_id, state.next_id + skipped, state.version});
   state.version = resumption.version;
-  state.losses.push_back({resumption.term, state.next_id, state.next_id + skipped});
   state.next_id += skipped;
   edit_all(state.tables, [&](TableDef& table) {
     table.version += skipped;
@@ -68,18 +77,32 @@ Leftover::Fate Leftover::fate_in(const State& state) const {
   };
   const auto [own, other] = std::ranges::mismatch(table->schema, present->schema, agree);
   if (own != table->schema.end())
-    return is_same && other == present->schema.end() ? Fate::kLacksColumns : Fate::kDiffers;
-  if (is_same) return Fate::kSettled;
+    return is_same && other == present->schema.end() ? Fate::kLacksChanges : Fate::kDiffers;
+  if (is_same) {
+    // That of saved windows also follows from their records' table, which its own nodes mend.
+    const bool keeps_less = retention_of(mended(state)) != retention_of(*present);
+    return keeps_less ? Fate::kLacksChanges : Fate::kSettled;
+  }
   const auto shape = [](const TableDef& def) {
     return std::tuple(def.key, def.hash_key, def.event_time, def.partitions.size());
   };
   return shape(*table) == shape(*present) ? Fate::kSharesId : Fate::kDiffers;
 }
 
+TableDef Leftover::mended(const State& state) const {
+  TableDef present = *find(state.tables, table->id);
+  if (table->schema.size() > present.schema.size()) present.schema = table->schema;
+  if (!is_newer) return present;
+  // The retention that was kept would delete records which the last one did not.
+  present.options.retention = longer(present.options.retention, table->options.retention);
+  if (present.rollup) present.rollup->retention = longer(present.rollup->retention, table->rollup->retention);
+  return present;
+}
+
 std::string Leftover::describe(const State& state) const {
   switch (fate_in(state)) {
     case Fate::kSettled:
-    case Fate::kLacksColumns:
+    case Fate::kLacksChanges:
       return {};
     case Fate::kLost:
       return fmt::format(
@@ -101,10 +124,12 @@ std::string Leftover::describe(const State& state) const {
 
 Leftovers carried_over(Leftovers leftovers, const State& before, const State& after, const Address& node) {
   if (before.losses != after.losses) {
+    const auto missed = std::ranges::mismatch(before.losses, after.losses).in2;
+    const bool is_newer = missed == after.losses.end() || before.version > missed->last_version;
     for (const auto& [name, table] : before.tables) {
       const auto is_here = [&](partition::PartitionId id) { return table->is_held_by(node, id); };
       if (std::ranges::any_of(table->partition_ids(), is_here))
-        leftovers.try_emplace(table->id, table, was_never_known(after, table->id));
+        leftovers.try_emplace(table->id, table, was_never_known(after, table->id), is_newer);
     }
   }
   std::erase_if(leftovers,

@@ -27,17 +27,21 @@ struct Leftover {
   enum class Fate : uint8_t {
     kSettled,       // The catalog has caught up with it, or dropped it.
     kLost,          // The catalog has no such table. Its replicas are kept, closed.
-    kLacksColumns,  // The catalog's table lacks the last ones. The node adds them again.
+    kLacksChanges,  // The catalog's table lacks its last columns, or retention. The node makes those changes
+                    // again.
     kDiffers,       // The catalog's table cannot hold its records. Its replicas are kept, closed.
     kSharesId,      // With another table, which only 0.3.0 and earlier allowed. Their records may be mixed.
   };
 
   Fate fate_in(const State& state) const;
+  // The catalog's table, with the changes that it lacks.
+  partition::TableDef mended(const State& state) const;
   // For people. Empty if it needs none.
   std::string describe(const State& state) const;
 
   partition::TablePtr table;
   bool is_lost = false;
+  bool is_newer = false;  // From a later version of the catalog than was kept.
 };
 
 using Leftovers = std::map<partition::TableId, Leftover>;

@@ -163,7 +163,7 @@ Task<> ReplicatedService::keep_in_touch() {
       continue;
     }
     co_await announce_self();
-    co_await add_lost_columns();
+    co_await repeat_lost_changes();
     if (FloorsDue due{groups_.groups_needing_floors()}; !due.groups.empty() && !leader_.empty())
       rpc_.send(leader_, due);
     const Duration interval = heartbeat_interval(*state_);
@@ -185,13 +185,12 @@ Task<> ReplicatedService::announce_self() {
   std::ignore = co_await change(PutNode{self});
 }
 
-// Records here have values in them, which a later column must not be given.
-Task<> ReplicatedService::add_lost_columns() {
+// Records here have values in lost columns, which a later one must not be given, or need a lost retention.
+Task<> ReplicatedService::repeat_lost_changes() {
   for (const auto& [id, leftover] : auto(leftovers())) {
-    if (leftover.fate_in(*state_) != Leftover::Fate::kLacksColumns) continue;
-    partition::TableDef table = *find(state_->tables, id);
-    table.schema = leftover.table->schema;
-    std::ignore = co_await change(AlterTable{std::move(table)});
+    if (leftover.fate_in(*state_) != Leftover::Fate::kLacksChanges) continue;
+    spdlog::warn("giving table {} the columns and retention that the catalog has lost", leftover.table->name);
+    std::ignore = co_await change(AlterTable{leftover.mended(*state_)});
   }
 }
 

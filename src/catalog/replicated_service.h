@@ -64,7 +64,7 @@ class ReplicatedService final : public Service {
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();
   Task<> announce_self();
-  Task<> add_lost_columns();
+  Task<> repeat_lost_changes();
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
   Address next_to_ask();

@@ -141,6 +141,7 @@ struct Loss {
   // The ids that were skipped, since those changes may have drawn them.
   uint32_t first_id = 0;
   uint32_t end_id = 0;
+  uint64_t last_version = 0;  // The last that was kept.
 
   bool operator==(const Loss&) const = default;
 };

@@ -50,11 +50,8 @@ std::set<partition::TableId> Storage::follow_leftovers(const catalog::State& sta
   for (const auto& [id, leftover] : catalog.leftovers()) {
     const Fate fate = leftover.fate_in(state);
     if (fate == Fate::kLost || fate == Fate::kDiffers) shelved.insert(id);
-    if (fate == Fate::kLacksColumns) {
-      const auto widened = std::make_shared<partition::TableDef>(*tables_.at(id));
-      widened->schema = leftover.table->schema;
-      tables_[id] = widened;
-    }
+    if (fate == Fate::kLacksChanges)
+      tables_[id] = std::make_shared<partition::TableDef>(leftover.mended(state));
     if (std::string text = leftover.describe(state); !text.empty() && reported_.insert(text).second)
       spdlog::error("this node {}", text);
   }

@@ -34,6 +34,22 @@ TEST(Losses, ATableThatWasKeptOrDroppedIsNoLeftover) {
   EXPECT_TRUE(carried_over({}, with_table("t"), after_loss(state), kNode).empty());
 }
 
+TEST(Losses, OnlyANodeThatWasAheadBringsBackALongerRetention) {
+  State kept = with_table("t");
+  const auto brief = std::make_shared<partition::TableDef>(*kept.tables.at("t"));
+  brief->options.retention = 20s;
+  kept.tables["t"] = brief;
+  const State state = after_loss(kept);
+
+  State own = with_table("t");
+  own.version = kept.version - 1;
+  EXPECT_TRUE(carried_over({}, own, state, kNode).empty());
+  own.version = kept.version + 1;
+  const Leftover leftover = carried_over({}, own, state, kNode).at(1);
+  EXPECT_EQ(leftover.fate_in(state), Fate::kLacksChanges);
+  EXPECT_EQ(leftover.mended(state).options.retention, std::nullopt);
+}
+
 // As 0.3.0 could leave them.
 TEST(Losses, TwoTablesWithOneIdAreReportedUntilTheTableIsDropped) {
   State state = after_loss(with_table("newer"));
