@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 
-from cluster import Cluster, eventually
+import pytest
+
+from cluster import Cluster, Node, eventually
 from shims import form_with_shims, set_shims
 
 TABLE = """CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -17,6 +19,13 @@ def form_with_records(cluster: Cluster) -> Cluster:
     return cluster
 
 
+def check_that_the_watermark_keeps_time(node: Node) -> None:
+    [(started,)] = node.sql("SELECT now()")
+    passed = f"SELECT watermark > '{started}'::timestamptz + '3 seconds' FROM millrace.tables"
+    eventually(lambda: node.sql(passed) == [(True,)])
+    assert node.sql("SELECT watermark < now() + '1 minute' FROM millrace.tables") == [(True,)]
+
+
 def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cluster]) -> None:
     cluster = form_with_records(make_cluster(5))
     cluster.await_health()
@@ -29,11 +38,20 @@ def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cl
         node.start()
     cluster.await_health()
 
-    [(started,)] = right[-1].sql("SELECT now()")
-    passed = f"SELECT watermark > '{started}'::timestamptz + '3 seconds' FROM millrace.tables"
-    eventually(lambda: right[-1].sql(passed) == [(True,)])
-    assert right[-1].sql("SELECT watermark < now() + '1 minute' FROM millrace.tables") == [(True,)]
+    check_that_the_watermark_keeps_time(right[-1])
     assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
+
+
+@pytest.mark.xfail(reason="core-1: above 32 nodes, a table hears only its own nodes' clocks", strict=False)
+def test_two_fast_clocks_in_a_large_cluster_change_nothing(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(33, arguments=["--memory", "256MiB", "--threads", "1"])
+    form_with_shims(cluster)
+    cluster[0].sql(TABLE)
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")
+    right, *wrong = (node for node in cluster.nodes if (node.address,) in held)
+    set_shims(wrong, "clock_shift_s", 540)
+    check_that_the_watermark_keeps_time(right)
 
 
 def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Cluster]) -> None:

@@ -201,8 +201,10 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
     report.opened_ago = runtime_.now() - last_began_at_;
     report.running.clear();
     report.earliest.clear();
+    report.ages.clear();
     for (const auto& [number, account] : accounts_) {
       report.running.push_back(number);
+      report.ages[number] = runtime_.now() - account.began_at;
       if (named()) break;  // The others count after it.
       if (account.earliest) report.earliest[number] = *account.earliest;
     }

@@ -17,8 +17,12 @@ Duration window_size_of(const catalog::ViewDef& view) {
 
 void add_window_ends(partition::WindowEnds& ends, const catalog::ViewDef& view) {
   try {
-    ends.of_view[view.plan_id()] = [windows = Windows(window_of(view.plan))](Timestamp time) {
-      return windows.last_starting_by(time - 1us).end;
+    ends.of_view[view.plan_id()] = [windows = Windows(window_of(view.plan))](
+                                       const partition::RollupMark& rollup, Timestamp cutoff) {
+      if (rollup.saved.through < cutoff) return kBeginningOfTime;
+      const TimeRange window =
+          windows.last_ending_by(std::min(windows.last_starting_by(cutoff - 1us).end, rollup.saved.through));
+      return window.begin >= rollup.from ? window.end : kBeginningOfTime;
     };
   } catch (const Error&) {
     return;  // Its size then stands in.

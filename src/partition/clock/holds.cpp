@@ -41,9 +41,11 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
   Sender& sender = senders_[report.sender];
   const auto known = std::exchange(sender, {now, kPatience, !report.feed.empty()}).holds;
   for (const uint64_t request : report.running) {
+    // A new leader goes by the age, or each failover would begin the timeout again.
+    const Duration age = report.ages.contains(request) ? report.ages.at(request) : Duration();
     Hold& hold = sender.holds[request] =
-        known.contains(request) ? known.at(request) : Hold{now, depth, progress};
-    if (now - hold.began_at >= kLongRequest) sender.patience = kLongPatience;
+        known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, depth, progress};
+    if (std::max(age, now - hold.began_at) >= kLongRequest) sender.patience = kLongPatience;
     // A named feed is waited for until it has been silent for the timeout.
     if (sender.named && report.active) hold = {now};
     const auto earliest = report.earliest.find(request);

@@ -23,6 +23,7 @@ struct FeedReport {
   // The requests under way, by the sender's numbers, and the earliest record that each has saved.
   std::vector<uint64_t> running;
   std::map<uint64_t, Timestamp> earliest;
+  std::map<uint64_t, Duration> ages;
 
   // From requests whose every row has an outcome.
   TimeSample times;

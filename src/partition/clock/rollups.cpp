@@ -35,8 +35,9 @@ Timestamp RollupMarks::frozen_before(Timestamp cutoff, const WindowEnds& ends) c
   for (const RollupMark& rollup : all_) {
     if (rollup.from >= cutoff) continue;
     const auto known = ends.of_view.find(rollup.view);
-    const Timestamp end = known == ends.of_view.end() ? cutoff + rollup.window_size : known->second(cutoff);
-    before = std::max(before, std::min(end, rollup.saved.through));
+    before = std::max(before, known != ends.of_view.end()
+                                  ? known->second(rollup, cutoff)
+                                  : std::min(cutoff + rollup.window_size, rollup.saved.through));
   }
   return before;
 }

@@ -30,8 +30,8 @@ struct RollupMark {
 
 // Where the roll-ups' windows end. Each node makes its own, so it is not encoded.
 struct WindowEnds {
-  // By the id of a view's plan: the end of the last window that starts before a time.
-  std::map<uint32_t, std::function<Timestamp(Timestamp)>> of_view;
+  // By the id of a view's plan: the end of the last saved window that a cutoff cuts into, if any does.
+  std::map<uint32_t, std::function<Timestamp(const RollupMark&, Timestamp cutoff)>> of_view;
 
   void encode(Buffer& /*out*/) const {}
   static WindowEnds decode(Reader& /*in*/) { return {}; }

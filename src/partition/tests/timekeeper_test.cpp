@@ -281,6 +281,20 @@ TEST_F(TimekeeperTest, AFeedThatClosesDuringAWriteMovesTheWatermarkAfterIt) {
   EXPECT_EQ(marks().watermark, at(100));
 }
 
+TEST_F(TimekeeperTest, AFailoverDoesNotRenewAHoldThatHasRunOut) {
+  fail_over();
+  hear({.sender = 7, .running = {1}, .ages = {{1, 1min}}});
+  state("north", 100);
+  EXPECT_EQ(marks().watermark, at(100));
+}
+
+TEST_F(TimekeeperTest, IdleAdvanceWaitsForALongNamedRequestWhoseNodePauses) {
+  moment_.options.idle_advance = 2s;
+  hear({.feed = "load", .sender = 7, .running = {1}, .ages = {{1, 4s}}});
+  wait(7s);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+}
+
 TEST_F(TimekeeperTest, IdleAdvanceWaitsForANamedFeedsRunningRequest) {
   moment_.options.idle_advance = 2s;
   hear({.feed = "load", .sender = 7, .running = {1}});

@@ -228,6 +228,19 @@ TEST_F(Rollups, AWindowThatIsTooLargeForOneNodeIsSavedInPartsAndInOrder) {
   EXPECT_TRUE(std::ranges::equal(meters, std::views::iota(int64_t{0}, int64_t{100'000})));
 }
 
+TEST_F(Rollups, OnlyASavedWindowThatTheCutoffCutsIntoRefusesRecords) {
+  form();
+  const TestView& view = create({.window = {1h, 1h}});
+  keep(view);
+  const auto frozen_before =
+      demands_of(*catalog->state()).at(table->id).window_ends.of_view.at(view.def->plan_id());
+  const Timestamp hour = floor_to(world->wall_time(), 1h);
+  const Timestamp cutoff = hour + 10min;
+  EXPECT_EQ(frozen_before({.from = kBeginningOfTime, .saved = {0, hour + 90min}}, cutoff), hour + 1h);
+  EXPECT_LT(frozen_before({.from = kBeginningOfTime, .saved = {0, hour + 50min}}, cutoff), cutoff);
+  EXPECT_LT(frozen_before({.from = hour + 5min, .saved = {0, hour + 90min}}, cutoff), cutoff);
+}
+
 TEST_F(Rollups, ALongerRetentionKeepsEveryWindowThatStillHadItsRecords) {
   form(3, 1, {.retention = 20s});
   const TestView& view = create({.window = {10s, 10s}});
