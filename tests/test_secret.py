@@ -1,9 +1,11 @@
 """The secret between nodes, and logins on the port that the millrace commands use."""
 
+import hmac
 import os
 import ssl
 import socket
 import time
+from base64 import urlsafe_b64decode
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -93,6 +95,32 @@ def test_the_authority_vouches_for_every_node_after_a_wipe(secured: Secured) -> 
     with socket.create_connection(("127.0.0.1", node.http_port)) as plain:
         context.wrap_socket(plain, server_hostname="localhost").close()
     assert secured.sql("SELECT 1") == [(1,)]
+
+
+def test_tls_1_2_takes_no_cbc_cipher(secured: Secured) -> None:
+    def shake_hands(ciphers: str) -> None:
+        context = ssl.create_default_context(cafile=secured.authority)
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers(ciphers)
+        with socket.create_connection(("127.0.0.1", secured.cluster[0].http_port)) as plain:
+            context.wrap_socket(plain, server_hostname="localhost").close()
+
+    shake_hands("AESGCM")
+    shake_hands("CHACHA20")
+    with pytest.raises(ssl.SSLError):
+        shake_hands("ALL:!AESGCM:!CHACHA20")
+
+
+@pytest.mark.xfail(reason="K30: a token's key comes from the verifier alone", raises=AssertionError)
+def test_the_stored_catalog_is_not_enough_to_sign_a_token(secured: Secured) -> None:
+    node, login = secured.cluster[0], basic("admin", secured.password)
+    eventually(lambda: node.http("/v1/tokens", "", login).status == 200)
+    claim, _, signature = node.http("/v1/tokens", "", login).json()["token"].encode().rpartition(b".")
+    eventually(lambda: b"admin" in (node.data / "catalog").read_bytes())
+    stored = (node.data / "catalog").read_bytes()
+    keys = [hmac.digest(stored[at:at + 32], b"millrace token key", "sha256") for at in range(len(stored))]
+    keys += [hmac.digest(key, b"%d" % incarnation, "sha256") for key in keys for incarnation in range(50)]
+    assert not any(hmac.digest(key, claim, "sha256") == urlsafe_b64decode(signature + b"=") for key in keys)
 
 
 def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:

@@ -122,6 +122,16 @@ def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Bac
         await_final(cluster[2], second + 10)
 
 
+@pytest.mark.xfail(reason="K38: a new view reads its window's stored records before its first final",
+                   raises=psycopg.errors.QueryCanceled)
+def test_the_first_final_of_a_new_view_is_on_time(cluster: Cluster) -> None:
+    create_table(cluster[0], partitions=1)
+    insert(cluster[0], 20000, 0)
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW costly AS
+                       SELECT window_end, sum({quadratic('2000 + id')}) AS count {WINDOWS}""")
+    await_final(cluster[0], 10, view="costly")
+
+
 def test_large_views_do_not_stop_a_new_one(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", "4GiB"])
     cluster.form()

@@ -64,6 +64,7 @@ std::shared_ptr<EVP_PKEY> derive_key(std::string_view secret) {
 TlsContext make_context() {
   auto context = std::make_shared<ssl::context>(ssl::context::tls);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  check(SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20") > 0);
   return context;
 }
 
