@@ -153,8 +153,11 @@ class Node:
         self.start()
 
     def pause(self) -> None:
+        """Returns once all its threads have stopped, which on a busy machine takes a while."""
         assert self.process
         self.process.send_signal(signal.SIGSTOP)
+        if self.process.returncode is None:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         assert self.process
