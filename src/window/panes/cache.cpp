@@ -222,7 +222,9 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
   for (const auto& [set, entry] : lacking) {
     LocalPanes& panes = entry->panes;
     const TimeRange range = request.sets[set].range;
-    if (range.begin > panes.sealed_through()) panes.forget_before(range.begin);
+    // A refresh may overtake the seal of the panes before it, which would then have to be read again.
+    const bool awaits_seal = terms.purpose == Purpose::kRefresh && panes.can_keep_open_before(range.begin);
+    if (range.begin > panes.sealed_through() && !awaits_seal) panes.forget_before(range.begin);
     entry->is_updating = true;
     if (terms.purpose == Purpose::kSeal) {
       quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});

@@ -63,6 +63,11 @@ bool LocalPanes::can_serve(TimeRange range) const {
   return begin_ <= range.begin && can_cut_at(range.begin) && can_cut_at(range.end);
 }
 
+bool LocalPanes::can_keep_open_before(Timestamp time) const {
+  return knows_all() && sealed_through_ < time && time <= sealed_through_ + 2 * kLivePaneMax &&
+         floor_to(time, kLivePaneMax) == time && is_cut_at(time);
+}
+
 bool LocalPanes::is_ahead_of(std::span<const partition::View> views) const {
   return std::ranges::any_of(positions_, [&](const auto& reached) {
     return reached.second > view_of(views, reached.first).position;

@@ -45,6 +45,8 @@ class LocalPanes {
   bool knows_all() const { return known_until_ == kEndOfTime; }
   // Whether it has panes, or can get them, that begin and end where `range` does.
   bool can_serve(TimeRange range) const;
+  // Whether `time` is just past its seal, and a refresh would leave no pane across it.
+  bool can_keep_open_before(Timestamp time) const;
   // Whether it has records that these views lack, so that it cannot be updated from them.
   bool is_ahead_of(std::span<const partition::View> views) const;
 
