@@ -135,7 +135,21 @@ def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
             bench.kill()
 
 
-@pytest.mark.xfail(reason="views-14: leaders keep each replaced pane set compiled, uncharged")
+def test_a_long_list_is_not_copied_into_the_pane_sets_of_later_views(small: Cluster) -> None:
+    create_table(small[0], "kw int")
+    for number, length in enumerate([10, 10, 2000, 2000]):
+        meters = ", ".join(map(str, range(number * 5000, number * 5000 + length)))
+        small[0].sql(f"""CREATE MATERIALIZED VIEW area{number} AS SELECT window_end, count(*)
+                         FROM TUMBLE(t, ts, '10 seconds') WHERE id IN ({meters}) GROUP BY 1""")
+    insert(small[0], 20000, "1")
+    counts = [small[0].sql(f"SELECT count FROM area{number}") for number in range(4)]
+    assert counts == [[(9,)], [(10,)], [(2000,)], [(2000,)]]
+    sharers = """SELECT count(*) FROM millrace.views WHERE pane_set NOT IN ('', 'none')
+                 GROUP BY pane_set ORDER BY 1"""
+    eventually(lambda: small[0].sql(sharers) == [(1,), (1,), (2,)])
+
+
+@pytest.mark.xfail(reason="views-14: the constants of views and pane sets are not charged", strict=False)
 def test_views_with_long_lists(small: Cluster) -> None:
     create_table(small[0], "kw int", partitions=3)
 

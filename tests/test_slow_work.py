@@ -96,11 +96,12 @@ def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster
     await_final(cluster[0], 120)
 
 
-@pytest.mark.xfail(reason="load-4: views share panes whatever that costs in memory", raises=AssertionError)
-def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cluster) -> None:
+@pytest.mark.parametrize("minutes", [60, pytest.param(15, marks=pytest.mark.xfail(
+    reason="load-4: windows of up to 15 minutes share whatever that costs", strict=False))])
+def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cluster, minutes: int) -> None:
     create_table(cluster[0])
     cluster[0].sql("ALTER TABLE t ADD COLUMN feeder int")
-    for name, size, last in [("all_feeders", "1 minute", 1000000), ("few_feeders", "60 minutes", 10)]:
+    for name, size, last in [("all_feeders", "1 minute", 1000000), ("few_feeders", f"{minutes} minutes", 10)]:
         cluster[0].sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, feeder, count(*)
                            FROM HOP(t, ts, '10 seconds', '{size}') WHERE feeder <= {last} GROUP BY 1, 2""")
     await_sets = """SELECT pane_set FROM millrace.views

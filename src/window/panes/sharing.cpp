@@ -12,6 +12,11 @@ using Sharers = std::vector<SharedView>;
 // records between them need a class each either way; unrelated filters multiply, and soon cost more than they
 // save.
 constexpr double kCombinationsMax = 1 << 13;
+// Each new view replaces its set, and nodes keep replaced ones a while, each with a copy of all the lists.
+constexpr size_t kConstantsMax = 1 << 10;
+constexpr size_t kConstantsOfShortList = 64;
+// Panes are cheap to keep for this long, whichever view wants it.
+constexpr Duration kCheapSizeMax = 15min;
 
 Terms common_terms(std::span<const SharedView> views) {
   Terms common = views[0]->terms;
@@ -36,7 +41,12 @@ bool is_worth_sharing(std::span<const SharedView> views) {
   const std::vector<Terms> filters = other_terms(views, common_terms(views));
   const std::vector<Dimension> dimensions = dimensions_for(filters);
   double combinations = 1;
-  for (const Dimension& dimension : dimensions) combinations *= dimension.code_count;
+  size_t constants = 0;
+  for (const Dimension& dimension : dimensions) {
+    combinations *= dimension.code_count;
+    constants += dimension.constants.size();
+  }
+  if (constants > std::max(kConstantsMax, kConstantsOfShortList * views.size())) return false;
   if (combinations > kCombinationsMax) return dimensions.size() == 1;
   return dimensions.size() <= 1 || classes_for(filters).count <= views.size();
 }
@@ -58,6 +68,21 @@ SharedPaneSet set_for(std::span<const SharedView> views) {
                                               .keys = {keys.begin(), keys.end()},
                                               .states = {states.begin(), states.end()},
                                               .zone_rules = zone_rules_of(views)});
+}
+
+// A set keeps all its views' groups and states for as long as its longest window. So a long window does not
+// join those that are all less than half as long.
+std::vector<Sharers> by_length(std::span<const SharedView> views) {
+  std::set<Duration> sizes;
+  for (const SharedView& view : views) sizes.insert(view->plan.window.size);
+  std::vector<Duration> leaps;
+  for (Duration shorter = *sizes.begin(); const Duration size : sizes) {
+    if (size > std::max(2 * std::exchange(shorter, size), kCheapSizeMax)) leaps.push_back(size);
+  }
+  std::vector<Sharers> lengths(leaps.size() + 1);
+  for (const SharedView& view : views)
+    lengths[std::ranges::upper_bound(leaps, view->plan.window.size) - leaps.begin()].push_back(view);
+  return lengths;
 }
 
 // Views whose filters test the same operands, most numerous first.
@@ -92,11 +117,12 @@ void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
 }  // namespace
 
 std::vector<SharedPaneSet> share(std::span<const SharedView> views) {
-  std::vector<Sharers> groups;
-  for (const Sharers& kind : by_operands(views)) place(kind, groups);
   std::vector<SharedPaneSet> sets;
-  sets.reserve(groups.size());
-  for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
+  for (const Sharers& of_one_length : by_length(views)) {
+    std::vector<Sharers> groups;
+    for (const Sharers& kind : by_operands(of_one_length)) place(kind, groups);
+    for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
+  }
   return sets;
 }
 
