@@ -61,6 +61,15 @@ def test_eight_large_queries_at_once_are_right_and_stay_within_memory(loaded: Cl
         eventually(lambda: not spill_files(node))
 
 
+@pytest.mark.parametrize("shifted", [
+    "b.id + 1", pytest.param("b.id * 2 - b.id + 1", marks=pytest.mark.xfail(
+        reason="answers-1: a later equality that can fail is no key", raises=psycopg.errors.OutOfMemory))])
+def test_a_join_spills_by_an_equality_that_is_not_its_first_term(loaded: Cluster, shifted: str) -> None:
+    join = f"""SELECT count(*) FROM t a JOIN t b
+               ON md5(a.id::text) <> md5(b.id::text) AND a.id::bigint = {shifted}"""
+    assert loaded[0].sql(join) == [(ROWS - 1,)]
+
+
 def test_spill_files_go_after_a_cancel_or_a_crash(loaded: Cluster) -> None:
     node = loaded[0]
     with node.connect() as connection:

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "expr/functions/first_regex_rules.h"
+
 namespace millrace::window {
 
 namespace {
@@ -15,17 +17,19 @@ Reader reader_of(const Bytes& stored) {
 
 }  // namespace
 
-void count_by_spelling(ViewPlan& plan) {
+void keep_first_meanings(ViewPlan& plan) {
   for (expr::State& state : plan.states) {
     if (state.kind == expr::State::Kind::kDistinctSketch && state.inputs.at(0).type == expr::kJsonb)
       state.inputs[0] = expr::cast(state.inputs[0], expr::kText);
   }
+  for_each_input(plan, expr::keep_first_regex_rules);
+  for_each_result(plan, expr::keep_first_regex_rules);
 }
 
 ViewPlan parse_plan(const Bytes& stored) {
   Reader in = reader_of(stored);
   ViewPlan plan = decode<ViewPlan>(in);
-  if (plan.format < 3) count_by_spelling(plan);
+  if (plan.format < 3) keep_first_meanings(plan);
   plan.format = kLayout;
   return plan;
 }

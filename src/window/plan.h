@@ -56,11 +56,33 @@ struct ViewPlan {
   std::optional<Top> top;
 };
 
+// Visits the expressions that are evaluated on records.
+template <class Plan, class Visit>
+void for_each_input(Plan& plan, Visit visit) {
+  if (plan.filter) visit(*plan.filter);
+  for (auto& key : plan.keys) visit(key);
+  for (auto& state : plan.states) {
+    if (state.filter) visit(*state.filter);
+    for (auto& input : state.inputs) visit(input);
+  }
+}
+
+// Visits those that are evaluated on groups.
+template <class Plan, class Visit>
+void for_each_result(Plan& plan, Visit visit) {
+  if (plan.having) visit(*plan.having);
+  for (auto& output : plan.outputs) visit(output);
+  if (!plan.top) return;
+  for (auto& value : plan.top->partition) visit(value);
+  for (auto& order : plan.top->order) visit(order.value);
+  visit(plan.top->filter);
+}
+
 // Throws if a later release stored it, or if it is nested too deeply.
 ViewPlan parse_plan(const Bytes& stored);
-// Has its sketches tell jsonb values apart by their text, as plans before format 3 do: finals must not
-// change.
-void count_by_spelling(ViewPlan& plan);
+// As in plans before format 3, whose finals must not change: sketches tell jsonb values apart by their text,
+// and patterns go by their first rules.
+void keep_first_meanings(ViewPlan& plan);
 // For work on all views, which one that cannot run must not stop.
 std::optional<ViewPlan> try_parse_plan(const Bytes& stored);
 // Just that part. Throws kUnsupported if a later release stored it.

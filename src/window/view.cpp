@@ -16,28 +16,6 @@ using expr::Expr;
 
 constexpr Duration kShortWindowMax = 15min;
 
-// Visits the expressions that are evaluated on records.
-template <class Plan, class Visit>
-void for_each_input(Plan& plan, Visit visit) {
-  if (plan.filter) visit(*plan.filter);
-  for (auto& key : plan.keys) visit(key);
-  for (auto& state : plan.states) {
-    if (state.filter) visit(*state.filter);
-    for (auto& input : state.inputs) visit(input);
-  }
-}
-
-// Visits those that are evaluated on groups.
-template <class Plan, class Visit>
-void for_each_result(Plan& plan, Visit visit) {
-  if (plan.having) visit(*plan.having);
-  for (auto& output : plan.outputs) visit(output);
-  if (!plan.top) return;
-  for (auto& value : plan.top->partition) visit(value);
-  for (auto& order : plan.top->order) visit(order.value);
-  visit(plan.top->filter);
-}
-
 bool may_use_zones(const ViewPlan& plan) {
   bool uses = format::is_listed_zone(plan.window.zone);
   const auto note = [&](const Expr& node) {

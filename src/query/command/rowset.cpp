@@ -117,6 +117,15 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
       types_(plan.types),
       rows_(open_plan(run_, over_saved_tables(session, std::move(plan)))) {}
 
+// A subscription checks before each delivery, and waits while it cannot.
+Task<> Rowset::check_rights() {
+  try {
+    co_await run_.rights->check();
+  } catch (const Error& error) {
+    if (!traits_.endless || !error.is(sqlstate::kUnavailable)) throw;
+  }
+}
+
 Task<std::optional<Batch>> Rowset::next() {
   if (interrupted_) throw Error(sqlstate::kCancelled, "the query was cancelled or has failed");
   if (!rows_) co_return std::nullopt;

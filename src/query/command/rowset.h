@@ -31,7 +31,7 @@ class Rowset {
   Task<std::optional<Batch>> next();
   Task<Batch> all();
   // For rows that next() gave earlier, and that go to the client only now.
-  Task<> check_rights() { return run_.rights->check(); }
+  Task<> check_rights();
   // Stops the query, as if a call had failed.
   void abandon();
 

@@ -62,7 +62,7 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   std::ranges::for_each(plan.keys, widen);
   for (expr::State& state : plan.states) for_each_expr(state, widen);
   plan.table_columns = table_columns;
-  window::count_by_spelling(plan);
+  window::keep_first_meanings(plan);
   if (plan.top)
     std::ranges::transform(plan.top->partition, plan.top->partition.begin(), expr::grouping_order);
   plan.format = kLayout;

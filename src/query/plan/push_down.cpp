@@ -123,13 +123,20 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   return expr::conjunction(std::move(implied));
 }
 
+// Whether it fails only at the very end of a type's range, as `ts + interval '1 hour'` does.
+bool is_shift(const Expr& value) {
+  return !expr::can_fail(value) ||
+         ((value.is_call("+") || value.is_call("-")) && std::ranges::all_of(value.args, is_shift));
+}
+
 // A key is computed for every row of its side. So one that can fail takes its guards among `kept` along,
 // which is not enough if they act through other terms that link the sides. See also JoinStage's tentative
 // keys.
 bool take_as_key(Join& join, uint32_t width, const Term& term, bool has_guards, const Terms& kept) {
   std::optional<std::pair<Expr, Expr>> sides = as_join_key(term.value, width);
   if (!sides) return false;
-  if (has_guards && expr::can_fail(term.value)) {
+  // Only keys let a join spill, which matters more than guarding a shift.
+  if (has_guards && expr::can_fail(term.value) && !(is_shift(sides->first) && is_shift(sides->second))) {
     if (!join.left_keys.empty()) return false;
     std::vector<Expr> left;
     std::vector<Expr> right;

@@ -173,6 +173,20 @@ TEST_F(DefinitionTest, ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsState
   run({"CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query});
 }
 
+TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPatterns) {
+  run({R"(CREATE MATERIALIZED VIEW model AS SELECT window_end, substring('f' || id from '.*?(\d+)') AS digits
+          FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)"});
+  catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
+  window::ViewPlan plan = window::parse_plan(old.plan);
+  plan.format = 2;
+  old.name = "v";
+  old.plan = to_bytes(plan);
+  or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  run({"INSERT INTO t VALUES (17, '2020-01-01Z')"});
+  EXPECT_THAT(cluster.sql(other, "SELECT digits FROM v"), ElementsAre("17"));
+  EXPECT_THAT(cluster.sql(other, "SELECT digits FROM model"), ElementsAre("1"));
+}
+
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {
   run({"CREATE VIEW p AS SELECT t.id FROM t, TUMBLE(t, ts, '1 s') w"});
   Binder binder{{.catalog = cluster[0].catalog.state()}};

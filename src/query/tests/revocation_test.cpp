@@ -76,6 +76,17 @@ TEST_F(RevocationTest, RowsThatWereReadAheadAreWithheldAfterARevoke) {
   EXPECT_THROW(cluster.world.run(portal->resume()), Error);
 }
 
+TEST_F(RevocationTest, ASubscriptionsCursorOutlastsAnOutageOfTheCatalog) {
+  run({std::string("CREATE MATERIALIZED VIEW m") + kCounts, "GRANT SELECT ON m, pay TO ann",
+       "INSERT INTO pay VALUES (1)", "INSERT INTO t VALUES ('2020-01-01Z')",
+       "CALL seal('t', '2020-01-02Z')"});
+  run(*ann, {"DECLARE c CURSOR FOR SELECT amount FROM subscribe('m', since => '2020-01-01') CROSS JOIN pay",
+             "FETCH c"});
+  for (const size_t node : {0, 2}) cluster.machine(node).pause();
+  cluster.world.run_for(3s);
+  EXPECT_THAT(cluster.sql(*ann, "FETCH c"), ElementsAre("1"));
+}
+
 TEST_F(RevocationTest, AViewThatTakesADroppedOnesNameGivesNoRightToIt) {
   run({std::string("CREATE MATERIALIZED VIEW m") + kCounts, "CREATE VIEW shown AS TABLE pay",
        "GRANT SELECT ON m, shown TO ann"});

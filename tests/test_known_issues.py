@@ -1,0 +1,90 @@
+"""Open bugs of the README whose parts have no file of tests here. Each is expected to fail."""
+
+import gzip
+import http.client
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing
+
+import psycopg
+import pytest
+
+from cluster import Cluster, eventually
+from meters import Meters, at, reading
+from shims import form_with_shims, set_shims
+
+MakeCluster = Callable[..., Cluster]
+
+
+@pytest.mark.xfail(reason="tools-16: a merger must log its layout, and a full log takes nothing", strict=False)
+def test_a_new_view_can_be_read_on_full_disks(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1))
+    set_shims(cluster.nodes, "free_bytes", 100 << 20)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW later AS
+                       SELECT window_end, count(*) FROM TUMBLE({meters.table}, ts, '1 hour') GROUP BY 1""")
+    assert cluster[0].sql("SELECT count FROM later", options="-c statement_timeout=10s") == [(1,)]
+
+
+@pytest.mark.xfail(reason="identity-3: only flushes that fail make a leader unfit", strict=False)
+def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster[0].environment |= {"LD_PRELOAD": str(cluster.compile_library("failing_flush.c")), "HANG": "1"}
+    cluster.form()
+    cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    try:
+        for second in range(0, 250, 10):
+            cluster[1].sql(f"""INSERT INTO t
+                               SELECT g, to_timestamp({second}), md5(g || ' {second}') || repeat('x', 200)
+                               FROM generate_series(1, 100000) g""", options="-c statement_timeout=15s")
+    finally:
+        cluster[0].kill()
+
+
+@pytest.mark.xfail(reason="core-12: a relay is sought only among one partition's replicas", strict=False)
+def test_a_dead_set_of_a_large_cluster_stops_no_other_writes(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(36, arguments=["--memory", "256MiB", "--threads", "1"])
+    cluster.form()
+    cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 36)""")
+    cluster.await_health()
+    held = cluster[0].sql("SELECT partition_id, node FROM millrace.replicas WHERE table_name = 't'")
+    sets = {frozenset(node for its, node in held if its == partition) for partition in range(36)}
+    rows = "id,ts\n" + "".join(f"{meter},0\n" for meter in range(1000))
+    for addresses in (each for each in sets if cluster[0].address not in each):
+        dead = [node for node in cluster.nodes if node.address in addresses]
+        for node in dead:
+            node.kill()
+        reply = cluster[0].http("/v1/tables/t/records?epoch=s&resend=true", rows).json()
+        assert reply["saved"] + reply["duplicate"] > 850  # The set has a twelfth of them.
+        for node in dead:
+            node.start()
+        cluster.await_health()
+
+
+@pytest.mark.xfail(reason="results-6: bytes that wait for a checksum keep only a named feed alive",
+                   strict=False)
+def test_an_unnamed_upload_is_not_late_while_it_waits_for_a_checksum(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], ", feed_timeout = '3 seconds'")
+    data = gzip.compress("".join(["meter,ts\n", *(f"{meter},{at(1)}\n" for meter in range(100))]).encode(), 0)
+
+    def pieces() -> Iterator[bytes]:
+        for start in range(0, len(data), len(data) // 30):
+            yield data[start:start + len(data) // 30]
+            time.sleep(0.2)
+            meters.send(feed="live", progress=at(60))
+
+    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+        connection.request("POST", meters.path(), pieces())
+        connection.getresponse().read()
+    assert meters.count() == 100
+
+
+@pytest.mark.xfail(reason="answers-4: BETWEEN binds both bounds before it compares",
+                   raises=psycopg.errors.UndefinedFunction)
+def test_a_parameter_takes_its_type_from_the_first_bound(cluster: Cluster) -> None:
+    cluster[0].sql("PREPARE day AS SELECT now() BETWEEN $1 AND $1 + interval '1 day'")
