@@ -16,7 +16,7 @@ from shims import form_with_shims, set_shims
 MakeCluster = Callable[..., Cluster]
 
 
-@pytest.mark.xfail(reason="tools-16: a merger must log its layout, and a full log takes nothing", strict=False)
+@pytest.mark.xfail(reason="tools-16: a full log takes no layout from a merger", strict=False)
 def test_a_new_view_can_be_read_on_full_disks(make_cluster: MakeCluster) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)
