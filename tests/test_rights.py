@@ -3,13 +3,12 @@
 import json
 import os
 import subprocess
-import time
 from contextlib import suppress
 
 import psycopg
 import pytest
 
-from cluster import PROGRAM, Cluster, Node
+from cluster import PROGRAM, Cluster, Node, eventually
 from meters import Meters, at, stream
 from test_logins import basic
 
@@ -91,7 +90,7 @@ def test_a_token_does_not_become_a_lasting_login(cluster: Cluster, meters: Meter
     assert [each.http("/v1/views", headers=earlier).status for each in cluster.nodes] == [401] * 3
 
 
-@pytest.mark.xfail(reason="K28: a reader's view can make others' records late", strict=False)
+@pytest.mark.xfail(reason="K28: a reader's view can make others' records late", raises=psycopg.DataError)
 def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
@@ -100,5 +99,6 @@ def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
         node.sql("CREATE MATERIALIZED VIEW hers AS SELECT count(*) FROM TUMBLE(t, ts, '1 minute') "
                  "GROUP BY window_end", **ANA)
     node.sql("INSERT INTO t SELECT i, '2026-01-01Z' FROM generate_series(1, 20) i", **BOSS)
-    time.sleep(2)  # For a watermark to move, if the table has one.
+    if node.sql("SELECT 1 FROM millrace.views", **BOSS):
+        eventually(lambda: node.sql("SELECT watermark FROM millrace.tables", **BOSS)[0][0])
     node.sql("INSERT INTO t SELECT i, '2025-01-01Z' FROM generate_series(1, 20) i", **BOSS)

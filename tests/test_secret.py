@@ -4,6 +4,7 @@ import hmac
 import os
 import ssl
 import socket
+import subprocess
 import time
 from base64 import urlsafe_b64decode
 from collections.abc import Callable
@@ -50,6 +51,19 @@ def secured(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Secured:
 def test_no_port_opens_off_loopback_without_a_secret(option: str, tmp_path: Path) -> None:
     done = millrace("node", "--data", tmp_path, option, f"0.0.0.0:{Port().number}", check=False)
     assert done.returncode == 1 and "--secret-file" in done.stderr
+
+
+def test_a_node_that_cannot_tell_accounts_apart_needs_a_secret(make_cluster: Callable[..., Cluster],
+                                                               tmp_path: Path) -> None:
+    secret = tmp_path / "secret"
+    secret.write_text(os.urandom(32).hex())
+    cluster = make_cluster(3, ["--secret-file", secret])
+    cluster[0].environment["LD_PRELOAD"] = str(cluster.compile_library("silent_kernel.c"))
+    ports = {option: Port() for option in ("--listen", "--sql", "--http")}
+    done = millrace("node", "--data", tmp_path / "open", check=False, timeout=30, env=cluster[0].environment,
+                    *(f"{option}=127.0.0.1:{port.number}" for option, port in ports.items()))
+    assert done.returncode == 1 and "--secret-file" in done.stderr
+    cluster.form("--secret-file", secret)
 
 
 def test_init_needs_the_secret(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
@@ -111,7 +125,6 @@ def test_tls_1_2_takes_no_cbc_cipher(secured: Secured) -> None:
         shake_hands("ALL:!AESGCM:!CHACHA20")
 
 
-@pytest.mark.xfail(reason="K30: a token's key comes from the verifier alone", raises=AssertionError)
 def test_the_stored_catalog_is_not_enough_to_sign_a_token(secured: Secured) -> None:
     node, login = secured.cluster[0], basic("admin", secured.password)
     eventually(lambda: node.http("/v1/tokens", "", login).status == 200)
@@ -121,6 +134,16 @@ def test_the_stored_catalog_is_not_enough_to_sign_a_token(secured: Secured) -> N
     keys = [hmac.digest(stored[at:at + 32], b"millrace token key", "sha256") for at in range(len(stored))]
     keys += [hmac.digest(key, b"%d" % incarnation, "sha256") for key in keys for incarnation in range(50)]
     assert not any(hmac.digest(key, claim, "sha256") == urlsafe_b64decode(signature + b"=") for key in keys)
+
+
+@pytest.mark.xfail(reason="K30: the authority's key comes from the secret alone", raises=AssertionError)
+def test_the_certificate_does_not_confirm_a_guess_at_the_secret(secured: Secured, tmp_path: Path) -> None:
+    def key_in(certificate: Path) -> bytes:
+        return subprocess.check_output(["openssl", "x509", "-noout", "-pubkey", "-in", certificate])
+
+    millrace("init", f"127.0.0.1:{Port().number}", "--secret-file", secured.secret, "--timeout", 1,
+             "--ca-file", tmp_path / "guessed.pem", check=False)
+    assert key_in(tmp_path / "guessed.pem") != key_in(secured.authority)
 
 
 def test_the_last_user_cannot_be_dropped(secured: Secured) -> None:

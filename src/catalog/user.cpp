@@ -34,14 +34,16 @@ std::string normalized(std::string password) {
   return *output == '\0' ? password : output;
 }
 
-Verifier derive(std::string_view given, std::string salt, uint32_t iterations) {
+std::string stretched(std::string_view given, std::string_view salt, uint32_t iterations) {
   const std::string password = normalized(std::string(given));
   std::string salted(SHA256_DIGEST_LENGTH, '\0');
   const int derived = PKCS5_PBKDF2_HMAC(password.data(), password.size(), readable(salt), salt.size(),
                                         iterations, EVP_sha256(), salted.size(), writable(salted));
   if (derived != 1) throw Error(sqlstate::kInternal, "cannot hash a password");
-  return {iterations, std::move(salt), sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key")};
+  return salted;
 }
+
+std::string client_key_of(std::string_view stretched) { return hmac(stretched, "Client Key"); }
 
 }  // namespace
 
@@ -62,12 +64,17 @@ bool secrets_equal(std::string_view a, std::string_view b) {
 }
 
 Verifier Verifier::of(std::string_view password, std::string salt) {
-  return derive(password, std::move(salt), kIterations);
+  const std::string salted = stretched(password, salt, kIterations);
+  return {kIterations, std::move(salt), sha256(client_key_of(salted)), hmac(salted, "Server Key")};
+}
+
+std::string Verifier::client_key(std::string_view password) const {
+  return client_key_of(stretched(password, salt, iterations));
 }
 
 bool Verifier::accepts(std::string_view password) const {
   if (iterations == 0 || stored_key.size() != SHA256_DIGEST_LENGTH) return false;
-  return secrets_equal(derive(password, salt, iterations).stored_key, stored_key);
+  return secrets_equal(sha256(client_key(password)), stored_key);
 }
 
 uint8_t decode_rights(Reader& in) {

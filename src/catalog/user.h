@@ -31,8 +31,9 @@ struct Verifier {
   std::string stored_key;
   std::string server_key;
 
-  // Both take about a millisecond. `salt` should be 16 random bytes.
+  // Each takes about a millisecond. `salt` should be 16 random bytes.
   static Verifier of(std::string_view password, std::string salt);
+  std::string client_key(std::string_view password) const;  // Only its hash is stored.
   bool accepts(std::string_view password) const;
 
   bool operator==(const Verifier&) const = default;

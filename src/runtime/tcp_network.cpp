@@ -53,9 +53,10 @@ class TcpNetwork final : public Network {
     }
     if (!options_.tls) {
       account_ = listener_owner(acceptor_->local_endpoint());
-      if (!account_)
-        spdlog::warn(
-            "this kernel does not say who owns a socket; if others use this machine, use --secret-file");
+      if (!account_) {
+        throw Error(sqlstate::kInvalidParameter,
+                    "this kernel does not say who owns a socket, so the node needs --secret-file");
+      }
     }
     accept();
   }

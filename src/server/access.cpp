@@ -25,6 +25,26 @@ catalog::Verifier decoy_for(std::string_view user) {
   return {catalog::Verifier::kIterations, hmac(kKey, user).substr(0, 16), random_bytes(32), random_bytes(32)};
 }
 
+// Turns a client key into a proof, and back.
+std::string masked(std::string key, std::string_view signature) {
+  std::ranges::transform(key, signature, key.begin(), std::bit_xor<char>());
+  return key;
+}
+
+bool proves(const std::string& proof, std::string_view signature, const catalog::Verifier& verifier) {
+  return secrets_equal(sha256(masked(proof, signature)), verifier.stored_key);
+}
+
+std::string claim_of(const Token& token) {
+  return fmt::format("{}.{}", absl::WebSafeBase64Escape(token.user), micros(token.expiry));
+}
+
+// A later user of that name may be given the same verifier.
+std::string signature_of(const Token& token, const catalog::User& owner) {
+  return hmac(owner.verifier.server_key,
+              fmt::format("millrace token {} {}", owner.incarnation, claim_of(token)));
+}
+
 }  // namespace
 
 void require_ready(const Services& services) {
@@ -55,25 +75,29 @@ Task<bool> PasswordChecker::accepts(Runtime& runtime, std::shared_ptr<const cata
   co_return true;
 }
 
+Token Token::issue(const catalog::User& owner, std::string_view password, Timestamp expiry) {
+  Token token{owner.name, expiry};
+  token.proof = masked(owner.verifier.client_key(password), signature_of(token, owner));
+  return token;
+}
+
 std::optional<Token> Token::claimed_by(std::string_view text) {
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), '.');
   Token token;
   int64_t expiry = 0;
   if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[0], &token.user) ||
-      !absl::SimpleAtoi(parts[1], &expiry)) {
+      !absl::SimpleAtoi(parts[1], &expiry) || !absl::WebSafeBase64Unescape(parts[2], &token.proof)) {
     return std::nullopt;
   }
   token.expiry = timestamp(expiry);
   return token;
 }
 
-std::string Token::signed_by(const catalog::User& owner) const {
-  const std::string claim = fmt::format("{}.{}", absl::WebSafeBase64Escape(user), micros(expiry));
-  std::string key = hmac(owner.verifier.server_key, "millrace token key");
-  // A later user of that name may be given the same verifier.
-  if (owner.incarnation != 0) key = hmac(key, std::to_string(owner.incarnation));
-  return claim + "." + absl::WebSafeBase64Escape(hmac(key, claim));
+bool Token::is_from(const catalog::User& owner) const {
+  return proves(proof, signature_of(*this, owner), owner.verifier);
 }
+
+std::string Token::text() const { return claim_of(*this) + "." + absl::WebSafeBase64Escape(proof); }
 
 ScramExchange::ScramExchange(std::string_view user, std::optional<catalog::Verifier> verifier,
                              std::string server_nonce)
@@ -99,14 +123,12 @@ std::optional<std::string> ScramExchange::answer_final(std::string_view client_f
   require_scram(
       proof_at != std::string_view::npos &&
       client_final.starts_with(fmt::format("c={},r={},", absl::Base64Escape(binding_header_), nonce_)));
-  std::string client_key;
-  require_scram(absl::Base64Unescape(std::string(client_final.substr(proof_at + 3)), &client_key) &&
-                client_key.size() == SHA256_DIGEST_LENGTH);
+  std::string proof;
+  require_scram(absl::Base64Unescape(std::string(client_final.substr(proof_at + 3)), &proof) &&
+                proof.size() == SHA256_DIGEST_LENGTH);
 
   const std::string transcript = transcript_ + std::string(client_final.substr(0, proof_at));
-  const std::string signature = hmac(verifier_.stored_key, transcript);
-  std::ranges::transform(client_key, signature, client_key.begin(), std::bit_xor<char>());
-  if (!secrets_equal(sha256(client_key), verifier_.stored_key)) return std::nullopt;
+  if (!proves(proof, hmac(verifier_.stored_key, transcript), verifier_)) return std::nullopt;
   return "v=" + absl::Base64Escape(hmac(verifier_.server_key, transcript));
 }
 

@@ -222,7 +222,7 @@ auto as_another_account(auto make) {
 TEST(NetworkTest, WithoutASecretOnlyOneAccountsProgramsAreNodes) {
   const Server server;
   const Address address = server.address();
-  if (geteuid() != 0 || !listener_owner(resolve_address(address))) GTEST_SKIP() << "needs root and sock_diag";
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
 
   const NetworkOptions node{.advertise = "127.0.0.1:1"};
   EXPECT_EQ(identity(address, node), "node");

@@ -45,21 +45,39 @@ catalog::Login login_of(const catalog::User& user, std::optional<Timestamp> toke
   return {user.name, user.incarnation, user.verifier.stored_key, token_expiry};
 }
 
+// What follows the scheme's name in an Authorization header, if it has that scheme.
+std::optional<std::string> credentials_for(std::string_view scheme, std::string_view authorization) {
+  if (!absl::StartsWithIgnoreCase(std::string(authorization), fmt::format("{} ", scheme)))
+    return std::nullopt;
+  return std::string(authorization.substr(scheme.size() + 1));
+}
+
+std::optional<Credentials> basic_credentials(std::string_view authorization) {
+  const std::optional<std::string> encoded = credentials_for("basic", authorization);
+  std::string pair;
+  if (!encoded || !absl::Base64Unescape(*encoded, &pair) || !pair.contains(':')) return std::nullopt;
+  return Credentials{pair.substr(0, pair.find(':')), pair.substr(pair.find(':') + 1)};
+}
+
 Task<> post_token(const Call& call) {
   constexpr int64_t kSecondsMax = 10LL * 366 * 86400;
   call.request.allow_parameters({"seconds"});
   const auto user = catalog::find(call.services.catalog.state()->users, call.login.user);
-  if (!user || call.login.token_expiry) {
+  const std::optional<Credentials> given = basic_credentials(call.request.header("authorization"));
+  if (!user || !given) {
     throw Error(sqlstate::kNotAllowed, "a token is given only for a user's name and password");
   }
   const int64_t seconds = format::parse_integer(call.request.parameter("seconds").value_or("86400"));
   if (seconds < 1 || seconds > kSecondsMax) {
     throw Error(sqlstate::kInvalidParameter, "seconds must be between 1 and {}", kSecondsMax);
   }
-  const Token token{user->name, call.services.runtime.wall_time() + std::chrono::seconds(seconds)};
-  co_await call.connection.respond(
-      {}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n", token.signed_by(*user),
-                      format::to_rfc3339(micros(token.expiry))));
+  const Timestamp expiry = call.services.runtime.wall_time() + std::chrono::seconds(seconds);
+  const auto issue = [user, password = given->password, expiry] {
+    return Token::issue(*user, password, expiry);
+  };
+  const Token token = co_await offload(call.services.runtime, Priority::kScan, issue);
+  co_await call.connection.respond({}, fmt::format("{{\"token\":\"{}\",\"expires_at\":\"{}\"}}\n",
+                                                   token.text(), format::to_rfc3339(micros(token.expiry))));
 }
 
 // The table in /v1/tables/{table}/records.
@@ -146,21 +164,15 @@ Task<catalog::Login> Port::authenticate(std::string authorization, bool must_con
   };
   if (authorization.empty())
     throw Error(sqlstate::kWrongPassword, "this cluster has users: send a password or a token");
-  const std::string credentials = authorization.substr(authorization.find(' ') + 1);
-  std::string pair;
-  if (absl::StartsWithIgnoreCase(authorization, "bearer ")) {
-    const auto token = Token::claimed_by(credentials);
+  if (const auto text = credentials_for("bearer", authorization)) {
+    const auto token = Token::claimed_by(*text);
     if (token && token->expiry > services_.runtime.wall_time()) {
       const auto user = co_await find_confirmed(token->user);
-      if (user && catalog::secrets_equal(token->signed_by(*user), credentials))
-        co_return login_of(*user, token->expiry);
+      if (user && token->is_from(*user)) co_return login_of(*user, token->expiry);
     }
-  } else if (absl::StartsWithIgnoreCase(authorization, "basic ") &&
-             absl::Base64Unescape(credentials, &pair) && pair.contains(':')) {
-    const size_t colon = pair.find(':');
-    const auto user = co_await find_confirmed(pair.substr(0, colon));
-    if (co_await passwords_.accepts(services_.runtime, user, pair.substr(colon + 1)))
-      co_return login_of(*user);
+  } else if (const auto given = basic_credentials(authorization)) {
+    const auto user = co_await find_confirmed(given->user);
+    if (co_await passwords_.accepts(services_.runtime, user, given->password)) co_return login_of(*user);
   }
   ++services_.runtime.metrics()[catalog::kFailedLoginsMetric];
   throw Error(sqlstate::kWrongPassword, "the password or the token is not accepted");
