@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from cluster import Cluster, Node, eventually
 from shims import form_with_shims, set_shims
 
@@ -42,7 +40,6 @@ def test_fast_clocks_on_a_minority_change_nothing(make_cluster: Callable[..., Cl
     assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
 
 
-@pytest.mark.xfail(reason="core-1: above 32 nodes, a table hears only its own nodes' clocks", strict=False)
 def test_two_fast_clocks_in_a_large_cluster_change_nothing(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(33, arguments=["--memory", "256MiB", "--threads", "1"])
     form_with_shims(cluster)
@@ -52,6 +49,24 @@ def test_two_fast_clocks_in_a_large_cluster_change_nothing(make_cluster: Callabl
     right, *wrong = (node for node in cluster.nodes if (node.address,) in held)
     set_shims(wrong, "clock_shift_s", 540)
     check_that_the_watermark_keeps_time(right)
+
+
+def test_fast_clocks_on_all_of_a_small_tables_nodes_delete_nothing(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = form_with_records(make_cluster(33, arguments=["--memory", "256MiB", "--threads", "1"]))
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE table_name = 't'")
+    wrong = [node for node in cluster.nodes if (node.address,) in held]
+    right = [node for node in cluster.nodes if node not in wrong]
+    # Nothing remembers the time, and the nodes that would read all clocks are gone.
+    for node in {*wrong, *cluster.nodes[:3]}:
+        node.kill()
+    set_shims(wrong, "clock_shift_s", 540)
+    for node in wrong:
+        node.start()
+
+    check_that_the_watermark_keeps_time(right[-1])
+    assert right[-1].sql("SELECT count(*) FROM t") == [(100,)]
 
 
 def test_the_wait_after_a_leap_outlasts_restarts(make_cluster: Callable[..., Cluster]) -> None:

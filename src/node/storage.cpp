@@ -66,6 +66,11 @@ void Storage::follow(const catalog::State& state) {
   for (const auto& [id, table] : before) {
     if (!tables_.contains(id) && !shelved.contains(id)) partitions.drop(id);
   }
+  std::vector<Address> nodes;
+  for (const catalog::NodeDef& node : state.nodes) {
+    if (node.state != catalog::NodeState::kLost) nodes.push_back(node.address);
+  }
+  partitions.follow_nodes(std::move(nodes));
   for (const auto& [id, table] : tables_) {
     if (!shelved.contains(id)) partitions.update(table);
   }

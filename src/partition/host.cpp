@@ -25,6 +25,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
           [&scheduler] { return scheduler.is_stuck(); },
           [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       pacer_(router.runtime()),
+      poll_(router.rpc()),
       totals_(router.runtime().metrics()),
       sweeper_(groups, shelved_) {
   Rpc& rpc = router.rpc();
@@ -75,8 +76,8 @@ void Host::update(TablePtr table) {
   std::shared_ptr<HostedTable>& hosted = tables_[table->id];
   if (hosted && hosted->table() == table) return;
   if (!hosted)
-    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, intake_, pacer_, totals_,
-                                           table);
+    hosted = std::make_shared<HostedTable>(router_, groups_, scheduler_, courier_, intake_, pacer_, poll_,
+                                           totals_, table);
   hosted->update(table);
   sweeper_.sweep(table->id);
 }

@@ -7,6 +7,7 @@
 #include "consensus/host.h"
 #include "lsm/tree.h"
 #include "partition/clock/follower.h"
+#include "partition/clock/poll.h"
 #include "partition/intake.h"
 #include "partition/outcome_totals.h"
 #include "partition/pacer.h"
@@ -39,6 +40,8 @@ class Host {
   void update(TablePtr table);
   // Call for every table after update(), with each version of the catalog.
   void follow_views(TableId table, ViewDemands views);
+  // Those whose wall clocks count, in an order that is the same on every node.
+  void follow_nodes(std::vector<Address> nodes) { poll_.follow_nodes(std::move(nodes)); }
   // Deletes all that this node holds of a table.
   void drop(TableId table);
   // Closes these tables' replicas, and keeps their records. A table that a later call leaves out is dropped.
@@ -79,6 +82,7 @@ class Host {
   Precedence::FinalsAreLate finals_are_late_;
   Intake intake_;
   Pacer pacer_;
+  ClockPoll poll_;
   OutcomeTotals totals_;
   std::set<TableId> shelved_;
   Sweeper sweeper_;

@@ -20,10 +20,11 @@ constexpr size_t kWriteBytesPerRow = 20;
 }  // namespace
 
 HostedTable::HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler,
-                         lsm::Courier& courier, Intake& intake, Pacer& pacer, OutcomeTotals& totals,
-                         TablePtr table)
+                         lsm::Courier& courier, Intake& intake, Pacer& pacer, ClockPoll& poll,
+                         OutcomeTotals& totals, TablePtr table)
     : router_(router),
       groups_(groups),
+      poll_(poll),
       context_{router.runtime(), router, scheduler, courier, intake, pacer, std::move(table)},
       totals_(totals) {}
 
@@ -59,7 +60,7 @@ void HostedTable::update(TablePtr table) {
     clock_replica_->follow_table(table);
   } else {
     clock();
-    clock_replica_ = std::make_shared<ClockReplica>(groups_, context_.pacer, table);
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, context_.pacer, poll_, table);
   }
 
   shard_groups_.resize(table->shards.size());

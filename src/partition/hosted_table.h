@@ -17,7 +17,7 @@ class HostedTable {
   using Replicas = boost::container::flat_map<PartitionId, std::shared_ptr<Replica>>;
 
   HostedTable(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler, lsm::Courier& courier,
-              Intake& intake, Pacer& pacer, OutcomeTotals& totals, TablePtr table);
+              Intake& intake, Pacer& pacer, ClockPoll& poll, OutcomeTotals& totals, TablePtr table);
   ~HostedTable();
 
   const TablePtr& table() const { return context_.table; }
@@ -52,6 +52,7 @@ class HostedTable {
 
   Router& router_;
   consensus::Host& groups_;
+  ClockPoll& poll_;
   TableContext context_;
   ViewDemands views_;
   OutcomeTotals& totals_;

@@ -33,8 +33,14 @@ void Census::hear(const NodeReport& report, Instant now) {
   coalesce(changed);
 }
 
+void Census::hear_clocks(std::vector<Timestamp> times, Instant now) {
+  polled_at_ = now;
+  polled_ = std::move(times);
+}
+
 std::optional<ClusterTime> Census::cluster_time(Instant now, size_t clocks) const {
-  if (nodes_.size() > kFewNodes && last_weighed_ && now - last_weighed_->first < kWeighingPeriod) {
+  if (std::max(nodes_.size(), polled_.size()) > kFewNodes && last_weighed_ &&
+      now - last_weighed_->first < kWeighingPeriod) {
     ClusterTime cluster = last_weighed_->second;
     cluster.time += now - last_weighed_->first;
     return cluster;
@@ -51,6 +57,10 @@ std::optional<ClusterTime> Census::weigh_clocks(Instant now, size_t clocks) cons
     times.push_back(node.wall_time + (now - node.heard_at));
     if (node.remembered_time)
       remembered = std::min(remembered, *node.remembered_time + (now - node.heard_at));
+  }
+  if (polled_.size() > times.size()) {
+    times = polled_;
+    for (Timestamp& time : times) time += now - polled_at_;
   }
   std::ranges::sort(times);
 

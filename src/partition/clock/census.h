@@ -19,13 +19,15 @@ struct ClusterTime {
 
 class Census {
  public:
-  // In a cluster of up to so many, every node tells every table's clock the time.
+  // In a cluster of up to so many, every node tells every table's clock the time. Others need a ClockPoll.
   static constexpr size_t kFewNodes = 32;
 
   // Every partition is presumed to have a leader at `start`.
   Census(size_t partitions, Instant start) : start_(start), partitions_(partitions, {start, 0}) {}
 
   void hear(const NodeReport& report, Instant now);
+  // Of the whole cluster. They stand in for those of the nodes that report, if they are more.
+  void hear_clocks(std::vector<Timestamp> times, Instant now);
 
   // The lower median of the `clocks` that should report. Those that have not may be the right ones, so wrong
   // clocks on a minority cannot put it ahead, whichever are heard first. Empty until two have reported,
@@ -58,6 +60,8 @@ class Census {
   Instant start_;
   std::map<Address, Node> nodes_;
   Instant swept_at_;
+  Instant polled_at_;
+  std::vector<Timestamp> polled_;
   mutable std::optional<std::pair<Instant, ClusterTime>> last_weighed_;
   std::vector<Partition> partitions_;
   std::map<uint32_t, std::vector<TimeRange>> changed_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "partition/branches.h"
+#include "partition/clock/poll.h"
 #include "partition/pacer.h"
 #include "partition/placement.h"
 
@@ -24,9 +25,10 @@ Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of
 
 }  // namespace
 
-ClockReplica::ClockReplica(consensus::Host& groups, Pacer& pacer, TablePtr table)
+ClockReplica::ClockReplica(consensus::Host& groups, Pacer& pacer, ClockPoll& poll, TablePtr table)
     : groups_(groups),
       pacer_(pacer),
+      poll_(poll),
       runtime_(groups.runtime()),
       table_(table),
       news_(runtime_),
@@ -70,6 +72,7 @@ void ClockReplica::on_leading(bool leading) {
   if (!leading) return;
   const Instant now = runtime_.now();
   term_ = std::make_shared<Term>(Census(table_->partitions.size(), now), Timekeeper(committed_, now));
+  poll_clocks();
   tasks_.spawn(keep_time());
 }
 
@@ -86,6 +89,7 @@ Task<> ClockReplica::keep_time() {
     began_at = runtime_.now();
     term.has_news = false;
     const uint64_t round = ++term.rounds_begun;
+    poll_clocks();
     const std::optional<Moment> now = moment();
     if (!now) continue;
 
@@ -112,11 +116,16 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
   co_return term == term_;
 }
 
+void ClockReplica::poll_clocks() {
+  const bool all_report = views_.nodes <= std::max(Census::kFewNodes, table_nodes_);
+  term_->census.hear_clocks(all_report ? std::vector<Timestamp>() : poll_.times(), runtime_.now());
+}
+
 size_t ClockReplica::clocks_expected() const {
   // After an accepted loss the group may be one node, and its clock the only one there is.
   const size_t voters = group_->group().members().voters.size();
   if (voters < 3) return voters;
-  return std::max(voters, views_.nodes <= Census::kFewNodes ? views_.nodes : table_nodes_);
+  return std::max(voters, views_.nodes);
 }
 
 std::optional<Moment> ClockReplica::moment() const {
@@ -173,6 +182,7 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   const std::shared_ptr<Term> term = term_;
   if (!term) co_return redirect<FollowClock::Reply>();
   const bool knew_time = term->census.cluster_time(runtime_.now(), clocks_expected()).has_value();
+  if (!knew_time) poll_clocks();
   term->census.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
   for (const NodeReport& report : request.passed_on) {

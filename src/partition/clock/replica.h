@@ -6,12 +6,13 @@
 
 namespace millrace::partition {
 
+class ClockPoll;
 class Pacer;
 
 // Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
 class ClockReplica : private consensus::SmallMachine {
  public:
-  ClockReplica(consensus::Host& groups, Pacer& pacer, TablePtr table);
+  ClockReplica(consensus::Host& groups, Pacer& pacer, ClockPoll& poll, TablePtr table);
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
@@ -44,6 +45,7 @@ class ClockReplica : private consensus::SmallMachine {
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
   Task<bool> commit_soon(std::shared_ptr<Term> term);
 
+  void poll_clocks();
   size_t clocks_expected() const;
   std::optional<Moment> moment() const;
   ClockReading reading(const Moment& moment) const;
@@ -54,6 +56,7 @@ class ClockReplica : private consensus::SmallMachine {
 
   consensus::Host& groups_;
   Pacer& pacer_;
+  ClockPoll& poll_;
   Runtime& runtime_;
   TablePtr table_;
   size_t table_nodes_ = 0;
