@@ -162,11 +162,14 @@ def test_without_a_majority_rows_are_unacknowledged_and_safe_to_send_again(clust
     records = [reading(meter, 0) for meter in range(20)]
     cluster[1].kill()
     cluster[2].kill()
-    began = time.monotonic()
-    reply = meters.send(*records)
-    assert time.monotonic() - began < 15, "the promise is 5 s; this leaves room for a busy machine"
-    assert (reply.status, reply.json()["unacknowledged"]) == (503, list(range(1, 21)))
-    assert "Retry-After" in reply.headers and reply.json()["error"]["code"] == "57P03"
+    waits = []
+    for _ in range(3):
+        began = time.monotonic()
+        reply = meters.send(*records)
+        waits.append(time.monotonic() - began)
+        assert (reply.status, reply.json()["unacknowledged"]) == (503, list(range(1, 21)))
+        assert "Retry-After" in reply.headers and reply.json()["error"]["code"] == "57P03"
+    assert sorted(waits)[1] < 5 and max(waits) < 15, "a busy machine may stretch one of them"
     reply = meters.send(feed="north", progress=at(5))
     assert (reply.status, reply.json()["unacknowledged"]) == (503, [])
     cluster[1].start()

@@ -5,6 +5,7 @@ import http.client
 import json
 import ssl
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -118,6 +119,28 @@ def test_a_token_works_everywhere_until_it_expires_or_the_password_changes(clust
     node.sql("ALTER USER boss PASSWORD 'second'", user="boss", password="first")
     eventually(lambda: status(token) == 401)
     assert node.http("/metrics", headers=basic("boss", "first")).status == 401
+
+
+def test_a_login_does_not_delay_the_refusal_of_a_write(cluster: Cluster) -> None:
+    node, others = cluster[0], cluster.nodes[1:]
+    node.sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = 'ts', partitions = 1)")
+    node.sql("CREATE USER boss PASSWORD 'hers'")
+
+    def write() -> int:
+        return node.http("/v1/tables/t/records?epoch=s", "ts\n0\n", basic("boss", "hers")).status
+
+    waits = []
+    for _ in range(3):
+        eventually(lambda: write() == 200)
+        for other in others:
+            other.pause()
+        time.sleep(2)  # The node's lease.
+        began = time.monotonic()
+        assert write() == 503
+        waits.append(time.monotonic() - began)
+        for other in others:
+            other.resume()
+    assert sorted(waits)[1] < 5, "a busy machine may stretch one of them"
 
 
 @pytest.mark.parametrize("own_certificate", [False, True])

@@ -6,7 +6,8 @@
 namespace millrace::catalog {
 namespace {
 
-constexpr Duration kPatience = 5s;  // Enough for a failover.
+constexpr Duration kPatience = 5s;       // Enough for a failover.
+constexpr Duration kLoginPatience = 4s;  // An upload must be refused within 5 s.
 constexpr Duration kPartitionPatience = 500ms;
 constexpr Duration kRetryPause = 100ms;
 // Machines' clocks run at slightly different rates.
@@ -40,8 +41,9 @@ bool Lease::covers(uint32_t scope, std::optional<Instant> until) const {
   return end != ends_.end() && until.value_or(router_.runtime().now()) <= end->second;
 }
 
-Task<bool> Lease::await_cover(const Scopes& scopes, size_t needed, std::optional<Instant> until) {
-  const Instant deadline = router_.runtime().now() + kPatience;
+Task<bool> Lease::await_cover(const Scopes& scopes, size_t needed, Duration patience,
+                              std::optional<Instant> until) {
+  const Instant deadline = router_.runtime().now() + patience;
   const auto is_covered = [&](uint32_t scope) { return covers(scope, until); };
   const auto ask = [&](uint32_t scope) {
     if (!is_covered(scope) && asking_.insert(scope).second) tasks_.spawn(ask_about(scope));
@@ -57,7 +59,7 @@ Task<bool> Lease::await_cover(const Scopes& scopes, size_t needed, std::optional
 Task<Result<>> Lease::hold(std::span<const uint32_t> relations) {
   if (covers(kEveryRelation) || !catalog_.state()->requires_login()) co_return {};
   const Scopes scopes = scopes_of(relations);
-  if (co_await await_cover(scopes, scopes.size())) co_return {};
+  if (co_await await_cover(scopes, scopes.size(), kPatience)) co_return {};
   co_return unconfirmed("rights");
 }
 
@@ -72,7 +74,7 @@ Task<Result<>> Lease::hold_for_login(std::string user) {
       if (known->granted(kEveryRelation) != 0) scopes.insert(table->id);
     }
   }
-  if (co_await await_cover(scopes, 1)) co_return {};
+  if (co_await await_cover(scopes, 1, kLoginPatience)) co_return {};
   co_return unconfirmed("password");
 }
 
@@ -80,7 +82,7 @@ Task<Result<>> Lease::take_anew(std::span<const uint32_t> relations) {
   Scopes scopes = scopes_of(relations);
   scopes.erase(kEveryRelation);
   const Instant until = router_.runtime().now() + kLength;
-  if (co_await await_cover(scopes, scopes.size(), until)) co_return {};
+  if (co_await await_cover(scopes, scopes.size(), kPatience, until)) co_return {};
   for (const uint32_t scope : scopes) {
     const partition::TablePtr table = find(catalog_.state()->tables, scope);
     if (!table || covers(scope, until)) continue;

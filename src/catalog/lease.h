@@ -39,7 +39,8 @@ class Lease {
   // By default, now.
   bool covers(uint32_t scope, std::optional<Instant> until = {}) const;
   // Asks about the catalog and the scopes until the first is covered, or `needed` of the others.
-  Task<bool> await_cover(const Scopes& scopes, size_t needed, std::optional<Instant> until = {});
+  Task<bool> await_cover(const Scopes& scopes, size_t needed, Duration patience,
+                         std::optional<Instant> until = {});
   Task<> ask_about(uint32_t scope);
   Task<bool> is_confirmed_by_partition(partition::TablePtr table);
 

@@ -148,15 +148,17 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   }
 
   Call call{services_, connection, request, {std::string(kAnonymous)}};
-  co_await services_.catalog.sync_if_out_of_touch();
-  if (needs_login(*services_.catalog.state(), channel)) {
-    call.login =
-        co_await authenticate(std::string(request.header("authorization")), request.path != "/metrics");
-  }
+  // Metrics must tell of a node that can confirm nothing.
+  const bool must_confirm = request.path != "/metrics";
+  const std::string authorization(request.header("authorization"));
+  // Confirming a login brings the catalog up to date by itself, and one wait must not follow the other.
+  if (!must_confirm || authorization.empty() || !services_.catalog.state()->requires_login())
+    co_await services_.catalog.sync_if_out_of_touch();
+  if (needs_login(*services_.catalog.state(), channel))
+    call.login = co_await authenticate(authorization, must_confirm);
   co_await route(call);
 }
 
-// Metrics must tell of a node that can confirm nothing.
 Task<catalog::Login> Port::authenticate(std::string authorization, bool must_confirm) {
   const auto find_confirmed = [&](std::string name) -> Task<std::shared_ptr<const catalog::User>> {
     if (must_confirm) or_throw(co_await services_.catalog.confirm_login(name));
