@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 
-import psycopg
 import pytest
 
 from cluster import Cluster, eventually
@@ -82,12 +81,6 @@ def test_an_unnamed_upload_is_not_late_while_it_waits_for_a_checksum(cluster: Cl
         connection.request("POST", meters.path(), pieces())
         connection.getresponse().read()
     assert meters.count() == 100
-
-
-@pytest.mark.xfail(reason="answers-4: BETWEEN binds both bounds before it compares",
-                   raises=psycopg.errors.UndefinedFunction)
-def test_a_parameter_takes_its_type_from_the_first_bound(cluster: Cluster) -> None:
-    cluster[0].sql("PREPARE day AS SELECT now() BETWEEN $1 AND $1 + interval '1 day'")
 
 
 @pytest.mark.xfail(reason="recovery-1: a window is parted by time, and one instant cannot be", strict=False)

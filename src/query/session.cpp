@@ -268,8 +268,12 @@ Session::~Session() { state_->engine.sessions.erase(pid()); }
 
 int32_t Session::pid() const { return state_->activity.pid; }
 
-void Session::note_idle() {
+void Session::note_success() {
   for (const auto& [name, cursor] : state_->cursors) cursor->is_fetching = false;
+}
+
+void Session::note_idle() {
+  note_success();
   if (std::exchange(state_->activity.active, false))
     state_->activity.changed_at = state_->engine.runtime().wall_time();
 }

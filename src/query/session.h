@@ -104,6 +104,8 @@ class Session {
 
   // Names the session in pg_stat_activity, on every node.
   int32_t pid() const;
+  // A request has been answered, so no later error spoils the cursors that it has read from.
+  void note_success();
   // The client has had all its answers.
   void note_idle();
   // `handler` should end the running statement, or the session, but not from within the call.

@@ -1,7 +1,10 @@
 #include "window/plan.h"
 
+#include <re2/re2.h>
+
 #include <ranges>
 
+#include "expr/functions/first_path_rules.h"
 #include "expr/functions/first_regex_rules.h"
 
 namespace millrace::window {
@@ -15,15 +18,60 @@ Reader reader_of(const Bytes& stored) {
   return Reader(stored, format);
 }
 
+// Before format 2, CET and its kin had summer time everywhere, and every bare offset counted westwards.
+bool may_name_changed_zone(const expr::Expr& call) {
+  static const RE2 kChanged(R"((?i)[cemw]et|[+-]?\d[\d.:]*)");
+  const auto is_instant = [](const expr::Expr& value) { return value.type == expr::kTimestamp; };
+  return (is_instant(call) || std::ranges::any_of(call.args, is_instant)) &&
+         std::ranges::any_of(call.args, [&](const expr::Expr& arg) {
+           return arg.type == expr::kText &&
+                  (arg.value ? RE2::FullMatch(*arg.value, kChanged) : !call.is_call("cast"));
+         });
+}
+
+template <class Visit>
+void for_each_value(ViewPlan& plan, Visit visit) {
+  for_each_input(plan, visit);
+  for_each_result(plan, visit);
+}
+
 }  // namespace
 
-void keep_first_meanings(ViewPlan& plan) {
+std::set<std::string_view> keep_first_meanings(ViewPlan& plan) {
+  std::set<std::string_view> kept;
   for (expr::State& state : plan.states) {
-    if (state.kind == expr::State::Kind::kDistinctSketch && state.inputs.at(0).type == expr::kJsonb)
+    if (state.kind == expr::State::Kind::kDistinctSketch && state.inputs.at(0).type == expr::kJsonb) {
       state.inputs[0] = expr::cast(state.inputs[0], expr::kText);
+      kept.insert("jsonb equality");
+    }
   }
-  for_each_input(plan, expr::keep_first_regex_rules);
-  for_each_result(plan, expr::keep_first_regex_rules);
+  if (plan.top && std::ranges::count(plan.top->partition, expr::kJsonb, &expr::Expr::type) > 0)
+    kept.insert("jsonb equality");
+  const auto keep = [&](std::string_view name, void (*rules)(expr::Expr&)) {
+    for_each_value(plan, [&](expr::Expr& value) {
+      const expr::Expr before = value;
+      rules(value);
+      if (value != before) kept.insert(name);
+    });
+  };
+  keep("patterns", expr::keep_first_regex_rules);
+  keep("jsonb paths", expr::keep_first_path_rules);
+  return kept;
+}
+
+std::set<std::string_view> old_meanings(const Bytes& stored) {
+  if (from_bytes<uint32_t>(stored) >= 3 || !try_parse_plan(stored)) return {};
+  Reader in = reader_of(stored);
+  ViewPlan plan = decode<ViewPlan>(in);
+  std::set<std::string_view> kept = keep_first_meanings(plan);
+  if (plan.format >= 2) return kept;
+  if (!plan.window.zone.empty() && plan.window.slide % std::chrono::weeks(1) == 0us) kept.insert("weeks");
+  for_each_value(plan, [&](const expr::Expr& value) {
+    expr::for_each_node(value, [&](const expr::Expr& node) {
+      if (may_name_changed_zone(node)) kept.insert("time zones");
+    });
+  });
+  return kept;
 }
 
 ViewPlan parse_plan(const Bytes& stored) {

@@ -5,7 +5,6 @@
 #include "column/builder.h"
 #include "expr/columns.h"
 #include "expr/group_table.h"
-#include "expr/value_hash.h"
 
 namespace millrace::window {
 namespace {
@@ -41,7 +40,7 @@ Ranking::Ranking(const ViewPlan& plan)
     by_all_.push_back({static_cast<uint32_t>(values.size()), order.descending, order.nulls_first});
     values.push_back(order.value);
   };
-  for (const expr::Expr& value : plan.top->partition) sort_by({expr::grouping_order(value)});
+  for (const expr::Expr& value : plan.top->partition) sort_by({value});
   std::ranges::for_each(plan.top->order, sort_by);
   for (uint32_t key = 0; key < key_count_; ++key)
     sort_by({expr::column(ViewPlan::kFirstKey + key, plan.keys[key].type)});

@@ -3,6 +3,7 @@
 import socket
 import struct
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg.conninfo import conninfo_to_dict
@@ -63,6 +64,14 @@ EXCHANGES = {
         query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}; BEGIN; ROLLBACK"), FETCH,
         query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}; COMMIT; SELECT absent"), FETCH,
         query("SELEC"), query("SELECT absent"), FETCH],
+    "a cursor outlasts a later statement's error": [
+        query(f"DECLARE c CURSOR WITH HOLD FOR {NUMBERS}"), execute("c", 1), parse("SELECT absent"), SYNC,
+        FETCH, parse("FETCH 1 FROM c"), bind(), execute(rows=1), parse("SELECT absent"), SYNC, FETCH,
+        query("BEGIN"), OPEN_PORTAL, query("SAVEPOINT s; FETCH p; SELECT absent"),
+        query("ROLLBACK TO s; FETCH p")],
+    "the first bound of BETWEEN types a parameter": [
+        parse("SELECT now() BETWEEN $1 AND $1 + interval '1 day', 1 NOT BETWEEN SYMMETRIC $2 AND -$2, "
+              "$3 BETWEEN current_date AND $3 + 1"), message("D", "S"), SYNC],
     "a simple query ends the unnamed statement and portal": [
         query("BEGIN"), parse(NUMBERS), bind(), SYNC, query("SAVEPOINT s"), execute(), SYNC,
         query("ROLLBACK TO s"), bind(), SYNC],
@@ -97,6 +106,12 @@ EXCHANGES = {
     "only the transaction's time stands still in a pipeline or a block": [
         CREATE_TIMES, parse(NOTE_TIME), bind(), execute(), parse(NOTE_TIME), bind(), execute(), SYNC,
         query("BEGIN"), query(NOTE_TIME), query(NOTE_TIME), query("COMMIT"), COUNT_TIMES],
+    "a transaction is read-only by the default at its start": [
+        query("SET default_transaction_read_only = on; CREATE TABLE early (n int)"),
+        query("SHOW transaction_read_only"),
+        query("SET default_transaction_read_only = off; DELETE FROM early"),
+        query("SET TRANSACTION READ WRITE; DELETE FROM early"), parse("DELETE FROM early"), bind(), execute(),
+        SYNC, query("RESET ALL"), query("SHOW transaction_read_only; DROP TABLE early")],
     "READ ONLY cannot be lifted late": [
         query("SET TRANSACTION READ ONLY; SELECT 1; SET TRANSACTION READ WRITE"),
         query("BEGIN READ ONLY; SHOW jit; SET TRANSACTION READ WRITE; SELECT 1; SET TRANSACTION READ ONLY"),
@@ -147,3 +162,19 @@ def test_the_replies_agree(shared_cluster: Cluster, postgres_socket: str, name: 
         expected = replies(client, "user\0oracle\0database\0postgres", EXCHANGES[name])
     with socket.create_connection(("127.0.0.1", shared_cluster[0].sql_port), timeout=60) as client:
         assert replies(client, "user\0a", EXCHANGES[name]) == expected
+
+
+@pytest.mark.parametrize("between", [message("H"), message("C", "P")], ids=["Flush", "Close"])
+def test_a_lone_update_is_run_again_whatever_comes_before_its_sync(shared_cluster: Cluster,
+                                                                   between: bytes) -> None:
+    node = shared_cluster[0]
+    node.sql("DROP TABLE IF EXISTS counter; CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)")
+    update = parse("UPDATE counter SET n = n + 1") + bind() + execute() + between + SYNC
+
+    def errors(_: int) -> list[object]:
+        with socket.create_connection(("127.0.0.1", node.sql_port), timeout=60) as client:
+            return [code for kind, code in replies(client, "user\0a", [update] * 10) if kind == b"E"]
+
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(errors, range(4))) == [[]] * 4
+    assert node.sql("TABLE counter") == [(40,)]

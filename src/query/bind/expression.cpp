@@ -156,6 +156,10 @@ class ExprBinder {
     const Node& right = *operation.rexpr;
     if (!operation.lexpr) return level_.call(name, {bind(right)});
     const Node& left = *operation.lexpr;
+    refuse_if(operation.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP &&
+                  is(&left, PG_QUERY__NODE__NODE_ROW_EXPR) && left.row_expr->n_args > 1 &&
+                  is(&right, PG_QUERY__NODE__NODE_SUB_LINK),
+              "comparing a row with a subquery, other than by IN, ANY or ALL,");
     switch (operation.kind) {
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
       case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
@@ -175,12 +179,18 @@ class ExprBinder {
       case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
         unsupported("SIMILAR TO");
       default:
-        return negation(between(bind(left), all(items_of(right)), name.ends_with("SYMMETRIC")),
-                        name.starts_with("NOT"));
+        return negation(between(left, items_of(right), name.ends_with("SYMMETRIC")), name.starts_with("NOT"));
     }
   }
 
-  Expr between(Expr value, const std::vector<Expr>& limits, bool symmetric) const {
+  Expr between(const Node& tested, Nodes bounds, bool symmetric) {
+    const size_t open_before = level_.binder.untyped_parameter_uses;
+    const Expr value = bind(tested);
+    std::vector<Expr> limits{bind(*bounds[0])};
+    // The first comparison types its parameters before the second bound uses them.
+    if (level_.binder.untyped_parameter_uses > open_before)
+      level_.binder.infer_parameters(level_.call(">=", {again(value), again(limits[0])}));
+    limits.push_back(bind(*bounds[1]));
     Expr inside = level_.call("between", {again(value), limits[0], limits[1]});
     if (!symmetric) return inside;
     return level_.call("or",

@@ -13,7 +13,7 @@ namespace {
 
 // The key that `value` picks from its first argument, or the first of a path, if that is all that it uses.
 std::optional<std::string> picked_key(const Expr& value) {
-  const bool by_path = value.is_call("#>") || value.is_call("#>>");
+  const bool by_path = value.function.contains("#>");  // Also #>>, and both by their first rules.
   if (!by_path && !value.is_call("->") && !value.is_call("->>") && !value.is_call("?")) return std::nullopt;
   const Expr& key = value.args[1];
   if (key.type != expr::kText || !key.value) return std::nullopt;

@@ -19,8 +19,6 @@ Error cannot_undo() {
 
 void begin(SessionState& session, Nodes characteristics) {
   Settings inside = session.settings;
-  if (!session.block && inside.show("default_transaction_read_only") == "on")
-    inside.set("transaction_read_only", "on");
   set_characteristics(inside, characteristics, "");
   session.check_characteristics(inside);
   session.save_settings();
@@ -155,7 +153,9 @@ void SessionState::check_not_aborted(const Node& statement) const {
 
 void SessionState::note_statement() {
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
-  if (!current || !in_transaction()) current = {statement_began, cursors_declared};
+  if (current && in_transaction()) return;
+  current = {statement_began, cursors_declared};
+  settings.set("transaction_read_only", settings.show("default_transaction_read_only"));
 }
 
 void SessionState::check_characteristics(const Settings& wanted) const {
@@ -175,10 +175,8 @@ void SessionState::close_cursors_since(uint64_t declared) {
 }
 
 void SessionState::check_writable() const {
-  const auto is_on = [&](std::string_view name) { return settings.show(name) == "on"; };
-  if (is_on("transaction_read_only") || (!block && is_on("default_transaction_read_only"))) {
+  if (settings.show("transaction_read_only") == "on")
     throw Error(code::kReadOnlyTransaction, "cannot write in a read-only transaction");
-  }
 }
 
 void SessionState::check_may_change() const {

@@ -1,4 +1,6 @@
 // Creating views. Whoever may read what a view reads may create it, and then owns it.
+#include <fmt/ranges.h>
+
 #include "catalog/rollups.h"
 #include "expr/rewrite.h"
 #include "expr/value_hash.h"
@@ -120,6 +122,12 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   } else if (!repeats_rollup(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
     steps.emplace_back(catalog::ReplaceView{view});
+  } else if (const auto kept = window::old_meanings(environment.catalog->views.at(view.name)->plan);
+             !kept.empty()) {
+    session.warn(Error(code::kWarning,
+                       "view \"{}\" has saved windows, so it keeps an earlier release's meanings of {}; "
+                       "to have today's, RENAME it, and create another",
+                       view.name, fmt::join(kept, ", ")));
   }
   if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {

@@ -29,6 +29,22 @@ class DefinitionTest : public StatementTest {
                        table);
   }
 
+  // Creates the view `model`, and `v` as 0.3.0 would have stored it.
+  void create_new_and_old(const std::string& query) {
+    run({"CREATE MATERIALIZED VIEW model" + query});
+    catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
+    window::ViewPlan plan = window::parse_plan(old.plan);
+    plan.format = 2;
+    if (plan.top) plan.top->partition = {plan.top->partition.at(0).args.at(0)};
+    old.name = "v";
+    old.plan = to_bytes(plan);
+    or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  }
+
+  Lines old_meanings() {
+    return cluster.sql(other, "SELECT view_name, old_meanings FROM millrace.views ORDER BY 1");
+  }
+
   Session& other = cluster[1].session;
 };
 
@@ -157,34 +173,72 @@ TEST_F(DefinitionTest, ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsState
       SELECT window_end, extra->'area' AS area, id, approx_count_distinct(extra->'kwh') AS n,
              rank() OVER (PARTITION BY window_end, extra->'area' ORDER BY count(*) DESC) AS place
       FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, 3) ranked WHERE place <= 3)";
-  run({"CREATE MATERIALIZED VIEW model" + query});
-  catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
-  window::ViewPlan plan = window::parse_plan(old.plan);
-  plan.format = 2;
-  plan.top->partition = {plan.top->partition.at(0).args.at(0)};
-  old.name = "v";
-  old.plan = to_bytes(plan);
-  or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  create_new_and_old(query);
   run({"ALTER MATERIALIZED VIEW v SET (retention = '1 year')",
        R"(INSERT INTO t SELECT 1, to_timestamp(g), ('{"kwh": ' || rpad('2.5', 2 + g, '0') || '}')::jsonb
           FROM generate_series(1, 2) g)"});
   EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
   EXPECT_THAT(cluster.sql(other, "SELECT n FROM model"), ElementsAre("1"));
-  run({"CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query});
+  EXPECT_THAT(cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query),
+              testing::Contains(HasSubstr("keeps an earlier release's meanings of jsonb equality")));
+  EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
 }
 
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPatterns) {
-  run({R"(CREATE MATERIALIZED VIEW model AS SELECT window_end, substring('f' || id from '.*?(\d+)') AS digits
-          FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)"});
-  catalog::ViewDef old = *cluster[0].catalog.state()->views.at("model");
-  window::ViewPlan plan = window::parse_plan(old.plan);
-  plan.format = 2;
-  old.name = "v";
-  old.plan = to_bytes(plan);
-  or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  create_new_and_old(R"( AS SELECT window_end, substring('f' || id from '.*?(\d+)') AS digits
+                         FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)");
   run({"INSERT INTO t VALUES (17, '2020-01-01Z')"});
   EXPECT_THAT(cluster.sql(other, "SELECT digits FROM v"), ElementsAre("17"));
   EXPECT_THAT(cluster.sql(other, "SELECT digits FROM model"), ElementsAre("1"));
+}
+
+TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPathsUntilItIsReplaced) {
+  const std::string query = R"( AS SELECT window_end, max(extra #>> '{a,+1}') AS plus,
+      count(extra #> ('{a," ' || id || '"}')) AS spaced, max(extra #>> '{+1}') AS key, max(extra #>> '{"a",-1}') AS last
+      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1)";
+  create_new_and_old(query);
+  run({R"(INSERT INTO t VALUES (1, '2020-01-01Z', '{"a": [5, 6], "+1": 7}'))"});
+  const std::string read = "SELECT plus, spaced, key, last FROM v";
+  EXPECT_THAT(cluster.sql(other, read), ElementsAre("NULL | 0 | 7 | 6"));
+  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | jsonb paths"));
+  run({"CREATE OR REPLACE MATERIALIZED VIEW v" + query});
+  EXPECT_THAT(cluster.sql(other, read), ElementsAre("6 | 1 | 7 | 6"));
+  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | NULL"));
+}
+
+TEST_F(DefinitionTest, APathByTheFirstRulesReadsOnlyItsOwnField) {
+  create_new_and_old(
+      " AS SELECT window_end, max(extra #>> '{a,+1}') FROM TUMBLE(t, ts, '1 hour') GROUP BY 1");
+  run({"DROP VIEW model", kAddVolts});
+  EXPECT_EQ(code_of("ALTER TABLE t ADD COLUMN a jsonb"), "2BP01");
+}
+
+TEST_F(DefinitionTest, ATopThatAnOlderReleaseStoredKeepsItsRanks) {
+  create_new_and_old(R"( AS SELECT * FROM (
+      SELECT window_end, id, row_number() OVER (PARTITION BY window_end, extra ORDER BY id) AS place
+      FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, extra) ranked WHERE place <= 3)");
+  run({"INSERT INTO t VALUES (1, '2020-01-01Z', '[2.5]'), (2, '2020-01-01Z', '[2.50]')"});
+  EXPECT_THAT(cluster.sql(other, "SELECT place FROM v ORDER BY id"), ElementsAre("1", "1"));
+  EXPECT_THAT(cluster.sql(other, "SELECT place FROM model ORDER BY id"), ElementsAre("1", "2"));
+  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | jsonb equality"));
+}
+
+TEST(OldMeanings, AreNamedForAPlanOfTheFirstFormat) {
+  const auto of = [](Duration slide, const std::string& zone) {
+    const Expr local{.kind = Expr::Kind::kCall,
+                     .type = expr::kLocalTimestamp,
+                     .function = "timezone",
+                     .args = {expr::text(zone), expr::column(1, expr::kTimestamp)}};
+    const window::ViewPlan none;
+    Buffer plan;
+    std::apply([&](const auto&... field) { (encode(plan, field), ...); },
+               std::tuple(uint32_t{1}, slide, slide, std::string("Europe/Berlin"), uint32_t{2}, none.filter,
+                          std::vector{local}, none.states, none.having, none.outputs, none.revise_every));
+    return window::old_meanings(plan.share());
+  };
+  EXPECT_THAT(of(24h, "Europe/Berlin"), ElementsAre());
+  EXPECT_THAT(of(24h, "CET"), ElementsAre("time zones"));
+  EXPECT_THAT(of(7 * 24h, "+2"), ElementsAre("time zones", "weeks"));
 }
 
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredMayNameAnotherDatabase) {

@@ -22,6 +22,7 @@ constexpr char kSync = 'S';
 constexpr char kFunctionCall = 'F';
 constexpr char kTerminate = 'X';
 constexpr std::string_view kOfBatch = "BDE";
+constexpr std::string_view kWithoutEffect = "CH";  // On the transaction.
 constexpr std::string_view kOfCopy = "dcf";
 constexpr std::string_view kKnown = "QPBDECHSFXdcf";
 }  // namespace from_client
@@ -91,6 +92,8 @@ Task<> Conversation::converse() {
     if (error) {
       session_.note_failure();
       wire_.send_error(*error, "ERROR");
+    } else {
+      session_.note_success();
     }
     const bool ends_turn = type == kQuery || type == kSync || type == kFunctionCall;
     skipping = error && !ends_turn;
@@ -157,6 +160,7 @@ Task<> Conversation::run_simple(std::string_view sql) {
       write_row_description(wire_.out(), portal.execution->columns(), {});
     }
     co_await runner_.run(portal, 0);
+    portals_.end_fetches(false);
   }
   co_await runner_.commit_group();
 }
@@ -257,7 +261,7 @@ Task<> Conversation::execute(Message message) {
   const size_t rows_max = std::max(message.number<int32_t>(), 0);
   // All up to Sync is one transaction. A statement that is known to be alone in it can be run again after a
   // conflict.
-  if (!wire_.next_is(from_client::kSync)) session_.group_statements();
+  if (wire_.next_type_but(from_client::kWithoutEffect) != from_client::kSync) session_.group_statements();
   if (!inserts_.empty() && !(portals_.has(name) && inserts_.accepts(*portals_.at(name))))
     co_await inserts_.run();
   if (session_.cursor_columns(name)) co_return co_await execute_cursor(name, rows_max);

@@ -20,8 +20,8 @@ class PortalTable final : public query::Portals {
   void add(const std::string& name, Portal portal);
   // Throws if there is none.
   std::shared_ptr<Portal> at(const std::string& name) const;
-  // Call after each message. If that has failed, its client drops the rows that FETCH has given it, so their
-  // portals must not go on.
+  // Call after each message and statement. If that has failed, its client drops the rows that FETCH has given
+  // it, so their portals must not go on.
   void end_fetches(bool has_failed);
 
   bool has(const std::string& name) const override { return portals_.contains(name); }

@@ -49,6 +49,15 @@ std::optional<Message> Wire::take_buffered(bool typed) {
   return Message(typed ? unread.front() : '\0', unread.substr(length_at + 4, length - 4));
 }
 
+std::optional<char> Wire::next_type_but(std::string_view skipped) const {
+  for (std::string_view unread = input_.view().substr(taken_); !unread.empty();) {
+    if (!skipped.contains(unread.front())) return unread.front();
+    if (unread.size() < 5) break;
+    unread.remove_prefix(std::min(unread.size(), size_t{1} + format::load_big_endian<uint32_t>(&unread[1])));
+  }
+  return std::nullopt;
+}
+
 Task<bool> Wire::receive(size_t bytes_max, Instant deadline) {
   if (taken_ > 0) std::memmove(input_.data(), input_.data() + taken_, input_.size() - taken_);
   input_.truncate(input_.size() - std::exchange(taken_, 0));

@@ -86,8 +86,8 @@ class Wire {
   Task<bool> receive(size_t bytes_max, Instant deadline);
   Task<Message> read(Instant deadline = kNoDeadline, bool typed = true);
   bool has_unread_input() const { return taken_ < input_.size(); }
-  // Whether the next message has begun to arrive, and has this type.
-  bool next_is(char type) const { return input_.view().substr(taken_).starts_with(type); }
+  // The type of the next message that has none of these types, if it has begun to arrive.
+  std::optional<char> next_type_but(std::string_view skipped) const;
   bool broken() const { return broken_; }
 
   Buffer& out() { return output_; }

@@ -83,3 +83,6 @@ SET extra_float_digits = 0;
 > ERROR 0A000: extra_float_digits below 1 is not supported
 SET extra_float_digits = 3;
 > SET
+
+SELECT (1, 2) = (SELECT 1, 2);
+> ERROR 0A000: comparing a row with a subquery, other than by IN, ANY or ALL, is not supported
