@@ -1,5 +1,6 @@
 """After `millrace recover` has lost the catalog's last changes, nodes that still have them come back."""
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -7,6 +8,7 @@ import pytest
 
 from cluster import Cluster, Node, eventually
 from meters import Meters, reading
+from shims import form_with_shims, set_shims
 
 
 def tables(node: Node) -> list[tuple[Any, ...]]:
@@ -88,3 +90,72 @@ def test_a_retention_that_the_catalog_lost_is_set_again_if_it_is_longer(cluster:
     cluster[0].start()
     take_back(cluster)
     eventually(lambda: cluster[2].sql(f"SELECT retention = '{kept}' FROM millrace.tables") == [(True,)], 20)
+
+
+def test_nothing_expires_until_a_retention_that_may_be_stale_is_set_again(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    survivor = cluster[2]
+    create = """CREATE TABLE {} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1, retention = '3 seconds')"""
+    survivor.sql(create.format("t"))
+    survivor.sql("INSERT INTO t SELECT generate_series(1, 100), now() + '5 minutes'")
+    cluster.await_health()
+    survivor.kill()
+    cluster[0].sql("ALTER TABLE t SET (retention = '7 days')")
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    set_shims(cluster.nodes, "clock_shift_s", 420)
+    survivor.start()
+    said = cluster.run("recover", "--accept-loss").stdout
+    for node in cluster.nodes[:2]:
+        node.start()
+    cluster.await_health()
+
+    survivor.sql(create.format("later"))
+    survivor.sql("INSERT INTO later VALUES (1, now() + '2 seconds')")
+    eventually(lambda: survivor.sql("SELECT count(*) FROM later") == [(0,)])
+    assert survivor.sql("SELECT count(*) FROM t") == [(100,)]
+    assert "a REVOKE" in said and "is run on each: table t." in said
+
+    survivor.sql("ALTER TABLE t ADD COLUMN volts int, SET (lateness = '1 minute')")
+    cluster.restart()
+    eventually(lambda: "held back by an accepted loss" in cluster.run("status", check=False).stdout)
+    survivor.sql("ALTER TABLE t SET (retention = '3 seconds')")
+    eventually(lambda: survivor.sql("SELECT count(*) FROM t") == [(0,)])
+
+
+def test_the_catalog_keeps_what_any_running_node_knows(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(4)
+    cluster.form()
+    cluster.await_health()
+    status = cluster.run("status").stdout
+    keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
+    *destroyed, survivor = keepers
+    [other] = (node for node in cluster.nodes if node not in keepers)
+    survivor.kill()
+    other.sql("CREATE TABLE known (n int); INSERT INTO known VALUES (7)")
+    for node in destroyed:
+        node.wipe()
+    survivor.start()
+    cluster.run("recover", "--accept-loss")
+    assert survivor.sql("SELECT n FROM known") == [(7,)]
+
+
+def test_a_rollup_has_its_own_doubt(cluster: Cluster) -> None:
+    meters = Meters(cluster[2])
+    alter = f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = '1 day')"
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '1 day'); {alter}")
+    cluster.await_health()
+    cluster[2].kill()
+    carry_on_without_two(cluster)
+
+    def doubts() -> int:
+        return cluster.run("status", check=False).stdout.count("held back by an accepted loss")
+
+    eventually(lambda: doubts() == 2)
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 days')")
+    eventually(lambda: doubts() == 1)
+    meters.node.sql(alter)
+    eventually(lambda: doubts() == 0)

@@ -124,6 +124,7 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
     const bool reads_alike =
         old->schema.size() == table->schema.size() && old->options.open_column == table->options.open_column;
     const bool judges_alike = old->options.retention == table->options.retention &&
+                              old->options.retention_in_doubt == table->options.retention_in_doubt &&
                               old->options.max_ahead == table->options.max_ahead;
     const bool allows_alike = !rights.contains(kEveryRelation) && !rights.contains(table->id);
     if (reads_alike && judges_alike && allows_alike && !repeats_alteration(change, *old, *table)) continue;

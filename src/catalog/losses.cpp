@@ -62,6 +62,7 @@ State resumed(State state, const Resumption& resumption) {
   edit_all(state.tables, [&](TableDef& table) {
     table.version += skipped;
     table.epoch += skipped;
+    table.options.retention_in_doubt = retention_of(table).has_value();
   });
   edit_all(state.reference_tables, [&](ReferenceTable& table) { table.version += skipped; });
   return state;

@@ -2,7 +2,8 @@
 //
 // Its last changes may then be lost, while nodes that were away still have them. So it skips the versions and
 // ids that they can have used. Such a node is sent the whole state when it returns, and keeps what it holds
-// beyond that as leftovers.
+// beyond that as leftovers. Since no such node may ever return, each retention is in doubt until it is set
+// again.
 #pragma once
 
 #include "catalog/state.h"

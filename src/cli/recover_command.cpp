@@ -65,6 +65,8 @@ bool single_out_best_copy(Stuck& stuck, const node::Survey& survey) {
   return true;
 }
 
+bool is_catalog(const Stuck& stuck) { return stuck.group.table == catalog::kKeepers; }
+
 bool has_no_sound_copy(const Stuck& stuck) {
   return stuck.yielding && std::ranges::count(stuck.damaged, stuck.survivors.front()) > 0;
 }
@@ -146,6 +148,13 @@ void describe(const Stuck& stuck) {
       "{} waits for {}; {} can carry on.\n  May be lost: {}.\n", stuck.name,
       stuck.gone.empty() ? "a disk that has its writes" : fmt::format("{}", fmt::join(stuck.gone, " and ")),
       fmt::join(stuck.survivors, " and "), risk);
+  if (is_catalog(stuck)) {
+    fmt::print(
+        "  Those are the changes to tables, views, users and rights that no running node knows, so a REVOKE, "
+        "a "
+        "DROP USER or a new password may be undone.\n"
+        "  So may a longer retention: nothing will expire until each is set again.\n");
+  }
   if (stuck.yielding && !stuck.damaged.empty())
     fmt::print("  Will be lost: the damaged copy on {}.\n", fmt::join(stuck.damaged, " and "));
   if (stuck.survivors.size() == 1)
@@ -231,17 +240,46 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
   co_return all_told;
 }
 
-// Nodes pass on the newest copy that any has. The catalog must go on from that, or lose more than it need.
-Task<catalog::State> await_newest_catalog(Client& client) {
+// Nodes pass on the newest copy that any has. The catalog must go on from that, or lose more than it need,
+// and so must a table's clock, or delete by a retention that is out of date. Throws unless all of `needed`
+// get one that has been through so many losses.
+Task<catalog::State> await_newest_catalog(Client& client, std::set<Address> needed, size_t losses = 0) {
   const Instant deadline = client.runtime.now() + kResumeWait;
   for (;; co_await sleep(client.runtime, kPollInterval)) {
     const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
     const auto is_behind = [&](const auto& report) {
-      return survey.state.is_keeper(report.first) && report.second.catalog_version < survey.state.version;
+      return needed.contains(report.first) && report.second.catalog_version < survey.state.version;
     };
-    if (std::ranges::none_of(survey.nodes, is_behind) || client.runtime.now() >= deadline)
-      co_return survey.state;
+    const auto behind = std::ranges::find_if(survey.nodes, is_behind);
+    if (behind == survey.nodes.end() && survey.state.losses.size() >= losses) co_return survey.state;
+    if (client.runtime.now() < deadline) continue;
+    throw Error(sqlstate::kUnavailable, "{}; run this command again",
+                behind == survey.nodes.end() ? "the catalog has not resumed"
+                                             : behind->first + " has not received the newest catalog");
   }
+}
+
+// Before any other group, so that no clock goes on under a retention that is not yet in doubt.
+Task<catalog::State> resume_catalog(Client& client, std::span<const Stuck> stuck) {
+  std::set<Address> survivors;
+  for (const Stuck& group : stuck) survivors.insert(group.survivors.begin(), group.survivors.end());
+  const catalog::State state = co_await await_newest_catalog(client, survivors);
+  const auto catalog = std::ranges::find_if(stuck, is_catalog);
+  if (catalog == stuck.end()) co_return state;
+  co_await let_carry_on(client, *catalog);
+  if (catalog->survivors.empty() || has_no_sound_copy(*catalog)) co_return state;
+  co_return co_await await_newest_catalog(client, survivors, state.losses.size() + 1);
+}
+
+void name_retentions_in_doubt(const catalog::State& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, table] : state.tables) {
+    if (table->options.retention_in_doubt)
+      names.push_back(table->rollup ? "view " + *state.name_of(table->rollup->view) : "table " + name);
+  }
+  if (names.empty()) return;
+  fmt::print("Nothing expires from these until ALTER ... SET (retention = ...) is run on each: {}.\n",
+             fmt::join(names, ", "));
 }
 
 Task<int> recover(Client& client, bool accept_loss) {
@@ -269,9 +307,9 @@ Task<int> recover(Client& client, bool accept_loss) {
   for (const Address& node : std::views::keys(lost_tables))
     or_throw(co_await client.rpc.call(node, catalog::DiscardLostTables{}, kCallTimeout));
   // What the clocks must be told of goes last, so that it is still stuck if this command is interrupted.
-  const catalog::State state = co_await await_newest_catalog(client);
+  const catalog::State state = co_await resume_catalog(client, stuck);
   for (const Stuck& group : stuck) {
-    if (!must_be_announced(group, state)) co_await let_carry_on(client, group);
+    if (!is_catalog(group) && !must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
   const bool all_told = co_await announce_losses(client, state, stuck);
   for (const Stuck& group : stuck) {
@@ -282,6 +320,7 @@ Task<int> recover(Client& client, bool accept_loss) {
   for (const Stuck& group : left) fmt::print("{} is still waiting.\n", group.name);
   if (!lost_tables.empty()) fmt::print("The records of the lost tables have been deleted.\n");
   if (left.empty() && !stuck.empty()) fmt::print("All {} groups have resumed.\n", stuck.size());
+  name_retentions_in_doubt(state);
   co_return left.empty() && all_told ? 0 : 1;
 }
 

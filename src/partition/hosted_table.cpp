@@ -121,7 +121,7 @@ Redirects HostedTable::redirects(std::vector<PartitionId> partitions) const {
 
 // The clock's edge may still be that of a shorter retention.
 Timestamp HostedTable::expiring_before() const {
-  const std::optional<Duration> retention = table()->options.retention;
+  const std::optional<Duration> retention = table()->options.deletes_after();
   if (!context_.clock || !retention) return kBeginningOfTime;
   return std::min(context_.clock->reading().marks.expiring_before, context_.clock->now() - *retention);
 }

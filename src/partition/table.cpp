@@ -7,6 +7,33 @@
 
 namespace millrace::partition {
 
+// The byte that says whether there is a retention has the doubt too.
+constexpr uint8_t kHasRetention = 1;
+constexpr uint8_t kRetentionInDoubt = 2;
+
+void TableOptions::encode(Buffer& out) const {
+  using millrace::encode;
+  encode(out, lateness);
+  encode(out, max_ahead);
+  out.put<uint8_t>((retention ? kHasRetention : 0) | (retention_in_doubt ? kRetentionInDoubt : 0));
+  if (retention) encode(out, *retention);
+  encode(out, feed_timeout);
+  encode(out, idle_advance);
+  encode(out, open_column);
+}
+
+TableOptions TableOptions::decode(Reader& in) {
+  using millrace::decode;
+  TableOptions options{decode<Duration>(in), decode<Duration>(in)};
+  const auto flags = in.get<uint8_t>();
+  if ((flags & kHasRetention) != 0) options.retention = decode<Duration>(in);
+  options.retention_in_doubt = (flags & kRetentionInDoubt) != 0;
+  options.feed_timeout = decode<std::optional<Duration>>(in);
+  options.idle_advance = decode<std::optional<Duration>>(in);
+  options.open_column = decode<std::optional<uint32_t>>(in);
+  return options;
+}
+
 Relocation Relocation::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() >= 2)

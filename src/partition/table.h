@@ -42,7 +42,13 @@ struct TableOptions {
   std::optional<Duration> feed_timeout = 5min;
   std::optional<Duration> idle_advance;
   std::optional<uint32_t> open_column;
+  // The catalog may have lost a longer retention, so nothing is deleted until one is set again.
+  bool retention_in_doubt = false;
 
+  std::optional<Duration> deletes_after() const { return retention_in_doubt ? std::nullopt : retention; }
+
+  void encode(Buffer& out) const;
+  static TableOptions decode(Reader& in);
   bool operator==(const TableOptions&) const = default;
 };
 

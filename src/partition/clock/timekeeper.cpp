@@ -445,6 +445,7 @@ bool Timekeeper::believe_time(const Moment& moment) {
 
 std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
+  if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
   if (moment.time_may_be_ahead) return "too few nodes to tell the time";
   if (doubts_time(moment)) return "a leap of the cluster's clock";
   if (record_.longest_view.empty()) return {};
@@ -487,7 +488,7 @@ Timestamp Timekeeper::published_through(const Moment& moment, Duration step) {
 
 void Timekeeper::follow_retention(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
-  const std::optional<Duration> retention = moment.options.retention;
+  const std::optional<Duration> retention = moment.options.deletes_after();
   Timestamp due = retention ? moment.cluster_time - *retention : kBeginningOfTime;
   Marks& marks = record_.marks;
   due = marks.rollups.needed_from(due);

@@ -248,7 +248,10 @@ Task<partition::TablePtr> Draft::save_alteration(partition::TablePtr table) {
       alteration_of(table->id, (*std::ranges::find_if(edits_, alters))->step)->table.version;
   const std::optional<Duration> retention = table->options.retention;
   const bool shortens = retention && (!before->options.retention || retention < before->options.retention);
-  if (shortens) alter.table.options.retention = before->options.retention;
+  if (shortens) {
+    alter.table.options.retention = before->options.retention;
+    alter.table.options.retention_in_doubt = before->options.retention_in_doubt;
+  }
   // The views that the transaction drops are still there.
   alter.views_checked = co_await check_open_fields(*engine_, committed, before, table);
   Draft first(*engine_);
@@ -267,6 +270,7 @@ Task<partition::TablePtr> Draft::save_alteration(partition::TablePtr table) {
   if (shortens) {
     catalog::AlterTable shorten{*saved};
     shorten.table.options.retention = retention;
+    shorten.table.options.retention_in_doubt = false;
     keep({.step = std::move(shorten), .only_shortens_retention = true});
   }
   base_ = nullptr;

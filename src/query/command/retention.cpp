@@ -59,6 +59,7 @@ catalog::Step give_retention(const Environment& environment, const catalog::View
         window::define_saved_windows(*source, view.name, rollup, state.tables.size())};
   partition::TableDef edited = *saved;
   edited.rollup = rollup;
+  edited.options.retention_in_doubt = false;
   return catalog::AlterTable{std::move(edited)};
 }
 

@@ -98,6 +98,7 @@ void set_option(TableDef& table, const Option& option) {
     options.max_ahead = option.value ? duration_of(option) : defaults.max_ahead;
   } else if (option.name == "retention") {
     options.retention = option.value ? retention_of(option) : defaults.retention;
+    options.retention_in_doubt = false;
   } else if (option.name == "feed_timeout") {
     options.feed_timeout = positive_or_never(defaults.feed_timeout);
   } else if (option.name == "idle_advance") {
