@@ -6,7 +6,7 @@
 
 **Cause.** The last line of CSV needs no line end, and the end of a pipe does not show whether its writer finished.
 
-**Fix.** In a pipe that is not compressed, a last line without an end is invalid, unless it closes with a quote.
+**Fix.** In a pipe, a last line without an end is invalid, unless it closes with a quote. Compressed pipes were spared at first, wrongly: `gzip` ends its output properly when its own writer is killed.
 
 **Cost.** `cat` of a file without a last line end needs `awk 1` instead, or the file's name.
 

@@ -55,11 +55,14 @@ def test_a_compressed_pipe_without_an_end_is_saved_all_the_same(shared_cluster: 
     assert feed.returncode == 0
 
 
-def test_a_pipe_that_ends_within_a_line_saves_no_part_of_a_value(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+def test_a_pipe_that_ends_within_a_line_saves_no_part_of_a_value(shared_cluster: Cluster,
+                                                                 pack: Callable[[bytes], bytes]) -> None:
     meters = Meters(shared_cluster[0], view=False)
     text = f"meter,ts,kw\n1,{NINE},12345.678\n2,{NINE},123"
-    done = shared_cluster.run("feed", meters.table, input=text, check=False)
-    assert done.returncode == 1 and "line 3" in done.stderr
+    done = subprocess.run(feed_command(shared_cluster, meters), input=pack(text.encode()),
+                          capture_output=True)
+    assert done.returncode == 1 and b"line 3" in done.stderr
     assert meters.node.sql(f"SELECT * FROM {meters.table} WHERE meter = 2") == []
 
 
@@ -99,6 +102,39 @@ def test_a_feed_is_not_silent_while_its_input_waits_for_a_checksum(shared_cluste
             assert feed.stdin
             feed.stdin.writelines(pieces())
     assert (meters.count(), meters.aside()) == (100, [])
+
+
+@pytest.mark.parametrize("members", [1, 8])
+def test_an_unnamed_upload_is_waited_for_until_it_can_deliver(shared_cluster: Cluster, members: int) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '3 seconds'")
+    rows = ["meter,ts\n", *(f"{meter},{at(1000)}\n" for meter in range(159))]
+    size = len(rows) // members
+    data = b"".join(gzip.compress("".join(rows[i:i + size]).encode(), 0) for i in range(0, len(rows), size))
+    count = 30 if members == 1 else 50
+    holders = f"SELECT 1 FROM millrace.feeds WHERE table_name = '{meters.table}' AND state = 'writing'"
+    seconds = iter(range(1000))
+    watermarks = []
+
+    def is_held() -> bool:
+        meters.send(feed="live", progress=at(next(seconds)))
+        return bool(meters.node.sql(holders))
+
+    def pieces() -> Iterator[bytes]:
+        for start in range(0, len(data), len(data) // count):
+            yield data[start:start + len(data) // count]
+            if start == 0:
+                eventually(is_held)
+            meters.send(feed="live", progress=at(2000))
+            time.sleep(0.2)
+            watermarks.append(meters.watermark())
+
+    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+        connection.request("POST", meters.path(), pieces())
+        connection.getresponse().read()
+    if members == 1:
+        assert (meters.count(), meters.aside()) == (159, [])
+    else:
+        assert watermarks[-1] == at(2000)  # One that delivers as it goes may be endless.
 
 
 def test_compressed_uploads_do_not_wait_for_one_another(make_cluster: Callable[..., Cluster]) -> None:

@@ -1,15 +1,11 @@
 """Open bugs of the README whose parts have no file of tests here. Each is expected to fail."""
 
-import gzip
-import http.client
-import time
-from collections.abc import Callable, Iterator
-from contextlib import closing
+from collections.abc import Callable
 
 import pytest
 
 from cluster import Cluster, eventually
-from meters import Meters, at, reading
+from meters import Meters, reading
 from shims import form_with_shims, set_shims
 
 MakeCluster = Callable[..., Cluster]
@@ -63,24 +59,6 @@ def test_a_dead_set_of_a_large_cluster_stops_no_other_writes(make_cluster: MakeC
         for node in dead:
             node.start()
         cluster.await_health()
-
-
-@pytest.mark.xfail(reason="results-6: bytes that wait for a checksum keep only a named feed alive",
-                   strict=False)
-def test_an_unnamed_upload_is_not_late_while_it_waits_for_a_checksum(cluster: Cluster) -> None:
-    meters = Meters(cluster[0], ", feed_timeout = '3 seconds'")
-    data = gzip.compress("".join(["meter,ts\n", *(f"{meter},{at(1)}\n" for meter in range(100))]).encode(), 0)
-
-    def pieces() -> Iterator[bytes]:
-        for start in range(0, len(data), len(data) // 30):
-            yield data[start:start + len(data) // 30]
-            time.sleep(0.2)
-            meters.send(feed="live", progress=at(60))
-
-    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
-        connection.request("POST", meters.path(), pieces())
-        connection.getresponse().read()
-    assert meters.count() == 100
 
 
 @pytest.mark.xfail(reason="recovery-1: a window is parted by time, and one instant cannot be", strict=False)

@@ -121,7 +121,8 @@ def test_overlapping_transactions_hold_the_watermark_behind_their_records(shared
     eventually(lambda: meters.watermark() == at(45))
 
 
-@pytest.mark.xfail(reason="clients-11: a long chain of writes must give way, or finals stop", strict=False)
+@pytest.mark.xfail(reason="clients-11: a long chain of writes must give way, or finals stop",
+                   raises=AssertionError, strict=True)
 def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     insert = f"INSERT INTO {meters.table} (meter, ts) SELECT generate_series(1, 5), %s::timestamptz".encode()
@@ -134,15 +135,18 @@ def test_the_last_of_a_long_chain_of_writes_may_go_back_in_time(shared_cluster: 
             one.execute("COMMIT")
             meters.watermark()  # Waits for a round of the clock.
             one, other = other, one
+        assert meters.watermark() is None
         one.execute(insert, [at(0)])
 
 
-@pytest.mark.xfail(reason="watermark-6: only named feeds are shown to hold the watermark")
 def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
+    holders = f"""SELECT feed, state FROM millrace.feeds
+                  WHERE table_name = '{meters.table}' AND holds_watermark"""
     with meters.node.connect() as connection:
         connection.execute("BEGIN")
         connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
         meters.send(feed="north", progress=at(50))
-        assert meters.node.sql(f"""SELECT 1 FROM millrace.feeds
-                                   WHERE table_name = '{meters.table}' AND holds_watermark""")
+        assert meters.node.sql(holders) == [("(unnamed write or transaction)", "writing")]
+        connection.execute("COMMIT")
+        assert meters.node.sql(holders) == [("north", "open")]

@@ -202,11 +202,13 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
     report.running.clear();
     report.earliest.clear();
     report.ages.clear();
+    report.renewed_ago.clear();
     for (const auto& [number, account] : accounts_) {
       report.running.push_back(number);
-      report.ages[number] = runtime_.now() - account.began_at;
+      report.ages[number] = age_of(number);
       if (named()) break;  // The others count after it.
       if (account.earliest) report.earliest[number] = *account.earliest;
+      if (account.renewed_at) report.renewed_ago[number] = runtime_.now() - *account.renewed_at;
     }
     holding_ = !report.running.empty();
     return ReportFeed{table_, report, durable};

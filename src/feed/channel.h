@@ -24,6 +24,9 @@ class Channel {
   [[nodiscard]] std::shared_ptr<void> note_write();
   // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
   void hold_from(uint64_t request, Timestamp time);
+  // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
+  void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
+  Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);
@@ -34,6 +37,7 @@ class Channel {
  private:
   struct Account {
     Instant began_at;
+    std::optional<Instant> renewed_at;
     partition::TimeSample times;
     std::optional<Timestamp> earliest;
     bool announced = false;

@@ -70,6 +70,7 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
   const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
+  if (number_) keep_hold(rows.rows);
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
   std::vector<Outcome> outcomes =
@@ -85,6 +86,13 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   }
   channel->hold_from(*number_, earliest_saved_ = timestamp(earliest));
   co_return outcomes;
+}
+
+// A request that is old and has begun to deliver is a stream, which must not stop the watermark for good.
+void Request::keep_hold(size_t rows) {
+  const std::optional<Duration> timeout = table_->options.feed_timeout;
+  is_stream_ |= rows > 0 && timeout && channel_->age_of(*number_) > *timeout;
+  if (rows == 0 && !is_stream_) channel_->renew_hold(*number_);
 }
 
 Task<> Request::hold() { return channel_->announce(number_.value()); }

@@ -66,7 +66,8 @@ class Request {
 
   // Gives each row's outcome. `records` has the columns of table(), in order. Writes may run side by side.
   // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
-  // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped.
+  // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped. A write of
+  // no rows says that input is coming which cannot be sent yet, and keeps the watermark waiting for it.
   Task<std::vector<Outcome>> write(Batch records, Duration patience, Origin origin = {});
 
   // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged. If
@@ -97,6 +98,7 @@ class Request {
 
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
                                   Origin origin = {});
+  void keep_hold(size_t rows);
 
   std::shared_ptr<Channel> channel_;  // Null once finished.
   partition::TablePtr table_;
@@ -104,6 +106,7 @@ class Request {
   std::optional<uint64_t> number_;  // In the channel, which is not told of a resend.
   Tally tally_;
   Timestamp earliest_saved_ = kEndOfTime;
+  bool is_stream_ = false;
   size_t writes_unfinished_ = 0;  // Those that threw or were cancelled stay counted.
 };
 

@@ -43,7 +43,8 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
     }
     const Duration timeout = std::clamp<Duration>(deadline - runtime.now(), 300ms, kPatience + 1s);
     auto call = router.rpc().call(
-        std::move(relay), RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch}, timeout);
+        std::move(relay),
+        RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch, write.reading}, timeout);
     const Result<Delivery> reply = co_await call;
     if (!reply && reply.error().is(sqlstate::kUnavailable)) co_return std::unexpected(reply.error());
     partition::Redirects left;
@@ -87,11 +88,12 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
     co_return {std::vector(request.rows.rows, Outcome::kUnacknowledged), table->epoch};
   if (request.epoch > table->epoch) throw Error(sqlstate::kUnavailable, "this node's catalog is behind");
   request.epoch = table->epoch;
+  Party party(table->id, request.reading.view());
   // Its own size does not count, or small requests would starve large ones.
   if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
-      (waiting_.contains(table->id) && waiting_[table->id].size() == kRequestsMax))
+      (waiting_.contains(party) && waiting_[party].size() == kRequestsMax))
     throw Error(sqlstate::kBusy, "this node has no room to relay more rows");
-  const size_t bytes = request.rows.memory_bytes();
+  const size_t bytes = request.rows.memory_bytes() + request.reading.size();
   charge_.set(charge_.bytes() + bytes);
   const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
   pacer_.hear(caller.address, request.rows.rows);
@@ -100,9 +102,9 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
       pacer_.admit(request.rows.rows, request.rows.rows * router_.branches(*table).node_count());
 
   const Future<Result<RelayRows::Reply>> answer(runtime);
-  std::vector<Passenger>& waiting = waiting_[table->id];
+  std::vector<Passenger>& waiting = waiting_[party];
   waiting.push_back({std::move(request), answer});
-  if (waiting.size() == 1) tasks_.spawn(depart(std::move(table)));
+  if (waiting.size() == 1) tasks_.spawn(depart(std::move(table), std::move(party)));
   co_return or_throw(co_await answer);
 }
 
@@ -115,12 +117,12 @@ bool Relay::is_beat_to_skip() const {
          router_.runtime().wall_time().time_since_epoch() / period % kBeatsPerSlowDeparture != 0;
 }
 
-Task<> Relay::depart(partition::TablePtr table) {
+Task<> Relay::depart(partition::TablePtr table, Party party) {
   Runtime& runtime = router_.runtime();
   do {
     co_await pacer_.next_beat();
   } while (is_slow(*table) && is_beat_to_skip());
-  const std::vector<Passenger> passengers = std::move(waiting_.extract(table->id).mapped());
+  const std::vector<Passenger> passengers = std::move(waiting_.extract(party).mapped());
   try {
     table = router_.table(table->id);  // It may have gained columns that later passengers have.
     BatchBuilder rows(types_of(table->schema));
@@ -135,7 +137,8 @@ Task<> Relay::depart(partition::TablePtr table) {
     Shipment write{.feeds = std::move(feeds),
                    .rows = rows.view(),
                    .epoch = passengers.front().request.epoch,
-                   .gathered_for = is_slow(*table) ? 0ms : pacer_.period()};
+                   .gathered_for = is_slow(*table) ? 0ms : pacer_.period(),
+                   .reading = passengers.front().request.reading};
     const auto [outcomes, epoch_needed] =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {

@@ -19,7 +19,9 @@ struct RelayRows {
   partition::TableId table;
   std::string feed;
   Batch rows;
-  std::optional<partition::Epoch> epoch;  // As in WriteRows.
+  // Both as in WriteRows.
+  std::optional<partition::Epoch> epoch;
+  Bytes reading;
 
   Permission permission() const { return {Right::kWrite, table}; }
 };
@@ -43,13 +45,16 @@ class Relay {
     Future<Result<RelayRows::Reply>> answer;
   };
 
+  // Rows travel together only if their fields were read alike.
+  using Party = std::pair<partition::TableId, std::string>;
+
   Task<RelayRows::Reply> answer(Caller caller, RelayRows request);
   bool is_slow(const partition::TableDef& table) const;
   bool is_beat_to_skip() const;
-  Task<> depart(partition::TablePtr table);
+  Task<> depart(partition::TablePtr table, Party party);
 
   partition::Router& router_;
-  std::map<partition::TableId, std::vector<Passenger>> waiting_;
+  std::map<Party, std::vector<Passenger>> waiting_;
   partition::Pacer pacer_;
   MemoryCharge charge_;  // For their rows.
   TaskScope tasks_;

@@ -8,11 +8,7 @@ namespace millrace::feed {
 using partition::Outcome;
 
 Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin origin) {
-  // A relay merges the rows of many loads, so it cannot pass on how each is read.
-  const bool has_conventions =
-      terms_.named_fields && current_->options.open_column && !reading_of(origin).is_plain();
-  const Route route =
-      write.aside_as || has_conventions || terms_.is_restored ? Route::kDirect : Route::kCheapest;
+  const Route route = write.aside_as || terms_.is_restored ? Route::kDirect : Route::kCheapest;
   Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = delivery.outcomes;
   if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))

@@ -491,5 +491,39 @@ TEST_F(FeedTest, ARelayGivesEachFeedItsOwnOutcomes) {
   EXPECT_THAT(aside_feeds(), UnorderedElementsAre("south", "south", "west"));
 }
 
+TEST_F(FeedTest, ARelayPassesOnHowEachLoadReadsItsFields) {
+  partition::TableDef table = *table_;
+  table.schema.push_back({"extra", {TypeId::kJsonb}});
+  table.options.open_column = 3;
+  ++table.version;
+  table_ = std::make_shared<partition::TableDef>(table);
+  for (const auto& [node, host] : hosts_) host->update(table_);
+  world_.machine("b:1").emplace<Relay>(*routers_["b:1"]);
+  world_.run(partition::seal(*router_, 1, at(100)));
+  const auto relay = [&](int64_t meter, format::EpochUnit epoch, int64_t seen) -> Task<> {
+    BatchBuilder rows(types_of(table.schema));
+    for (const auto [column, value] : {std::pair(0, meter), {1, micros(at(10))}, {2, 0}})
+      rows[column].add(value);
+    rows[3].add_string(fmt::format(R"({{"seen": {}}})", seen));
+    const RelayRows request{
+        1, "north", rows.view(), {}, format::FieldReading{.values = {.epoch = epoch}}.pack()};
+    EXPECT_THAT(or_throw(co_await router_->rpc().call("b:1", request, 4s)).outcomes, ElementsAre(kLate));
+  };
+  std::vector<Task<>> calls;
+  calls.push_back(relay(1, format::EpochUnit::kSeconds, 2'000'000'000));
+  calls.push_back(relay(2, format::EpochUnit::kMillis, 1'900'000'000'000));
+  world_.run(when_all(router_->runtime(), std::move(calls)));
+
+  table.schema.push_back({"seen", {TypeId::kTimestamp}});
+  std::map<int64_t, int64_t> seen;
+  for (const partition::View& view : views()) {
+    const partition::LateRecords late = read_late_records(*table_, view, {}, kBeginningOfTime, 1 << 20);
+    const Batch moved = with_fields_moved(table, late.records, late.matchings);
+    for (size_t row = 0; row < moved.rows; ++row)
+      seen[moved.columns[0].as<int64_t>()[row]] = moved.columns[4].as<int64_t>()[row];
+  }
+  EXPECT_THAT(seen, ElementsAre(std::pair(1, 2'000'000'000'000'000), std::pair(2, 1'900'000'000'000'000)));
+}
+
 }  // namespace
 }  // namespace millrace::feed

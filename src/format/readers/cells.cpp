@@ -72,7 +72,7 @@ std::optional<std::string> with_decimal_point(std::string_view text) {
   return number;
 }
 
-void refuse_span_of_time(std::string_view text) {
+void refuse_span_of_time(std::string_view text, const Options& values) {
   const size_t dash = text.rfind('-');
   const size_t colon = text.find(':');
   if (dash == std::string_view::npos || colon > dash || colon < 2) return;
@@ -87,9 +87,14 @@ void refuse_span_of_time(std::string_view text) {
   };
   const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
   const bool is_a_zones = minutes(to) >= 60 && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
-  const int64_t length = minutes(to) - minutes(from);
+  // With the load's own offset, the start of a span is the same time. With another, a span over midnight is
+  // the likelier.
+  const auto may_be_span = [&] {
+    if (values.zone == absl::UTCTimeZone()) return minutes(to) > minutes(from);
+    return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);
+  };
   const bool is_iso = colon >= 3 && text[colon - 3] == 'T';
-  if (is_space(text[dash + 1]) || (are_alike && (!is_a_zones || (!is_iso && length > 0 && length <= 60)))) {
+  if (is_space(text[dash + 1]) || (are_alike && (!is_a_zones || (!is_iso && may_be_span())))) {
     throw Error(kInvalidDatetime,
                 "\"{}\" looks like a span of time; give its start or its end, or write an offset as in "
                 "2027-01-05T10:00:00-05:00",
@@ -242,7 +247,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     reader.strings->learn(cell, code);
     out.add(code);
   } else if (type.id == TypeId::kTimestamp) {
-    if (options_.syntax < Syntax::kCopyCsv) refuse_span_of_time(cell);
+    if (options_.syntax < Syntax::kCopyCsv) refuse_span_of_time(cell, options_.values);
     const int64_t time = parse_timestamp(cell, options_.values);
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };

@@ -26,7 +26,7 @@ inline bool is_number(Type type) { return type.id >= TypeId::kSmallint && type.i
 // "-1.234,5" gives "-1234.5". Nothing unless any points are between groups of three digits.
 std::optional<std::string> with_decimal_point(std::string_view text);
 // Throws at "10:00 - 10:15", which as a timestamp has an offset of over ten hours.
-void refuse_span_of_time(std::string_view text);
+void refuse_span_of_time(std::string_view text, const Options& values);
 
 class Cells {
  public:

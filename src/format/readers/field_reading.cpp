@@ -32,11 +32,6 @@ std::vector<FieldReading> readings_for(Type type) {
 
 }  // namespace
 
-bool FieldReading::is_plain() const {
-  return !decimal_comma && null_words.empty() && values.zone == absl::UTCTimeZone() &&
-         values.date_order == DateOrder::kNone;
-}
-
 Bytes FieldReading::pack() const {
   const Bytes packed = to_stored(
       Packed{is_csv, decimal_comma, zone_name(values.zone), values.epoch, values.date_order, null_words});
@@ -69,7 +64,7 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
     text = *number;
   }
   if (is_integer(type) && text.ends_with(".0")) text.resize(text.size() - 2);
-  if (type.id == TypeId::kTimestamp) refuse_span_of_time(text);
+  if (type.id == TypeId::kTimestamp) refuse_span_of_time(text, values);
   ColumnBuilder value(type);
   ValueParser(type, values).append(Bytes::copy_of(text).view(), value);
   return value.view();

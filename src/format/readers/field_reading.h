@@ -23,8 +23,6 @@ struct FieldReading {
   Options values;
   std::vector<std::string> null_words;
 
-  // Whether it reads as a load without options does.
-  bool is_plain() const;
   // Empty if that would take too much room.
   Bytes pack() const;
   // Nothing if it is empty, or cannot be had on this machine.

@@ -97,7 +97,6 @@ class RecordReader::Impl {
     taken_ = 0;
     const bool grew = text_.size() > before;
     last_ = !grew && finished_ && !input_.is_busy();
-    if (input_.is_compressed()) options_.may_be_cut = false;
     return grew || last_ || input_.is_busy();
   }
 

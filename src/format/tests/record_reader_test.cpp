@@ -423,12 +423,17 @@ TEST(Conventions, ASpanOfTimeIsNoOffset) {
   const auto at = [](std::string_view time) {
     return read(told({}), fmt::format("meter,ts\na,2026-02-03{}\n", time));
   };
-  for (const char* span : {" 10:00 - 10:15", " 10:00-10:15", " 9:00-10:00", " 00:00-00:30",
-                           " 10:00:00-10:15:00", "T04:00 - 05:00", " 23:45-00:00"})
+  for (const char* span :
+       {" 10:00 - 10:15", " 10:00-10:15", " 9:00-10:00", " 00:00-00:30", " 10:00:00-10:15:00",
+        "T04:00 - 05:00", " 23:45-00:00", " 08:00-10:00", " 00:00-06:00", " 08:00:00-12:00:00"})
     EXPECT_THAT(at(span), HasSubstr("span of time")) << span;
   for (const char* time :
        {"T04:00-05:00", " 04:00:00-05:00", " 04:00:00 -05:00", " 04:00-05", " 05:30-03:30", " 04:00 -0500"})
     EXPECT_EQ(at(time), R"(1:["a","2026-02-03T09:00:00Z",null])") << time;
+  EXPECT_THAT(read(told({{"zone", "Europe/Berlin"}}), "meter,ts\na,2026-02-03 22:00-06:00\n"),
+              HasSubstr("span of time"));
+  EXPECT_EQ(read(told({{"zone", "America/New_York"}}), "meter,ts\na,2026-02-03 04:00-05:00\n"),
+            R"(1:["a","2026-02-03T09:00:00Z",null])");
 }
 
 TEST(Conventions, MoreLinesCannotBeSkippedThanThereAre) {
@@ -461,9 +466,11 @@ TEST(RecordReader, StrayQuotesAreToldFromProperOnes) {
 TEST(RecordReader, AValueThatIsCutShortIsNotSaved) {
   ReadOptions piped = options_for(Syntax::kDetect);
   piped.may_be_cut = true;
-  EXPECT_THAT(read(piped, "meter_id,load\n1,123"), HasSubstr("line 2: the pipe ends within"));
+  // gzip ends its output properly when its own writer is killed.
+  for (const std::string& cut : {"meter_id,load\n1,123"s, gzip("meter_id,load\n1,123")})
+    EXPECT_THAT(read(piped, cut), HasSubstr("line 2: the pipe ends within"));
   for (const std::string& whole : {"meter_id,load\n1,123\n"s, "meter_id,load\n1,\"123\""s,
-                                   gzip("meter_id,load\n1,123"), R"({"meter_id":1,"load":123})"s})
+                                   gzip("meter_id,load\n1,123\n"), R"({"meter_id":1,"load":123})"s})
     EXPECT_EQ(read(piped, whole), "1:[1,123.000,null]");
   for (const std::string& zeroed :
        {"{\"meter_id\":12\0\0}\n"s, "{\"meter_id\":1,\"a\":12\0}\n"s, "meter_id\n12\0\n"s})

@@ -24,6 +24,8 @@ struct FeedReport {
   std::vector<uint64_t> running;
   std::map<uint64_t, Timestamp> earliest;
   std::map<uint64_t, Duration> ages;
+  // Of those whose input had to be held back: how long ago that last happened. The timeout runs from then.
+  std::map<uint64_t, Duration> renewed_ago;
 
   // From requests whose every row has an outcome.
   TimeSample times;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kFollowPeriod = 500ms;
 constexpr size_t kHoldingFeedsNamed = 8;
+// In the place of a feed's name.
+constexpr std::string_view kWrites = "(unnamed write or transaction)";
 
 // Each move of the watermark costs a log entry here, a message to each node and a seal in each partition, so
 // a larger table moves it less often.
@@ -155,6 +157,7 @@ Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> ter
 ClockReading ClockReplica::reading(const Moment& moment) const {
   ClockReading reading{committed_.version, committed_.marks, committed_.event_time, moment.cluster_time,
                        moment.time_is_sure};
+  if (term_->timekeeper.waits_for_writes()) reading.holding_feeds.emplace_back(kWrites);
   for (const auto& [name, feed] : committed_.feeds) {
     if (committed_.holds_watermark(feed)) reading.holding_feeds.push_back(name);
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
@@ -216,6 +219,8 @@ Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
     const auto feed = std::ranges::lower_bound(answer.feeds, slowdown.feed, {}, &FeedStatus::feed);
     if (feed != answer.feeds.end() && feed->feed == slowdown.feed) feed->slowdown = slowdown;
   }
+  if (term->timekeeper.waits_for_writes())
+    answer.feeds.push_back({.feed = std::string(kWrites), .state = "writing", .holds_watermark = true});
   co_return ClockCommand::Reply{std::move(answer)};
 }
 

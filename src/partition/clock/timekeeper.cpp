@@ -360,6 +360,7 @@ void Timekeeper::follow_feeds(const Moment& moment) {
   }
   raise(watermark, least_progress());
   if (moment.now >= holds_renewed_at_) move_watermark(holds_.limited(watermark));
+  waits_for_writes_ = std::max(holds_.limited(watermark), record_.marks.watermark) < watermark;
 }
 
 void Timekeeper::note_restated(const Census& census) {

@@ -96,6 +96,8 @@ class Timekeeper {
   // Marks the running restatement done, if every partition has finished it.
   void note_restated(const Census& census);
 
+  // Whether the watermark would be further on, but for unnamed writes or transactions.
+  bool waits_for_writes() const { return waits_for_writes_; }
   // As in ClockReading.
   std::string retention_held_by(const Moment& moment) const;
 
@@ -151,7 +153,8 @@ class Timekeeper {
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
   Holds holds_;
-  bool was_held_ = false;   // When the watermark last tried to move.
+  bool was_held_ = false;  // When the watermark last tried to move.
+  bool waits_for_writes_ = false;
   TimeSample last_loaded_;  // The last records of feeds that have closed.
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
