@@ -26,6 +26,24 @@ def test_a_backup_goes_on(full: Cluster, tmp_path: Path) -> None:
     full.run("backup", tmp_path / "backup")
 
 
+def test_a_backup_goes_on_while_the_watermark_runs_ahead_of_full_partitions(
+        make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(6)
+    form_with_shims(cluster)
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 4, lateness = '1 second', idle_advance = '1 second')""")
+    node.sql("INSERT INTO t SELECT generate_series(1, 100), now(); CALL seal('t', now())")
+    cluster.await_health()
+    with_clock = node.sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    others = [each for each in cluster.nodes if (each.address,) not in with_clock]
+    set_shims(others, "free_bytes", 10 << 20)
+    eventually(lambda: all(each.metric("millrace_log_full") for each in others))
+    [(filled,)] = node.sql("SELECT now()")
+    eventually(lambda: node.sql(f"SELECT 1 FROM millrace.tables WHERE watermark > '{filled}'"))
+    assert "100 records" in cluster.run("backup", tmp_path / "backup").stdout
+
+
 @pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none", strict=False)
 def test_retention_goes_on(full: Cluster) -> None:
     eventually(lambda: full[0].sql("SELECT count(*) FROM t") == [(0,)], 15)

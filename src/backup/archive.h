@@ -22,7 +22,7 @@ struct SavedPartition {
 };
 
 struct SavedTable {
-  std::optional<Timestamp> watermark;  // As it was before any partition was read.
+  std::optional<Timestamp> watermark;  // One that every partition had logged before it was read.
   bool sealing = false;
   Timestamp cutoff = kBeginningOfTime;  // Some partitions lack the records before this.
   std::vector<SavedPartition> partitions;

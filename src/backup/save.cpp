@@ -3,6 +3,7 @@
 #include "backup/source.h"
 #include "catalog/client.h"
 #include "partition/clock/client.h"
+#include "partition/protocol.h"
 
 namespace millrace::backup {
 namespace {
@@ -12,6 +13,7 @@ using partition::Redirects;
 
 constexpr size_t kPartitionsAtOnce = 8;
 constexpr Duration kLeaderPatience = 10s;
+constexpr Duration kSealPatience = 2s;
 constexpr int kTriesMax = 3;
 constexpr Duration kChunkTimeout = 60s;
 
@@ -26,6 +28,8 @@ class TableSaver {
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
     }
+    // A partition on full disks logs no seal, and the backup then takes the last that it did.
+    co_await partition::await_level(router_, table_->id, {.sealed_through = marks_.seal()}, kSealPatience);
     saved_.partitions.resize(table_->partitions.size());
     co_await for_each_index(runtime_, saved_.partitions.size(), kPartitionsAtOnce,
                             [this](PartitionId partition) { return save_partition(partition); });
@@ -51,7 +55,7 @@ class TableSaver {
     const uint32_t restatements = marks_.restatements_issued();
     ReadChunk request{.table = table_->id,
                       .partition = partition,
-                      .level = {.confirmed = true, .sealed_through = marks_.seal(), .restated = restatements},
+                      .level = {.confirmed = true, .restated = restatements},
                       .columns = static_cast<uint32_t>(table_->schema.size()),
                       .reading = runtime_.random()};
     for (;; ++request.step) {
@@ -61,6 +65,8 @@ class TableSaver {
       if (chunk->header.restated != restatements || chunk->header.restating) {
         throw Error(sqlstate::kCancelled, "table {} was restated during the backup", table_->name);
       }
+      if (const Timestamp seal = chunk->header.seal; seal < marks_.seal())
+        saved_.watermark = seal == kBeginningOfTime ? std::nullopt : std::min(saved_.watermark, {seal});
       saved_.cutoff = std::max(saved_.cutoff, chunk->header.cutoff);
       if (chunk->rows > 0) co_await write(partition, *chunk, chunk->aside ? saved.aside : saved.records);
       if (chunk->last) co_return Redirects();
