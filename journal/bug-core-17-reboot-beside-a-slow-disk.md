@@ -1,9 +1,13 @@
-# With one slow disk, a reboot of another node leaves groups without a leader (open)
+# With one slow disk, a reboot of another node left groups without a leader
 
 - **Found by** a model tester of the core.
 - **How it showed.** One node's syncs took 3.2 s and another rebooted. There were 22 elections, and none was won.
-- **Cause.** The election needs all three votes, and the slow one comes after the others have expired.
-- **Fix.** Not made. Votes expire after 3 s so that a frozen candidate cannot add up those of two disks that were lost in turn. Asking the quick voters again when
-  the slow one answers would keep that, but changes the rule for votes, and needs the model to be searched again.
-- **Cost.** None.
-- **Test.** test_writes_go_on_after_a_reboot_beside_a_slow_disk, which is expected to fail.
+- **Cause.** The election needs all three votes. The slow one came after the other had expired, or after the candidate had given up. The slow node also sent its
+  support for another trial along with its vote, and stood itself as soon as the vote was synced.
+- **Fix.** A candidate keeps the votes that it has received for as long as the term has no leader. When one comes late, it asks those voters whether their votes still
+  stand, which takes no sync, and counts only answers to that round under the lineage that voted. That is the same to the model as if the requests had been delayed until then, so its rule
+  is unchanged. Asking a voter whose vote was never received would not be: an earlier process of the candidate may have won with it. A voter ignores trials while its vote is
+  being synced, and waits 300 ms more before it stands.
+- **Cost.** A number in two messages of protocol 4. The vote, the term's first entry and the striking out still each wait for the slow disk, so writes resume after three to six of its syncs.
+- **Test.** PushingBack.ARebootedLeaderIsReplacedThoughAnotherDiskIsSlow, which failed without the fix, three tests in `clauses_test.cpp`, and
+  test_writes_go_on_after_a_reboot_beside_a_slow_disk. That one had allowed 10 s, which is less than three such syncs, and allows 30 s.

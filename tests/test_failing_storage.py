@@ -2,6 +2,9 @@
 
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
+
+import psycopg
 
 from cluster import Cluster, eventually
 from meters import Meters, at
@@ -34,3 +37,47 @@ def test_failing_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., 
                            FROM generate_series(1, 100000) g""", options="-c statement_timeout=60s")
     assert cluster[0].metric("millrace_lsm_failed_writes_total") > 0
     assert cluster[1].sql("SELECT count(*) FROM t") == [(2_500_000,)]
+
+
+def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster[0].environment |= {"LD_PRELOAD": str(cluster.compile_library("failing_flush.c")), "HANG": "1"}
+    cluster.form()
+    cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    try:
+        for second in range(0, 250, 10):
+            cluster[1].sql(f"""INSERT INTO t
+                               SELECT g, to_timestamp({second}), md5(g || ' {second}') || repeat('x', 200)
+                               FROM generate_series(1, 100000) g""", options="-c statement_timeout=15s")
+    finally:
+        cluster[0].kill()
+
+
+def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    leader, *heirs = cluster.nodes
+    leader.arguments[leader.arguments.index("--memory") + 1] = "2GiB"
+    cluster.form()
+    leader.sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                  WITH (event_time = 'ts', partitions = 1)""")
+    leader.sql("CALL open_feed('t', 'slow')")
+    cluster.await_health()
+    leader.sql("""INSERT INTO t SELECT g, to_timestamp(g % 100), md5(g::text) || repeat('x', 180)
+                  FROM generate_series(1, 600000) g""")
+    # The leader flushes these alone, so its checkpoint leaves all the others to the log.
+    leader.sql("INSERT INTO t SELECT g, to_timestamp(-g), '' FROM generate_series(600001, 900000) g")
+    eventually(lambda: all(node.metric("millrace_lsm_adoptions_total") for node in heirs))
+    leader.kill()
+    eventually(lambda: any(node.metric("millrace_lsm_replay_flushes_total") > 1 for node in heirs))
+    for node in heirs:
+        node.kill()
+    for node in heirs:
+        node.start()
+
+    def totals() -> object:
+        with suppress(psycopg.errors.CannotConnectNow):
+            return heirs[0].sql("SELECT count(*), sum(id) FROM t")
+        return None
+
+    assert eventually(totals) == [(900000, 900000 * 900001 // 2)]

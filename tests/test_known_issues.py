@@ -24,43 +24,6 @@ def test_a_new_view_can_be_read_on_full_disks(make_cluster: MakeCluster) -> None
     assert cluster[0].sql("SELECT count FROM later", options="-c statement_timeout=10s") == [(1,)]
 
 
-@pytest.mark.xfail(reason="identity-3: only flushes that fail make a leader unfit", strict=False)
-def test_hanging_flushes_on_one_node_stop_no_writes(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(arguments=["--memory", "256MiB"])
-    cluster[0].environment |= {"LD_PRELOAD": str(cluster.compile_library("failing_flush.c")), "HANG": "1"}
-    cluster.form()
-    cluster[1].sql("""CREATE TABLE t (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
-                      WITH (event_time = 'ts', partitions = 6)""")
-    try:
-        for second in range(0, 250, 10):
-            cluster[1].sql(f"""INSERT INTO t
-                               SELECT g, to_timestamp({second}), md5(g || ' {second}') || repeat('x', 200)
-                               FROM generate_series(1, 100000) g""", options="-c statement_timeout=15s")
-    finally:
-        cluster[0].kill()
-
-
-@pytest.mark.xfail(reason="core-12: a relay is sought only among one partition's replicas", strict=False)
-def test_a_dead_set_of_a_large_cluster_stops_no_other_writes(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(36, arguments=["--memory", "256MiB", "--threads", "1"])
-    cluster.form()
-    cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
-                      WITH (event_time = 'ts', partitions = 36)""")
-    cluster.await_health()
-    held = cluster[0].sql("SELECT partition_id, node FROM millrace.replicas WHERE table_name = 't'")
-    sets = {frozenset(node for its, node in held if its == partition) for partition in range(36)}
-    rows = "id,ts\n" + "".join(f"{meter},0\n" for meter in range(1000))
-    for addresses in (each for each in sets if cluster[0].address not in each):
-        dead = [node for node in cluster.nodes if node.address in addresses]
-        for node in dead:
-            node.kill()
-        reply = cluster[0].http("/v1/tables/t/records?epoch=s&resend=true", rows).json()
-        assert reply["saved"] + reply["duplicate"] > 850  # The set has a twelfth of them.
-        for node in dead:
-            node.start()
-        cluster.await_health()
-
-
 @pytest.mark.xfail(reason="recovery-1: a window is parted by time, and one instant cannot be", strict=False)
 def test_a_large_window_of_one_instant_is_saved(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", "256MiB"])

@@ -82,15 +82,14 @@ def test_writes_go_on_after_a_reboot_beside_a_full_disk(shimmed: Cluster) -> Non
     assert meters.count() == 3
 
 
-@known("core-17: the election needs every vote, and the slow one comes after the others have expired",
-       is_race=True)
 def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> None:
     meters = create(shimmed)
     slow, meters.node, leader = leader_last(shimmed)
     set_disk(slow, sync_ms=3500)
     meters.save(reading(1, 1))
     reboot(leader)
-    expect_writes(meters)
+    # The vote, the term's first entry and the striking out each wait for the slow disk, for up to two syncs.
+    expect_writes(meters, 30)
 
 
 def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:

@@ -10,6 +10,8 @@ namespace millrace::lsm {
 namespace {
 
 constexpr Duration kTick = 500ms;
+// Several times what a step of a flush takes on a node that is overloaded.
+constexpr Duration kFlushDelayMax = 5s;
 // Reusing memory is cheaper than touching more, so flushes are kept only while someone reads them.
 constexpr uint64_t kFreshTicks = 15s / kTick;
 constexpr uint64_t kSearchAidTicks = 3s / kTick;
@@ -118,6 +120,8 @@ void Scheduler::tick() {
     spdlog::warn("cannot tell how much disk is free: {}", error.message());
   }
   if (has_room()) failures_without_room_ = 0;
+  const auto hangs = [](const Member* member) { return member->flush_delay() > kFlushDelayMax; };
+  has_hung_ = (has_hung_ || !has_room()) && std::ranges::any_of(members_, hangs);
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
   merge_pace_.let_pass(kTick);

@@ -32,8 +32,9 @@ class Scheduler {
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 
-  // True from when flushes fail while writes wait for their memory, until there is room again.
-  bool is_stuck() const { return failures_without_room_ > 1; }
+  // True from when flushes fail while writes wait for their memory, until there is room again. Likewise if
+  // one hangs, until it moves.
+  bool is_stuck() const { return failures_without_room_ > 1 || has_hung_; }
 
   // Near the node's limit, unflushed rows give up as much of their share as all else has taken beyond its
   // own.
@@ -58,6 +59,8 @@ class Scheduler {
     // What flushing could free. Zero while it cannot start.
     virtual size_t flushable_bytes() const = 0;
     virtual void flush(Turn turn, bool to_free_memory) = 0;
+    // How long a running flush has been at its present step.
+    virtual Duration flush_delay() const = 0;
     // How many merges are due, a running one included.
     virtual size_t merges_due() = 0;
     // The size of the smallest merge that could start, or zero.
@@ -112,6 +115,7 @@ class Scheduler {
   size_t flushes_running_ = 0;
   size_t merges_running_ = 0;
   size_t failures_without_room_ = 0;
+  bool has_hung_ = false;
   Instant merges_paused_until_ = Instant::min();
   MergePace merge_pace_;
   bool behind_ = false;

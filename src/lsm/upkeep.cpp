@@ -176,6 +176,7 @@ Upkeep::FlushPlan Upkeep::plan_flush_in_replay() const {
 
 void Upkeep::flush(Scheduler::Turn turn, bool to_free_memory) {
   ++runtime_.metrics()["lsm_flushes_started_total"];
+  flush_moved_at_ = runtime_.now();
   scope_.spawn(run_guarded(run_flush(to_free_memory), std::move(turn), flushing_));
 }
 
@@ -197,6 +198,7 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
     }
     co_await contents_.fetch_and_replay_some();
     co_await sleep(runtime_, 0us);
+    flush_moved_at_ = runtime_.now();
   }
   leader_merges_ = false;
   contents_.memory().fill_slices();
@@ -214,8 +216,10 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
   for (FlushPart& part :
-       cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before))
+       cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before)) {
     edit.added.push_back(co_await write(std::move(part), plan.shape));
+    flush_moved_at_ = runtime_.now();
+  }
   plan.checkpoint.carried = strays.carried_bytes;
   plan.checkpoint.unflushed_rows += strays.carried.size();
   edit.checkpoint = plan.checkpoint;

@@ -33,6 +33,7 @@ class Upkeep final : public Scheduler::Member {
   void free_spare_memory() override { contents_.leave_rows_to_log(); }
   size_t flushable_bytes() const override;
   void flush(Scheduler::Turn turn, bool to_free_memory) override;
+  Duration flush_delay() const override { return flushing_ ? runtime_.now() - flush_moved_at_ : 0us; }
   size_t merges_due() override;
   uint64_t next_merge_bytes() override;
   void merge(Scheduler::Turn turn) override;
@@ -68,6 +69,7 @@ class Upkeep final : public Scheduler::Member {
   Position persist_through_ = 0;
   Instant persist_asked_at_;
   Instant last_flush_;
+  Instant flush_moved_at_;
   Timestamp closed_through_ = kBeginningOfTime;
   size_t pauses_ = 0;
   bool following_ = false;

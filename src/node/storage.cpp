@@ -17,7 +17,11 @@ Storage::Storage(Runtime& runtime, const Options& options)
             const auto found = tables_.find(id);
             return found == tables_.end() ? nullptr : found->second;
           },
-          [this]() -> Task<bool> { co_return (co_await catalog.sync()).has_value(); }),
+          [this]() -> Task<bool> { co_return (co_await catalog.sync()).has_value(); },
+          [this] {
+            const auto nodes = std::views::transform(catalog.state()->nodes, &catalog::NodeDef::address);
+            return std::vector(nodes.begin(), nodes.end());
+          }),
       partitions(router, groups, scheduler),
       feeds(router),
       gate_(rpc, catalog) {

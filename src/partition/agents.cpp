@@ -10,15 +10,28 @@ Task<std::vector<PartitionId>> scatter_to_agents(Router& router, TableId table,
   for (const PartitionId id : partitions)
     left_by_agent[branches.agent(branches.of_partition(id), seed)].push_back(id);
 
-  const auto ask = [&](PartitionId agent, std::vector<PartitionId>& left) -> Task<> {
-    const auto ask_once = [&](Address node, std::vector<PartitionId> /*agent*/) -> Task<Result<Redirects>> {
+  const Instant deadline = router.runtime().now() + patience;
+  const auto ask = [&](PartitionId first_choice, std::vector<PartitionId>& left) -> Task<> {
+    const auto choose = [&] {
+      const TablePtr definition = router.table(table);
+      const auto is_reached = [&](PartitionId id) { return router.reaches(*definition, id); };
+      if (is_reached(first_choice)) return first_choice;
+      const auto stand_in = std::ranges::find_if(left, is_reached);
+      return stand_in == left.end() ? first_choice : *stand_in;
+    };
+    PartitionId agent = choose();
+    const auto ask_once = [&](Address node, std::vector<PartitionId> asked) -> Task<Result<Redirects>> {
       const Result<Redirects> unserved = co_await attempt(node, left);
-      if (!unserved) co_return unserved;
+      if (!unserved && unserved.error().is(sqlstate::kUnavailable)) agent = choose();
+      if (!unserved) co_return agent == asked.front() ? unserved : Redirects{};
       left.clear();
       for (const Redirect& redirect : *unserved) left.push_back(redirect.partition);
       co_return left.empty() ? Redirects{} : Redirects{{agent, node}};
     };
-    co_await scatter(router, table, {agent}, patience, std::cref(ask_once));
+    for (PartitionId asked = agent;; asked = agent) {
+      co_await scatter(router, table, {asked}, deadline - router.runtime().now(), std::cref(ask_once));
+      if (agent == asked || router.runtime().now() >= deadline) break;
+    }
   };
   std::vector<Task<>> calls;
   calls.reserve(left_by_agent.size());

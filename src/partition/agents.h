@@ -43,7 +43,8 @@ Task<decltype(Request::Reply::answer)> ask_role(Router& router, TableId table, P
 }
 
 // As scatter(), for a table that has branches. Each attempt goes to the agent of one branch, which is to ask
-// the leaders in turn. Different seeds choose different agents.
+// the leaders in turn. Different seeds choose different agents. While all three replicas of one are out of
+// reach, a partition that is wanted names the agent instead.
 Task<std::vector<PartitionId>> scatter_to_agents(Router& router, TableId table,
                                                  std::vector<PartitionId> partitions, uint64_t seed,
                                                  Duration patience, Attempt attempt);

@@ -15,6 +15,8 @@ constexpr Duration kSlowCall = 100ms;
 constexpr Duration kLookAgainEvery = 200ms;
 // Time for a pong, before a witness is troubled, and again before it is asked anew.
 constexpr Duration kInquiryPause = 60ms;
+// Each costs a link for as long as a group is down.
+constexpr size_t kStrangersAskedMax = 6;
 
 }  // namespace
 
@@ -98,17 +100,23 @@ void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId p
   if (std::ranges::all_of(replicas, std::bind_front(&Rpc::suspects, &rpc_))) seek_detours(table, replicas);
 }
 
-// No replica can lead the way to the others, so a node of another partition is asked to.
+// No replica can lead the way to the others, so a node of another partition is asked to, or else any.
 void Router::seek_detours(const TableDef& table, const Replicas& replicas) {
   const auto is_wanted = [&](const Address& node) {
     return !rpc_.can_reach(node) && !sought_.contains(node);
   };
   if (rpc_.self().empty() || std::ranges::none_of(replicas, is_wanted)) return;
   std::vector<Address> others;
-  for (const PartitionId partition : table.partition_ids()) {
-    std::ranges::copy_if(table.replicas(partition), std::back_inserter(others), [&](const Address& node) {
-      return node != rpc_.self() && rpc_.can_reach(node) && std::ranges::count(replicas, node) == 0;
-    });
+  const auto may_lead_the_way = [&](const Address& node) {
+    return node != rpc_.self() && rpc_.can_reach(node) && std::ranges::count(replicas, node) == 0;
+  };
+  for (const PartitionId partition : table.partition_ids())
+    std::ranges::copy_if(table.replicas(partition), std::back_inserter(others), may_lead_the_way);
+  if (others.empty() && nodes_) {
+    std::vector<Address> nodes = nodes_();
+    std::ranges::rotate(nodes, std::ranges::find(nodes, rpc_.self()));
+    std::ranges::copy_if(nodes, std::back_inserter(others), may_lead_the_way);
+    others.resize(std::min(others.size(), kStrangersAskedMax));
   }
   if (others.empty()) return;
   for (const Address& node : replicas) {

@@ -34,8 +34,11 @@ class Router {
   // Brings those definitions up to date if it can, and says whether the catalog confirmed them.
   using Refresh = std::function<Task<bool>()>;
 
-  Router(Rpc& rpc, Lookup lookup, Refresh refresh = {})
-      : rpc_(rpc), lookup_(std::move(lookup)), refresh_(std::move(refresh)) {}
+  // All of the cluster's, for a way around links that are cut.
+  using Nodes = std::function<std::vector<Address>()>;
+
+  Router(Rpc& rpc, Lookup lookup, Refresh refresh = {}, Nodes nodes = {})
+      : rpc_(rpc), lookup_(std::move(lookup)), refresh_(std::move(refresh)), nodes_(std::move(nodes)) {}
 
   Rpc& rpc() const { return rpc_; }
   Runtime& runtime() const { return rpc_.runtime(); }
@@ -48,6 +51,10 @@ class Router {
   const Branches& branches(const TableDef& table);
 
   const Address& leader(const TableDef& table, PartitionId partition);
+  // False while all of its replicas are suspected, and there is no detour.
+  bool reaches(const TableDef& table, PartitionId partition) {
+    return rpc_.can_reach(leader(table, partition));
+  }
   // Notes that `asked` did not serve a partition.
   void redirect(const TableDef& table, const Address& asked, const Redirect& redirect);
   // For a call to `asked` that is slow. If that node seems silent, asks the replica that would take its place
@@ -73,6 +80,7 @@ class Router {
   Rpc& rpc_;
   Lookup lookup_;
   Refresh refresh_;
+  Nodes nodes_;
   std::map<TableId, std::vector<Guess>> guesses_;  // By partition, then the clock's and the shards'.
   std::map<TableId, Branches> branches_;
   std::set<Address> inquired_after_;

@@ -15,6 +15,8 @@ constexpr Duration kTrialInterval = 100ms;
 // disks.
 constexpr Duration kElectionPatience = 150ms;
 constexpr unsigned kDoublingsMax = 4;
+// For a vote that has just been sent to be counted, and confirmed if it is late.
+constexpr Duration kCountPatience = 300ms;
 constexpr Duration kUnfitDelay = 1s;
 // Replicas that are given up may have used terms that no survivor knows of. If one were used again, their
 // entries would pass for the new leader's.
@@ -34,10 +36,17 @@ void Raft::adopt_term(Term term) {
 void Raft::lose_leader() {
   leadership_.reset();
   leader_.reset();
-  candidacy_ = Candidacy::kNone;
+  withdraw();
   stand_at_ = Instant::max();
   stand_soon();
 }
+
+void Raft::withdraw() {
+  candidacy_ = Candidacy::kNone;
+  bid_.reset();
+}
+
+void Raft::await_count() { wait_until_ = std::max(wait_until_, world_.now() + kCountPatience); }
 
 bool Raft::meets_floor(EntryId candidate) const {
   return forced_members_ || candidate >= log_.ballot().floor;
@@ -84,16 +93,23 @@ void Raft::stand(Candidacy candidacy) {
     adopt_term(term() + (forced_members_ ? kTermsSkippedAtLoss + world_.random() % kTermsSkippedAtLoss : 1));
     log_.set_vote(world_.self());
     wait_until_ = world_.now() + election_patience();
+    bid_.emplace();
   }
+  canvass(candidacy);
+}
+
+void Raft::canvass(Candidacy candidacy) {
   candidacy_ = candidacy;
   supporters_.clear();
   stood_at_ = world_.now();
-  const VoteRequest request{log_.last(), candidacy == Candidacy::kTrial, holders_to_ask()};
+  const bool trial = candidacy == Candidacy::kTrial;
+  const VoteRequest request{log_.last(), trial, holders_to_ask(), trial ? 0 : bid_->round};
   awaited_holders_ = request.holders.value_or(std::vector<Address>());
   std::set<Address> electors(members().voters.begin(), members().voters.end());
   electors.insert(awaited_holders_.begin(), awaited_holders_.end());
   for (const Address& elector : electors) {
-    if (elector != world_.self()) world_.send(elector, request);
+    if (request.round == 0 ? elector != world_.self() : bid_->votes.contains(elector))
+      world_.send(elector, request);
   }
   tally(world_.self(), lineage());
 }
@@ -109,6 +125,8 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     return;
   }
   if (request.trial) {
+    // The answer would leave together with the vote, and start another election before that is counted.
+    if (is_saving_vote()) return;
     // Yield to this candidate for a while, unless both stand at once and this one has the better claim. A
     // trial that has lingered is no claim: it may never succeed, and the other may need every vote.
     const bool at_once = candidacy_ == Candidacy::kTrial && world_.now() - stood_at_ < kTrialInterval / 2;
@@ -117,6 +135,11 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
     world_.send(from, VoteGrant{term() + 1, true, lineage()});
     return;
+  }
+  if (request.round > 0) {
+    if (log_.ballot().vote != from) return;
+    await_count();
+    return world_.send(from, VoteGrant{term(), false, lineage(), request.round});
   }
   // Not even to the same node twice: it may have won this term already, and forgotten.
   if (!log_.ballot().vote.empty()) return;
@@ -127,12 +150,24 @@ void Raft::handle(const Address& from, VoteRequest& request) {
 }
 
 void Raft::handle(const Address& from, VoteGrant& grant) {
-  const bool trial = candidacy_ == Candidacy::kTrial;
-  if (candidacy_ == Candidacy::kNone || grant.trial != trial || grant.for_term != term() + (trial ? 1 : 0))
+  if (grant.trial) {
+    if (candidacy_ == Candidacy::kTrial && grant.for_term == term() + 1) tally(from, grant.lineage);
     return;
-  // A late vote is as good as if it had come at once, but must not be added to another of a different age.
-  if (world_.now() - stood_at_ > kAnswerLifetime) supporters_ = {{world_.self(), lineage()}};
-  tally(from, grant.lineage);
+  }
+  if (!bid_ || grant.for_term != term()) return;
+  if (grant.round == 0) bid_->votes.try_emplace(from, grant.lineage);
+  if (!bid_->votes.contains(from) || bid_->votes.at(from) != grant.lineage) return;
+  // Votes of different ages must not be added up. One that its voter confirms, under the same lineage, is as
+  // good as if it had been given just then.
+  const bool is_fresh = world_.now() - stood_at_ <= kAnswerLifetime;
+  if (is_fresh && candidacy_ == Candidacy::kReal && grant.round == bid_->round) {
+    tally(from, grant.lineage);
+  } else if (grant.round == 0 && may_stand()) {
+    world_.count("raft_late_votes_total");
+    ++bid_->round;
+    await_count();
+    canvass(Candidacy::kReal);
+  }
 }
 
 void Raft::tally(const Address& voter, Lineage lineage) {
@@ -165,7 +200,7 @@ void Raft::win() {
   leadership_.emplace(world_, log_, Membership(members()), lineage());
   leader_ = world_.self();
   elected_at_ = majority_at_ = world_.now();
-  candidacy_ = Candidacy::kNone;
+  withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
   forced_members_.reset();

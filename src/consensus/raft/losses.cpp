@@ -12,13 +12,14 @@ void Raft::lose_from(LogIndex index) {
 
 void Raft::take_new_lineage() {
   log_.set_lapse(world_.random());
-  candidacy_ = Candidacy::kNone;
+  withdraw();
   matched_ = acknowledged_ = 0;
 }
 
 // They are all struck out, so the election needs every one of them, and the best of their logs wins.
 void Raft::carry_on_with(std::vector<Address> survivors) {
   if (leader_) return;
+  withdraw();
   forced_members_ = Membership{.voters = std::move(survivors)};
   stand_soon();
 }
@@ -51,7 +52,7 @@ bool Raft::was_given_up_before(const Base& base) const {
 
 void Raft::diverge() {
   diverged_ = true;
-  candidacy_ = Candidacy::kNone;
+  withdraw();
   world_.on_diverged();
 }
 

@@ -13,6 +13,8 @@ struct VoteRequest {
   bool trial = false;
   // Only if its membership names no lineage: the nodes whose votes it will await, besides its voters'.
   std::optional<std::vector<Address>> holders;
+  // Above zero, it asks for no vote but whether one still stands that the sender has received.
+  uint32_t round = 0;
 };
 
 // Refusals are not sent.
@@ -20,6 +22,7 @@ struct VoteGrant {
   Term for_term = 0;
   bool trial = false;
   Lineage lineage = kNoLineage;
+  uint32_t round = 0;  // The request's.
 };
 
 // Echoed by the follower, to say which of the leader's messages it has seen.

@@ -84,6 +84,7 @@ void Raft::tick() {
   } else if (leader_ && (!world_.hears(*leader_) || now - leader_heard_at_ > kGroupSilenceMax)) {
     lose_leader();
   }
+  if (!leader_ && is_saving_vote()) await_count();
   if (const auto due = deadline(); due && now >= *due) stand(Candidacy::kTrial);
 }
 
@@ -111,7 +112,7 @@ void Raft::follow(const Address& leader, Stamp stamp) {
   if (!leader_) leader_ = leader;
   leader_heard_at_ = world_.now();
   stamp_ = stamp;
-  candidacy_ = Candidacy::kNone;
+  withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
   forced_members_.reset();

@@ -57,6 +57,12 @@ class Raft {
  private:
   enum class Candidacy : uint8_t { kNone, kTrial, kReal };
 
+  // This process's bid for the present term. It outlasts the candidacy, since a slow disk's vote may too.
+  struct Bid {
+    Lineages votes;  // Of any age.
+    uint32_t round = 0;
+  };
+
   // raft.cpp: following.
   void handle(const Address& from, Append& append);
   void handle(const Address& from, Rebase& rebase);
@@ -81,6 +87,10 @@ class Raft {
   bool may_support(const VoteRequest& request) const;
   void stand_soon();
   void stand(Candidacy candidacy);
+  void canvass(Candidacy candidacy);
+  void withdraw();
+  bool is_saving_vote() const { return !log_.ballot().vote.empty() && !log_.state_synced(); }
+  void await_count();
   void tally(const Address& voter, Lineage lineage);
   void win();
   Duration election_patience();
@@ -120,6 +130,7 @@ class Raft {
   bool reply_due_ = false;
 
   Candidacy candidacy_ = Candidacy::kNone;
+  std::optional<Bid> bid_;
   Lineages supporters_;
   std::vector<Address> awaited_holders_;
   Instant stood_at_;

@@ -74,6 +74,15 @@ class Clauses : public testing::Test {
     for (const char* follower : {"b", "c"}) acknowledge(follower, kFirst);
   }
 
+  // It needs both votes, since neither voter is recognised, and the second comes too late.
+  void get_votes_of_different_ages() {
+    wait(1s);
+    receive("b", 0, VoteGrant{1, true, kFirst});
+    receive("b", 1, VoteGrant{1, false, kSecond});
+    world.time += kAnswerLifetime + 1s;
+    receive("c", 1, VoteGrant{1, false, kSecond});
+  }
+
   void acknowledge(const Address& follower, Lineage lineage) {
     receive(follower, 1,
             AppendReply{.stamp = world.sent_to<Append>(follower).back().stamp,
@@ -98,6 +107,38 @@ TEST_F(Clauses, AVoteIsNotGivenTwiceEvenToOneNode) {
   receive("b", 1, VoteRequest{});
   receive("b", 1, VoteRequest{});
   EXPECT_EQ(world.sent_to<VoteGrant>("b").size(), 1);
+}
+
+TEST_F(Clauses, VotesOfDifferentAgesCountOnceEachIsConfirmedUnderItsLineage) {
+  get_votes_of_different_ages();
+  ASSERT_EQ(raft.leadership(), nullptr);
+  const uint32_t round = world.sent_to<VoteRequest>("b").back().round;
+  receive("c", 1, VoteGrant{1, false, kSecond, round});
+  receive("b", 1, VoteGrant{1, false, kFirst, round});
+  receive("b", 1, VoteGrant{1, false, kSecond, round + 1});
+  ASSERT_EQ(raft.leadership(), nullptr);
+  receive("b", 1, VoteGrant{1, false, kSecond, round});
+  EXPECT_NE(raft.leadership(), nullptr);
+}
+
+// A vote that this process has not received may have won the term for an earlier one.
+TEST_F(Clauses, AVoteThatWasNeverReceivedIsNotConfirmed) {
+  wait(1s);
+  receive("b", 0, VoteGrant{1, true, kFirst});
+  world.time += kAnswerLifetime + 1s;
+  receive("b", 1, VoteGrant{1, false, kSecond});
+  EXPECT_EQ(world.sent_to<VoteRequest>("c").back().round, 0);
+  receive("c", 1, VoteGrant{1, false, kFirst, 1});
+  EXPECT_EQ(raft.leadership(), nullptr);
+}
+
+TEST_F(Clauses, ALateVoteDoesNotWinATermAgain) {
+  win_election();
+  wait(10s);
+  ASSERT_EQ(raft.leadership(), nullptr);
+  receive("c", 1, VoteGrant{1, false, kFirst});
+  receive("c", 1, VoteGrant{1, false, kFirst, 1});
+  EXPECT_EQ(raft.leadership(), nullptr);
 }
 
 // The voters may have promoted it in an entry that it lacks, and then it alone may hold the best log.

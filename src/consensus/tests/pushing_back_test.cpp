@@ -114,5 +114,20 @@ TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {
   }
 }
 
+// The election needs every vote, and the slow one comes after the others have expired.
+TEST(PushingBack, ARebootedLeaderIsReplacedThoughAnotherDiskIsSlow) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Cluster cluster({.seed = seed, .host = {}});
+    ASSERT_TRUE(cluster.converge());
+    cluster.machine(1 + seed % 2).disk_faults.latency = 1s + 500ms * (seed / 2);
+    ASSERT_TRUE(cluster.write("before the reboot"));
+    cluster.machine(0).lose_power();
+    cluster.start(0);
+    ASSERT_TRUE(cluster.write("after it", 0, 2min)) << seed << cluster.describe();
+    EXPECT_LE(cluster.metrics()["raft_elections_total"], 4) << seed;
+    EXPECT_TRUE(cluster.history().violations.empty());
+  }
+}
+
 }  // namespace
 }  // namespace millrace::consensus

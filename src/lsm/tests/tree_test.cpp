@@ -453,5 +453,21 @@ TEST_F(TreeTest, ALeadersDamageIsFoundRatherThanCopied) {
   EXPECT_EQ(scan(follower.tree->snapshot()), sorted(written));
 }
 
+TEST(Stuck, ANodeWhoseFlushHangsIsStuckOnceItsMemoryIsFullAndUntilTheFlushMoves) {
+  sim::World world(1);
+  Replica replica(world, "a:1", Tuning::tiny(), {.memory_bytes = 400 << 10});
+  replica.machine.disk_faults.latency = 1min;
+  for (int64_t entry = 0; replica.scheduler->has_room(); ++entry) {
+    ASSERT_FALSE(replica.scheduler->is_stuck());
+    replica.write({{fmt::format("sensor {}", entry), entry * kSecond}});
+    world.run_for(1ms);
+  }
+  world.run_for(6s);
+  EXPECT_TRUE(replica.scheduler->is_stuck());
+  replica.machine.disk_faults = {};
+  world.run_for(1min);
+  EXPECT_FALSE(replica.scheduler->is_stuck());
+}
+
 }  // namespace
 }  // namespace millrace::lsm

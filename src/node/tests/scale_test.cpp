@@ -1,4 +1,5 @@
 // Large clusters. Set MILLRACE_NODES and MILLRACE_FEEDS for larger ones than the tests have time for.
+#include "feed/delivery.h"
 #include "node/tests/simulated_cluster.h"
 #include "partition/aside.h"
 #include "partition/clock/client.h"
@@ -183,6 +184,34 @@ TEST(ScaleTest, AmongDozensOfNodesTheLossOfARelayIsNoticedOnlyOnce) {
   cluster.world.run_for(3s);
   cluster.stop_feeds();
   EXPECT_LT(cluster.slowest_write(), 2s);
+}
+
+// Each set in turn, so that some have a branch's relay or head and share it with a set that is sound.
+TEST(ScaleTest, AmongDozensOfNodesTheLossOfASetStopsNoOtherWritesOrReadingsOfTheClock) {
+  LoadedCluster cluster(36);
+  const partition::TableDef& table = *cluster.table;
+  BatchBuilder rows(types_of(table.schema));
+  for (int64_t row = 0; row < 1000; ++row) {
+    rows[0].add(row);
+    rows[1].add(micros(cluster.world.wall_time()));
+  }
+  std::set<std::set<Address>> sets;
+  for (const partition::Replicas& replicas : table.partitions) sets.emplace(replicas.begin(), replicas.end());
+  for (const std::set<Address>& set : sets) {
+    if (set.contains(cluster.address(0)) || set.contains(table.clock.front())) continue;
+    for (const Address& node : set) cluster.world.machine(node).pause();
+    const feed::Delivery delivery = cluster.world.run(
+        feed::deliver(cluster[0].router, cluster.table, {.rows = rows.view(), .epoch = table.epoch},
+                      cluster.machine(0).runtime().now() + 8s, feed::Route::kCheapest));
+    // The set has a twelfth of them.
+    EXPECT_LT(std::ranges::count(delivery.outcomes, partition::Outcome::kUnacknowledged), 130);
+    for (size_t node = 0; node < cluster.size(); ++node) {
+      if (set.contains(cluster.address(node))) continue;
+      EXPECT_TRUE(cluster[node].partitions.clock(table.id)->in_touch()) << node;
+    }
+    for (const Address& node : set) cluster.world.machine(node).resume();
+    cluster.world.run_for(3s);
+  }
 }
 
 TEST(ScaleTest, AChangeToTheCatalogReachesAllThoughThoseThatPassItOnAreDown) {

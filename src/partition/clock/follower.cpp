@@ -60,6 +60,7 @@ std::optional<PartitionId> ClockFollower::head() {
       router_.runtime().now() < is_head_until_)
     return std::nullopt;
   const PartitionId agent = branches.agent(branches.of_node(self), kHeadSeed);
+  if (!router_.reaches(*table, agent)) return std::nullopt;
   return router_.leader(*table, agent) == self ? std::nullopt : std::optional(agent);
 }
 

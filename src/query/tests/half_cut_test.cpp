@@ -1,6 +1,4 @@
 // A node that has lost its links to all of a table's nodes, which its neighbours still reach.
-#include <gtest/gtest-spi.h>
-
 #include "query/tests/statement_test.h"
 
 namespace millrace::query {
@@ -11,14 +9,12 @@ class HalfCut : public StatementTest {
   HalfCut() : StatementTest(6) {}
 };
 
-// Expected to fail (identity-5): a detour is sought only among the table's own nodes.
 TEST_F(HalfCut, ATableOnOneSetOfReplicasIsReadByADetour) {
   const std::string table = create_stream_elsewhere("u");
   ASSERT_EQ(code_of("SELECT count(*) FROM " + table), "ok");
   for (const Address& node : cluster[0].catalog.state()->tables.at(table)->partitions[0])
     cluster.world.cut(node, SqlCluster::address(0));
-  const std::string code = code_of("SELECT count(*) FROM " + table);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "57P03");
+  EXPECT_EQ(code_of("SELECT count(*) FROM " + table), "ok");
 }
 
 }  // namespace
