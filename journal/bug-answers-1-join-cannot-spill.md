@@ -3,7 +3,7 @@
 - **Found by** a model tester of the fixes.
 - **How it showed.** `ON a.id = b.id AND a.ts = b.ts + interval '1 hour'` gave 53200 on 3M rows, which 0.3.0 answered.
 - **Cause.** The fix of sql-11 made no key of a later equality that can fail, and only keys let a join spill.
-- **Fix.** An equality of sums and differences is a key again, unguarded, since it fails only at the end of a range. **Left:** one with a product or a cast
-  is still no key for spilling. Writing it first helps.
-- **Cost.** An overflow in such a sum is raised even if an earlier term rules its row out.
-- **Test.** `test_a_join_spills_by_an_equality_that_is_not_its_first_term`, whose second case is expected to fail.
+- **Fix.** A join spills by its tentative keys too. If one fails, no part has been joined yet, so it starts again from the spilled rows with its other keys. The
+  first try made unguarded keys of sums: that left out products and casts, and raised overflows in rows that a guard rules out.
+- **Cost.** A join whose only key is guarded by both sides, and does fail on some row, must fit in memory.
+- **Test.** `test_a_join_spills_by_an_equality_that_is_not_its_first_term` and `test_a_join_that_has_spilled_goes_on_after_a_guarded_key_fails`.

@@ -6,8 +6,8 @@
 - **Fix.** A term that can fail goes only where all earlier terms of its AND have gone. That alone would lose filters, and turn hash joins into nested
   loops. So a weaker form, `unless failing`, goes ahead and lets a batch pass if the term fails on it; and a join uses the equalities of its condition
   as further keys until one fails. Keys that give NULL in place of an error were rejected: they would drop a row that should have raised it. The first
-  try forgot that a decorrelated subquery's keys guard its condition.
+  try forgot that a decorrelated subquery's keys guard its condition. A join's only key is computed for a side before it is known whether the other
+  side's guards pass any row, so its error waits until that side shows a row with a key.
 - **Cost.** A guarded term is computed twice for the rows that pass it. A join whose guarded key does fail on some row goes on by its other keys
-  alone, and one with no other key cannot spill. One case is left inexact: a join's only key is computed for a side even if a guard on the other side
-  passes no row at all.
+  alone, and one with no other key cannot spill.
 - **Test.** `tests/sql/streams/guards.sql` and `test_random_guards_hold_and_hide_no_error`.

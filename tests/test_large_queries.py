@@ -61,13 +61,28 @@ def test_eight_large_queries_at_once_are_right_and_stay_within_memory(loaded: Cl
         eventually(lambda: not spill_files(node))
 
 
-@pytest.mark.parametrize("shifted", [
-    "b.id + 1", pytest.param("b.id * 2 - b.id + 1", marks=pytest.mark.xfail(
-        reason="answers-1: a later equality that can fail is no key", raises=psycopg.errors.OutOfMemory))])
+@pytest.mark.parametrize("shifted", ["b.id + 1", "b.id * 2 - b.id + 1"])
 def test_a_join_spills_by_an_equality_that_is_not_its_first_term(loaded: Cluster, shifted: str) -> None:
     join = f"""SELECT count(*) FROM t a JOIN t b
                ON md5(a.id::text) <> md5(b.id::text) AND a.id::bigint = {shifted}"""
     assert loaded[0].sql(join) == [(ROWS - 1,)]
+
+
+def test_a_join_that_has_spilled_goes_on_after_a_guarded_key_fails(loaded: Cluster) -> None:
+    for failing, other in (("a", "b"), ("b", "a")):
+        join = f"""SELECT count(*) FROM t a JOIN t b ON a.id::text = b.id::text AND a.id + b.id < {2 * ROWS}
+                   AND {other}.n = {failing}.n + 0 / ({failing}.id - {ROWS})"""
+        spilled = loaded[0].metric("millrace_query_spilled_bytes_total")
+        assert loaded[0].sql(join) == [(ROWS - 1,)]
+        assert loaded[0].metric("millrace_query_spilled_bytes_total") > spilled
+
+
+def test_a_join_spills_however_many_keys_are_null(loaded: Cluster) -> None:
+    join = """SELECT count(*), count(b.n + a.n) FROM (SELECT * FROM t WHERE id <= 20) a
+              FULL JOIN t b ON a.id = CASE WHEN b.id <= 10 THEN b.id END"""
+    with loaded[0].connect() as connection:
+        connection.execute("SET millrace.query_memory = '20MB'")
+        assert connection.execute(join).fetchall() == [(ROWS + 10, 10)]
 
 
 def test_spill_files_go_after_a_cancel_or_a_crash(loaded: Cluster) -> None:

@@ -38,6 +38,12 @@ Expr with_common_type(std::string name, std::string_view clause, Args args, cons
   return fold(make_call(std::move(name), type, std::move(args)));
 }
 
+Expr build_extreme(std::string name, std::string_view clause, Args args, const Context& context) {
+  Expr extreme = with_common_type(std::move(name), clause, std::move(args), context);
+  if (extreme.type == kJsonb) throw Error(sqlstate::kUnsupported, "ordering jsonb values is not supported");
+  return extreme;
+}
+
 Expr build_case(Args args, const Context& context) {
   if (args.size() % 2 == 0) args.push_back(null());
   Args results;
@@ -159,11 +165,11 @@ constexpr Syntax kSyntax[] = {
      }},
     {"greatest", 1, kAny,
      [](Args args, const Context& context) {
-       return with_common_type("greatest", "GREATEST", std::move(args), context);
+       return build_extreme("greatest", "GREATEST", std::move(args), context);
      }},
     {"least", 1, kAny,
      [](Args args, const Context& context) {
-       return with_common_type("least", "LEAST", std::move(args), context);
+       return build_extreme("least", "LEAST", std::move(args), context);
      }},
     {"concat", 1, 100, build_concat},
     {"concat_ws", 2, 100, build_concat_ws},

@@ -77,4 +77,9 @@ inline void refuse_if(bool used, std::string_view construct) {
   if (used) unsupported(construct);
 }
 
+// Whether some value caused the error, so that it matters only if that value is needed.
+inline bool is_data_error(const Error& error) {
+  return error.code().starts_with("21") || error.code().starts_with("22");
+}
+
 }  // namespace millrace::query

@@ -60,15 +60,18 @@ std::set<std::string_view> keep_first_meanings(ViewPlan& plan) {
 }
 
 std::set<std::string_view> old_meanings(const Bytes& stored) {
-  if (from_bytes<uint32_t>(stored) >= 3 || !try_parse_plan(stored)) return {};
+  if (!try_parse_plan(stored)) return {};
   Reader in = reader_of(stored);
   ViewPlan plan = decode<ViewPlan>(in);
-  std::set<std::string_view> kept = keep_first_meanings(plan);
-  if (plan.format >= 2) return kept;
-  if (!plan.window.zone.empty() && plan.window.slide % std::chrono::weeks(1) == 0us) kept.insert("weeks");
+  std::set<std::string_view> kept;
+  if (plan.format < 3) kept = keep_first_meanings(plan);
+  if (plan.format < 2 && !plan.window.zone.empty() && plan.window.slide % std::chrono::weeks(1) == 0us)
+    kept.insert("weeks");
   for_each_value(plan, [&](const expr::Expr& value) {
     expr::for_each_node(value, [&](const expr::Expr& node) {
-      if (may_name_changed_zone(node)) kept.insert("time zones");
+      if (plan.format < 2 && may_name_changed_zone(node)) kept.insert("time zones");
+      if (node.type == expr::kJsonb && (node.is_call("greatest") || node.is_call("least")))
+        kept.insert("jsonb order");
     });
   });
   return kept;

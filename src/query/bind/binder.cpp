@@ -15,7 +15,7 @@ void check_subscriptions(Plan& plan, bool is_outermost) {
   if (!source || !source->endless) return;
   bool ends = false;
   for (const Op& op : plan.ops) {
-    ends |= std::holds_alternative<Limit>(op);
+    ends |= std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends();
     refuse_if(!ends && (std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
                         std::holds_alternative<Window>(op)),
               "sorting or aggregating subscribe(), which never ends,");

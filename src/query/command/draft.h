@@ -16,7 +16,7 @@ class Draft {
   bool empty() const { return edits_.empty(); }
 
   // This node's copy of the catalog, with the draft's changes. Throws kChangedMeanwhile if they no longer
-  // fit.
+  // fit. It moves added rows onto the newest table, so it is not for the middle of a statement.
   Task<CatalogPtr> catalog();
 
   // Adds all the steps, or throws. `seen` is what catalog() last gave. Only the first step may create

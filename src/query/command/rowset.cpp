@@ -91,6 +91,9 @@ Plan over_saved_tables(const SessionState& session, Plan plan) {
   return plan;
 }
 
+// By a copy of the draft, since a statement's own changes must meet the draft as it was when that was bound.
+Task<CatalogPtr> latest_catalog(Draft draft) { co_return co_await draft.catalog(); }
+
 }  // namespace
 
 const Schema& Execution::columns() const {
@@ -112,7 +115,7 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
            .allow_incomplete = session.settings.allows_incomplete(),
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
-           .catalog = [&session] { return session.draft.catalog(); }},
+           .catalog = [&session] { return latest_catalog(session.draft); }},
       traits_(std::move(traits)),
       types_(plan.types),
       rows_(open_plan(run_, over_saved_tables(session, std::move(plan)))) {}

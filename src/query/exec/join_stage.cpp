@@ -2,8 +2,8 @@
 #include "column/builder.h"
 #include "column/flags.h"
 #include "expr/group_table.h"
-#include "expr/rewrite.h"
 #include "query/errors.h"
+#include "query/exec/join_keys.h"
 #include "query/exec/stage.h"
 #include "query/plan/plan.h"
 
@@ -14,29 +14,17 @@ using Kind = Join::Kind;
 
 constexpr uint32_t kEnd = expr::GroupTable::kNoGroup;
 
-bool has_null(const Batch& keys, size_t row) {
-  return std::ranges::any_of(keys.columns, [&](const Column& key) { return key.is_null(row); });
-}
-
 Batch side_by_side(Batch left, const Batch& right) {
   left.columns.insert(left.columns.end(), right.columns.begin(), right.columns.end());
   return left;
 }
 
-Batch nulls(std::span<const Type> types, size_t rows) {
-  Batch batch{.rows = rows};
-  for (const Type type : types) batch.columns.push_back(Column::all_null(type, rows));
-  return batch;
-}
-
 // The right side's rows by key, each key's in a chain.
 class Index {
  public:
-  Index(const Join& join, size_t left_width)
-      : rows_(join.right_rows),
-        left_width_(left_width),
-        keys_(join.right_keys),
-        groups_(types_of_values(join.right_keys)),
+  Index(Batch rows, const JoinKeys& keys)
+      : rows_(std::move(rows)),
+        groups_(types_of_values(keys.of(JoinKeys::kRight))),
         next_(rows_.rows, kEnd) {}
 
   const Batch& rows() const { return rows_; }
@@ -50,10 +38,10 @@ class Index {
            (next_.size() + chains_.size() * 2) * sizeof(uint32_t);
   }
 
-  void build_some() {
-    const size_t end = std::min(indexed_ + kStepRows, rows_.rows);
-    const Batch padding{std::vector<Column>(left_width_), end - indexed_};
-    const Batch keys = keys_.evaluate(side_by_side(padding, rows_.slice(indexed_, end)));
+  Batch next_rows() const { return rows_.slice(indexed_, std::min(indexed_ + kStepRows, rows_.rows)); }
+
+  // Takes the keys of next_rows().
+  void add(const Batch& keys) {
     Rows groups;
     groups_.assign(keys, groups);
     chains_.resize(groups_.size());
@@ -85,8 +73,6 @@ class Index {
   };
 
   Batch rows_;
-  size_t left_width_;
-  expr::Projection keys_;
   expr::GroupTable groups_;
   std::vector<Chain> chains_;
   Rows next_;
@@ -95,36 +81,24 @@ class Index {
   bool has_repeated_key_ = false;
 };
 
-// The planner leaves an equality in the condition if it can fail on rows that earlier terms rule out. Such
-// equalities serve as further keys until one does fail.
-Join with_tentative_keys(Join join, uint32_t width) {
-  if (join.kind == Kind::kAny) return join;
-  for (const Expr& term : expr::conjuncts(join.condition)) {
-    if (const auto sides = as_join_key(term.is_call(expr::kUnlessFailing) ? term.args[0] : term, width)) {
-      join.left_keys.push_back(sides->first);
-      join.right_keys.push_back(sides->second);
-    }
-  }
-  return join;
-}
-
 class JoinStage : public Stage {
  public:
   JoinStage(const Join& join, std::span<const Type> input)
-      : join_(with_tentative_keys(join, input.size())),
-        sure_keys_(join.left_keys.size()),
+      : join_(join),
         left_types_(input.begin(), input.end()),
-        left_keys_(join_.left_keys),
-        index_(join_, input.size()),
+        join_keys_(join, input.size(), true),
+        index_(join.right_rows, join_keys_),
         right_matched_(join.keeps_unmatched_right() ? join.right_rows.rows : 0) {
     if (join.condition != expr::boolean(true)) condition_.emplace(join.condition);
   }
 
   void push(Chunk input) override {
     left_ = std::move(input).dense();
-    while (!try_keys([&] { keys_ = left_keys_.evaluate(*left_); })) {
-      while (!index_.built()) index_.build_some();
+    std::optional<Batch> keys;
+    while (!(keys = keys_of(JoinKeys::kLeft, *left_))) {
+      while (!index_.built()) index_some();
     }
+    keys_ = std::move(*keys);
     candidates_ = index_.find(keys_);
     found_.assign(left_->rows, Found::kNothing);
     left_row_ = 0;
@@ -134,7 +108,7 @@ class JoinStage : public Stage {
 
   std::optional<Chunk> pull() override {
     if (!index_.built()) {
-      try_keys([&] { index_.build_some(); });
+      index_some();
       return Chunk();
     }
     if (left_ && is_lookup()) return look_up();
@@ -152,20 +126,17 @@ class JoinStage : public Stage {
  private:
   enum class Found : uint8_t { kNothing, kUnknown, kMatch };
 
-  // Returns false if `compute` has failed, and the index must be built again without the tentative keys.
-  template <class Compute>
-  bool try_keys(Compute compute) {
-    try {
-      compute();
-      return true;
-    } catch (const Error& error) {
-      if (join_.left_keys.size() == sure_keys_ || error.is(sqlstate::kCancelled)) throw;
-    }
-    join_.left_keys.resize(sure_keys_);
-    join_.right_keys.resize(sure_keys_);
-    left_keys_ = expr::Projection(join_.left_keys);
-    index_ = Index(join_, left_types_.size());
-    return false;
+  // Nothing if the index must be built again, without the tentative keys.
+  std::optional<Batch> keys_of(JoinKeys::Side side, const Batch& rows) {
+    std::optional<Batch> keys = join_keys_.compute(side, rows);
+    if (keys) return keys;
+    join_keys_ = JoinKeys(join_, left_types_.size(), false);
+    index_ = Index(join_.right_rows, join_keys_);
+    return std::nullopt;
+  }
+
+  void index_some() {
+    if (const std::optional<Batch> keys = keys_of(JoinKeys::kRight, index_.next_rows())) index_.add(*keys);
   }
 
   // The usual join with a reference table, where no row has two partners and the left columns need no copy.
@@ -186,7 +157,7 @@ class JoinStage : public Stage {
     if (!missing.empty() && !with_nulls_) {
       BatchBuilder rows(join_.right_types);
       rows.append(index_.rows());
-      rows.append(nulls(join_.right_types, 1));
+      rows.append(null_rows(join_.right_types, 1));
       with_nulls_ = rows.view();
     }
     for (const uint32_t row : missing) candidates_[row] = index_.rows().rows;
@@ -252,7 +223,7 @@ class JoinStage : public Stage {
     for (uint32_t row = 0; row < left.rows; ++row) {
       if (found_[row] != Found::kMatch) unmatched.push_back(row);
     }
-    return {side_by_side(left.take(unmatched), nulls(join_.right_types, unmatched.size()))};
+    return {side_by_side(left.take(unmatched), null_rows(join_.right_types, unmatched.size()))};
   }
 
   Column marks() const {
@@ -275,13 +246,12 @@ class JoinStage : public Stage {
     for (; right_row_ < right_matched_.size() && unmatched.size() < kStepRows; ++right_row_) {
       if (!right_matched_[right_row_]) unmatched.push_back(right_row_);
     }
-    return {side_by_side(nulls(left_types_, unmatched.size()), index_.rows().take(unmatched))};
+    return {side_by_side(null_rows(left_types_, unmatched.size()), index_.rows().take(unmatched))};
   }
 
   Join join_;
-  size_t sure_keys_;
   std::vector<Type> left_types_;
-  expr::Projection left_keys_;
+  JoinKeys join_keys_;
   std::optional<expr::Evaluator> condition_;
   Index index_;
   std::optional<Batch> with_nulls_;  // The right rows, then a row of NULLs.

@@ -133,6 +133,31 @@ void forget_unmatched_right(Op& op) {
     join->kind = join->kind == Join::Kind::kFull ? Join::Kind::kLeft : Join::Kind::kInner;
 }
 
+bool gathers(const Op& op) {
+  return std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
+         std::holds_alternative<Window>(op);
+}
+
+// It keeps something from row to row, so it cannot be started anew.
+bool remembers(const Op& op) {
+  return std::holds_alternative<Distinct>(op) || std::holds_alternative<Limit>(op);
+}
+
+// How many of a subscription's operators run as each window arrives. Past a LIMIT there may be others, which
+// need the end of their input or read records. From there on it is a query like any other.
+size_t count_followed(const Plan& plan) {
+  const bool scalars_have_records = std::ranges::any_of(
+      plan.scalars, [](const Plan::Scalar& scalar) { return has_source(*scalar.plan, has_records); });
+  bool ends = false;
+  for (const Op& op : plan.ops) {
+    ends |= std::holds_alternative<Limit>(op) && std::get<Limit>(op).ends();
+    const auto* join = std::get_if<Join>(&op);
+    const bool is_ordinary = join && (join->keeps_unmatched_right() || has_source(*join->right, has_records));
+    if (ends && (scalars_have_records || is_ordinary || gathers(op))) return &op - plan.ops.data();
+  }
+  return plan.ops.size();
+}
+
 // Tells each join of a subscription where its cursor is.
 void trace_cursor(Plan& plan) {
   std::vector<Expr> cursors{expr::column(plan.source_columns.size() - 1, expr::kText)};
@@ -151,8 +176,7 @@ void trace_cursor(Plan& plan) {
         if (has_cursor && value.is_column()) cursors.push_back(expr::column(i, value.type));
         is_hidden |= has_cursor && !value.is_column();
       }
-    } else if (std::holds_alternative<Aggregate>(op) || std::holds_alternative<Sort>(op) ||
-               std::holds_alternative<Window>(op)) {
+    } else if (gathers(op)) {
       return;  // These come after a LIMIT, and their rows are no longer by window.
     }
   }
@@ -173,21 +197,19 @@ void follow_reference_tables(Plan& plan) {
   if (std::ranges::none_of(plan.ops, joins) && !has_source(plan, is_reference_table)) return;
   trace_cursor(plan);
   Plan done(plan.source, plan.source_columns);
-  std::span<Op> rest = plan.ops;
-  // What follows a LIMIT ends, and is a query like any other.
-  while (!rest.empty() && !std::holds_alternative<Limit>(rest.front())) {
+  const size_t count = count_followed(plan);
+  if (count == 0) return;
+  for (std::span<Op> rest(plan.ops.data(), count); !rest.empty();) {
     Plan steps = continuing(done, plan.scalars);
-    for (; !rest.empty() && !std::holds_alternative<Limit>(rest.front()); rest = rest.subspan(1)) {
-      if (std::holds_alternative<Distinct>(rest.front())) break;
+    for (; !rest.empty() && !remembers(rest.front()); rest = rest.subspan(1)) {
       forget_unmatched_right(rest.front());
       steps.add(std::move(rest.front()));
     }
     done = followed(std::move(done), std::move(steps));
-    for (; !rest.empty() && std::holds_alternative<Distinct>(rest.front()); rest = rest.subspan(1))
+    for (; !rest.empty() && remembers(rest.front()); rest = rest.subspan(1))
       done.add(std::move(rest.front()));
   }
-  if (rest.size() == plan.ops.size()) return;
-  for (Op& op : rest) done.add(std::move(op));
+  for (Op& op : plan.ops | std::views::drop(count)) done.add(std::move(op));
   plan = std::move(done);
 }
 

@@ -1,5 +1,6 @@
 // A join whose right side is in pages. If that does not fit in memory, both sides are divided by key on disk,
 // and joined part by part.
+#include "query/exec/join_keys.h"
 #include "query/exec/overflow.h"
 #include "query/plan/plan.h"
 
@@ -11,17 +12,21 @@ constexpr size_t kIndexBytesPerRow = 32;
 
 class SpillingJoin : public Stage {
  public:
-  SpillingJoin(const Join& join, std::span<const Type> input, Room room)
+  SpillingJoin(const Join& join, std::span<const Type> input, Room room, bool with_tentative_keys)
       : join_(join),
         left_types_(input.begin(), input.end()),
+        keys_(join, input.size(), with_tentative_keys),
         room_(std::move(room)),
         pages_(std::exchange(join_.right_pages.pages, {})),
-        loaded_(join.right_types) {
-    for (const Expr& key : join.right_keys) right_keys_.push_back(shift_columns(key, -std::ssize(input)));
-  }
+        loaded_(join.right_types) {}
 
   void push(Chunk input) override {
-    whole_ ? whole_->push(std::move(input)) : left_->add(std::move(input).dense());
+    if (whole_) return whole_->push(std::move(input));
+    const Batch rows = std::move(input).dense();
+    if (const std::optional<Batch> keys = keys_.compute(JoinKeys::kLeft, rows))
+      return divide(rows, *keys, *left_);
+    left_->add(0, rows);
+    start_again();
   }
 
   void finish() override {
@@ -30,11 +35,11 @@ class SpillingJoin : public Stage {
   }
 
   std::optional<Chunk> pull() override {
-    if (whole_) return whole_->pull();
+    if (whole_) return pull_whole();
     if (!right_) {
       load_some();
     } else if (next_page_ < pages_.size()) {
-      divide(std::exchange(pages_[next_page_++], nullptr)->rows());
+      divide_next_page();
     } else {
       return finished_ ? left_->replay(std::bind_front(&SpillingJoin::join_part, this)) : std::nullopt;
     }
@@ -48,15 +53,23 @@ class SpillingJoin : public Stage {
   }
 
  private:
+  std::optional<Chunk> pull_whole() {
+    if (std::optional<Chunk> output = whole_->pull()) return output;
+    if (unread_left_.empty() || whole_->satisfied()) return std::nullopt;
+    whole_->push({unread_left_.back()->rows()});
+    unread_left_.pop_back();
+    return Chunk();
+  }
+
   void load_some() {
     const size_t bytes = loaded_.memory_bytes() + loaded_.size() * kIndexBytesPerRow;
     if (next_page_ == pages_.size()) {
       join_.right_rows = loaded_.view();
       whole_ = make_stage(join_, left_types_);
       pages_.clear();
-    } else if (next_page_ > 0 && !right_keys_.empty() && Overflow::is_due(room_, bytes)) {
-      right_.emplace(room_, join_.right_types, right_keys_);
-      left_.emplace(room_, left_types_, join_.left_keys);
+    } else if (next_page_ > 0 && !keys_.of(JoinKeys::kRight).empty() && Overflow::is_due(room_, bytes)) {
+      right_.emplace(room_, join_.right_types, keys_.of(JoinKeys::kRight));
+      left_.emplace(room_, left_types_, keys_.of(JoinKeys::kLeft));
       loaded_ = BatchBuilder(join_.right_types);
       next_page_ = 0;
     } else {
@@ -64,15 +77,41 @@ class SpillingJoin : public Stage {
     }
   }
 
-  void divide(const Batch& rows) {
-    right_->add(rows);
+  // Rows with a NULL key match nothing, so any part will do. In one they might be too many for it.
+  void divide(const Batch& rows, const Batch& keys, Overflow& parts) {
+    Rows keyed;
+    Rows others;
+    for (uint32_t row = 0; row < rows.rows; ++row) (has_null(keys, row) ? others : keyed).push_back(row);
+    if (others.empty()) return parts.add(rows);
+    parts.add(rows.take(keyed));
+    parts.add(turn_++ % Overflow::kParts, rows.take(others));
+  }
+
+  // A tentative key has failed. No part has been joined yet.
+  void start_again() {
+    Join all = join_;
+    Pages& right = all.right_pages.pages;
+    right.assign(pages_.begin() + next_page_, pages_.end());
+    pages_.clear();
+    for (size_t part = 0; part < Overflow::kParts; ++part) {
+      std::ranges::move(right_->take(part), std::back_inserter(right));
+      std::ranges::move(left_->take(part), std::back_inserter(unread_left_));
+    }
+    whole_ = std::make_unique<SpillingJoin>(all, left_types_, room_, false);
+  }
+
+  void divide_next_page() {
+    const Batch rows = pages_[next_page_]->rows();
+    const std::optional<Batch> keys = keys_.compute(JoinKeys::kRight, rows);
+    if (!keys) return start_again();
+    pages_[next_page_++] = nullptr;
+    divide(rows, *keys, *right_);
     if (join_.kind != Join::Kind::kIn || shared_null_) return;
     // IN also asks whether the right side has any row, and any NULL. So every part gets one of each.
-    const Column keys = expr::Evaluator(right_keys_.front()).evaluate(rows);
     Rows telling;
     if (next_page_ == 1) telling.push_back(0);
     for (uint32_t row = 0; row < rows.rows && !shared_null_; ++row) {
-      shared_null_ = keys.is_null(row);
+      shared_null_ = has_null(*keys, row);
       if (shared_null_) telling.push_back(row);
     }
     for (size_t part = 0; part < Overflow::kParts; ++part) right_->add(part, rows.take(telling));
@@ -87,14 +126,16 @@ class SpillingJoin : public Stage {
 
   Join join_;
   std::vector<Type> left_types_;
-  std::vector<Expr> right_keys_;  // Over the right side alone.
+  JoinKeys keys_;
   Room room_;
   Pages pages_;
   size_t next_page_ = 0;
   BatchBuilder loaded_;
-  std::unique_ptr<Stage> whole_;  // If the right side fits.
+  std::unique_ptr<Stage> whole_;  // If the right side fits, or after start_again().
+  Pages unread_left_;             // What that has yet to be given.
   std::optional<Overflow> right_;
   std::optional<Overflow> left_;
+  size_t turn_ = 0;
   bool shared_null_ = false;
   bool finished_ = false;
 };
@@ -102,7 +143,7 @@ class SpillingJoin : public Stage {
 }  // namespace
 
 std::unique_ptr<Stage> make_spilling_stage(const Join& join, std::span<const Type> input, const Room& room) {
-  return std::make_unique<SpillingJoin>(join, input, room);
+  return std::make_unique<SpillingJoin>(join, input, room, true);
 }
 
 }  // namespace millrace::query

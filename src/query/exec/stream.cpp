@@ -54,11 +54,6 @@ Task<> take_right_side(Run& run, std::unique_ptr<Stream> rows, Join& join, Holdi
   }
 }
 
-// Whether some value caused the error, so that it matters only if that value is needed.
-bool is_data_error(const Error& error) {
-  return error.code().starts_with("21") || error.code().starts_with("22");
-}
-
 // Whether the right side can fail over an answer that no row asks for.
 bool may_fail_needlessly(const Join& join, Plan& right) {
   if (join.timing != Join::Timing::kFirstIfAble ||

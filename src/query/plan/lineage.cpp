@@ -2,6 +2,7 @@
 
 #include "base/stoppable.h"
 #include "expr/evaluator.h"
+#include "query/errors.h"
 #include "query/overloaded.h"
 
 namespace millrace::query {
@@ -9,6 +10,16 @@ namespace {
 
 // A join narrows the scan by its keys if its right side has no more rows than this.
 constexpr size_t kJoinKeysMax = 1024;
+
+// A plan is made on the loop, and can do without them. An error is the join's to raise, if it matters.
+std::optional<Column> values_if_able(const Expr& value, const Batch& rows) {
+  try {
+    return within_units(kLoopUnitsMax, [&] { return expr::Evaluator(value).evaluate(rows); });
+  } catch (const Error& error) {
+    if (!is_data_error(error)) throw;
+    return std::nullopt;
+  }
+}
 
 }  // namespace
 
@@ -101,10 +112,8 @@ void Lineage::follow_join(const Join& join) {
   const auto width = static_cast<uint32_t>(origins_.size());
   for (size_t i = 0; i < join.left_keys.size() && join.right_rows.rows <= kJoinKeysMax; ++i) {
     if (origin(join.left_keys[i]) == kComputed) continue;
-    // A plan is made on the loop, and can do without this.
-    const std::optional<Column> keys = within_units(kLoopUnitsMax, [&] {
-      return expr::Evaluator(shift_columns(join.right_keys[i], -int64_t{width})).evaluate(join.right_rows);
-    });
+    const std::optional<Column> keys =
+        values_if_able(shift_columns(join.right_keys[i], -int64_t{width}), join.right_rows);
     if (!keys) continue;
     expr::Bound bound{join.left_keys[i].index, expr::Bound::Relation::kEqual};
     for (size_t row = 0; row < join.right_rows.rows; ++row) {

@@ -79,6 +79,8 @@ struct Sort {
 
 // Both are bigints that use no column. NULL means that the clause is absent.
 struct Limit {
+  bool ends() const { return !count.is_null(); }
+
   Expr count = expr::null(expr::kBigint);
   Expr offset = expr::null(expr::kBigint);
 };

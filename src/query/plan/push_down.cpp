@@ -123,20 +123,17 @@ std::optional<Expr> implied_by_window_bound(const Hop& hop, uint32_t width, cons
   return expr::conjunction(std::move(implied));
 }
 
-// Whether it fails only at the very end of a type's range, as `ts + interval '1 hour'` does.
-bool is_shift(const Expr& value) {
-  return !expr::can_fail(value) ||
-         ((value.is_call("+") || value.is_call("-")) && std::ranges::all_of(value.args, is_shift));
+// Also for a key that cannot fail, since the other side's error counts only if this one has a value.
+Expr null_unless(const std::vector<Expr>& guards, const Expr& key) {
+  return guards.empty() ? key : expr::assign(expr::call("case", {expr::conjunction(guards), key}), key.type);
 }
 
 // A key is computed for every row of its side. So one that can fail takes its guards among `kept` along,
-// which is not enough if they act through other terms that link the sides. See also JoinStage's tentative
-// keys.
+// which is not enough if they act through other terms that link the sides. See also JoinKeys.
 bool take_as_key(Join& join, uint32_t width, const Term& term, bool has_guards, const Terms& kept) {
   std::optional<std::pair<Expr, Expr>> sides = as_join_key(term.value, width);
   if (!sides) return false;
-  // Only keys let a join spill, which matters more than guarding a shift.
-  if (has_guards && expr::can_fail(term.value) && !(is_shift(sides->first) && is_shift(sides->second))) {
+  if (has_guards && expr::can_fail(term.value)) {
     if (!join.left_keys.empty()) return false;
     std::vector<Expr> left;
     std::vector<Expr> right;
@@ -146,8 +143,7 @@ bool take_as_key(Join& join, uint32_t width, const Term& term, bool has_guards, 
         return false;
       (is_left ? left : right).push_back(earlier.value);
     }
-    sides = {guarded(expr::conjunction(left), sides->first),
-             guarded(expr::conjunction(right), sides->second)};
+    sides = {null_unless(left, sides->first), null_unless(right, sides->second)};
   }
   join.left_keys.push_back(std::move(sides->first));
   join.right_keys.push_back(std::move(sides->second));

@@ -1,7 +1,7 @@
 // Neither a cursor of SQL's nor that of a subscription lets its client go on behind rows that it has not had.
 #include <gmock/gmock.h>
 
-#include "query/tests/sql_cluster.h"
+#include "query/tests/statement_test.h"
 
 namespace millrace::query {
 namespace {
@@ -104,6 +104,58 @@ TEST_F(CursorTest, TheOtherTermsOfThatFilterStillJoin) {
 TEST_F(CursorTest, ACursorThatAJoinCouldNotFindIsRefused) {
   EXPECT_THAT(subscribed("(SELECT meter, cursor || '' AS cursor FROM s) s JOIN tariffs ON id = meter", 1),
               ElementsAre(StartsWith("ERROR 0A000")));
+}
+
+class FollowingTest : public StatementTest {
+ protected:
+  static constexpr const char* kFinals = "subscribe('v', emit => 'final', since => '2025-12-31Z')";
+
+  FollowingTest() {
+    run({"CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)",
+         "CREATE MATERIALIZED VIEW v AS SELECT window_end FROM TUMBLE(t, ts, '1 minute') GROUP BY 1",
+         "CREATE TABLE tariff (price int)", "INSERT INTO tariff VALUES (0)"});
+  }
+
+  void publish(int minute) {
+    run(other, {fmt::format("INSERT INTO t VALUES ('2025-12-31 20:0{}Z')", minute),
+                fmt::format("CALL seal('t', '2025-12-31 20:0{}Z')", minute + 1)});
+    cluster.world.run_for(2s);
+  }
+
+  Session& other = cluster[1].session;
+};
+
+TEST_F(FollowingTest, AnInsertThatWaitsForAWindowKeepsWhatOthersCommitMeanwhile) {
+  run({"CREATE TABLE log (entry text)", "BEGIN", "INSERT INTO log VALUES ('first')"});
+  Lines outcome;
+  begin(cluster[0].session, fmt::format("INSERT INTO log SELECT 'last' FROM {}, tariff LIMIT 1", kFinals),
+        outcome);
+  cluster.world.run_for(1s);
+  run(other, {"INSERT INTO log VALUES ('other')"});
+  publish(1);
+  ASSERT_THAT(outcome, ElementsAre("INSERT 0 1"));
+  run({"COMMIT"});
+  EXPECT_THAT(cluster.sql("TABLE log ORDER BY 1"), ElementsAre("first", "last", "other"));
+}
+
+TEST_F(FollowingTest, AJoinBehindALimitOrOffsetHasTheRowsOfEachWindowsMoment) {
+  std::array<Lines, 4> outcomes;
+  std::deque<Session> sessions;
+  for (const char* query : {"SELECT price FROM (SELECT * FROM {} OFFSET 1) s, tariff LIMIT 2",
+                            "SELECT (SELECT price FROM tariff) FROM (SELECT * FROM {} LIMIT 3) s",
+                            "SELECT sum(price) FROM (SELECT * FROM {} LIMIT 3) s, tariff",
+                            "SELECT count(*) FROM (SELECT * FROM {} LIMIT 3) s RIGHT JOIN tariff ON false"}) {
+    Lines& outcome = outcomes[sessions.size()];
+    begin(sessions.emplace_back(cluster[0].queries, "tester"), fmt::format(fmt::runtime(query), kFinals),
+          outcome);
+  }
+  cluster.world.run_for(1s);
+  for (const int minute : {1, 2, 3}) {
+    run(other, {fmt::format("UPDATE tariff SET price = {}", minute)});
+    publish(minute);
+  }
+  EXPECT_THAT(outcomes, ElementsAre(Lines{"2", "3"}, Lines{"1", "2", "3"}, Lines{"6"}, Lines{"1"}));
+  EXPECT_EQ(code_of(fmt::format("SELECT count(*) FROM (SELECT * FROM {} OFFSET 0) s", kFinals)), "0A000");
 }
 
 }  // namespace

@@ -223,6 +223,15 @@ TEST_F(DefinitionTest, ATopThatAnOlderReleaseStoredKeepsItsRanks) {
   EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | jsonb equality"));
 }
 
+TEST(OldMeanings, IncludeAnOrderOfJsonb) {
+  const Expr value = expr::column(0, expr::kJsonb);
+  const window::ViewPlan plan{
+      .format = 2,
+      .keys = {
+          {.kind = Expr::Kind::kCall, .type = expr::kJsonb, .function = "least", .args = {value, value}}}};
+  EXPECT_THAT(window::old_meanings(to_bytes(plan)), ElementsAre("jsonb order"));
+}
+
 TEST(OldMeanings, AreNamedForAPlanOfTheFirstFormat) {
   const auto of = [](Duration slide, const std::string& zone) {
     const Expr local{.kind = Expr::Kind::kCall,

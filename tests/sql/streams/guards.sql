@@ -58,3 +58,17 @@ SELECT count(*) FROM readings JOIN meters USING (id) WHERE NOT is_number AND val
 > ERROR 22P02: invalid input syntax for type integer: "open"
 SELECT count(*) FROM readings r JOIN meters m ON r.id = m.id AND value::int = m.id;
 > ERROR 22P02: invalid input syntax for type integer: "open"
+
+-- A key's error needs a pair of rows that passes the guards.
+SELECT count(*) FROM meters m JOIN readings r ON m.id > 9 AND m.id = value::int;
+> 0
+SELECT count(*) FROM readings a JOIN (SELECT DISTINCT value FROM readings) b ON a.id > 9 AND a.id = b.value::int;
+> 0
+SELECT count(m.id) FROM readings r LEFT JOIN meters m ON m.id > 9 AND m.id = value::int;
+> 0
+SELECT count(*) FROM meters m FULL JOIN readings r ON m.id > 9 AND m.id = value::int;
+> 110
+SELECT count(*) FROM meters m JOIN readings r ON m.id > 8 AND m.id = value::int;
+> ERROR 22P02: invalid input syntax for type integer: "open"
+SELECT count(*) FROM readings r JOIN meters m ON r.id = m.id AND r.id + m.id < 2 AND r.id + 2147483645 = m.id + 2147483645;
+> 10

@@ -86,3 +86,7 @@ SET extra_float_digits = 3;
 
 SELECT (1, 2) = (SELECT 1, 2);
 > ERROR 0A000: comparing a row with a subquery, other than by IN, ANY or ALL, is not supported
+SELECT greatest(j, '10') FROM (VALUES ('9'::jsonb)) v (j);
+> ERROR 0A000: ordering jsonb values is not supported
+SELECT least('9'::jsonb, '10');
+> ERROR 0A000: ordering jsonb values is not supported
