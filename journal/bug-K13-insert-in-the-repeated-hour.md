@@ -8,8 +8,11 @@
 
 **Fix.** `INSERT` into a stream table refuses both kinds, in literals, casts and parameters of `VALUES`, and in local timestamps that a query gives. Its rows cannot place each other, since a driver may cut a batch anywhere.
 
-**Still open:** in a load, a timestamp other than the event time takes the later pass. Refusing it would stop every ordinary export with such a column on that night, and its row's event time does not prove its pass.
+In a load, a timestamp other than the event time took the later pass too. Refusing all would stop every ordinary export with such a column on that night, and taking the pass nearest to the
+event time is wrong for hourly intervals. So a load notes how far the column is from the event time in its clear rows, and takes the one pass that fits. Otherwise the row is invalid. An open field
+has no such neighbours when it is restated, and stays in the open column.
 
-**Cost.** Such a time needs its offset.
+**Cost.** Such a time needs its offset in an `INSERT`, and in a load if it keeps no distance from the event time, as a time of export does.
 
-**Tests.** `test_insert_refuses_a_local_time_that_comes_twice_or_never`; `test_another_timestamp_in_the_repeated_hour_is_right_or_refused` is expected to fail.
+**Tests.** `test_insert_refuses_a_local_time_that_comes_twice_or_never`, `RepeatedHour.AnotherTime*`, and two that failed before:
+`test_another_timestamp_in_the_repeated_hour_is_right_or_refused` and `test_an_open_field_in_the_repeated_hour_is_not_restated_by_a_guess`.

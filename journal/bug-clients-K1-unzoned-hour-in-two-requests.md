@@ -10,6 +10,7 @@
 |---|---|
 | Store it an hour later | The resend is counted twice |
 | Refuse it, or set it aside | A resend is no longer always safe, and a sender that retries never succeeds |
+| Refuse it only if it has no zone, is in such an hour and is not marked as a resend | A sender in UTC cannot retry that night, nor ever run a failed load of that month again |
 | Refuse times without a zone in those hours | Every sender in UTC that writes no offset stops, on several nights a year |
 
 The time of arrival does not tell either, since both come late after an outage. Only the sender knows, and says it with a zone or an offset.

@@ -167,12 +167,36 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
     assert meters.count() == (1 if way == "query" else 2)
 
 
-@pytest.mark.xfail(reason="K13: in a load, a timestamp other than the event time takes the later pass")
 def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN until timestamptz")
     meters.post("meter,ts,until\n1,2025-10-26 01:45,2025-10-26 02:00\n", "text/csv", zone="Europe/Berlin")
-    assert meters.node.sql(f"SELECT * FROM {meters.table} WHERE until > ts + interval '15 minutes'") == []
+    assert meters.count() == 0
+    rows = "meter,ts,until\n1,2025-10-26 01:30,2025-10-26 01:45\n1,2025-10-26 01:45,2025-10-26 02:00\n"
+    assert meters.post(rows, "text/csv", zone="Europe/Berlin").status == 200
+    assert meters.node.sql(f"SELECT (until - ts)::text FROM {meters.table}") == [("00:15:00",)] * 2
+
+
+def test_an_open_field_in_the_repeated_hour_is_not_restated_by_a_guess(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    rows = "meter,ts,until\n1,2025-10-26 01:30,2025-10-26 01:45\n1,2025-10-26 01:45,2025-10-26 02:00\n"
+    meters.node.sql(f"CALL seal('{meters.table}', '2025-10-27')")
+    meters.post(rows, "text/csv", zone="Europe/Berlin")
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN until timestamptz")
+    meters.node.sql(f"CALL restate('{meters.table}', '2025-10-25', '2025-10-27')")
+    assert meters.node.sql(f"SELECT (until - ts)::text, extra FROM {meters.table} ORDER BY ts") == [
+        ("00:15:00", None), (None, {"until": "2025-10-26 02:00"})]
+    assert meters.post(rows, "text/csv", zone="Europe/Berlin").json()["duplicate"] == 2
+
+
+def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    meters.send(feed="north", zone="Europe/Berlin", progress="2025-10-26 02:30")
+    with meters.node.connect() as connection:
+        connection.execute("SET TIME ZONE 'Europe/Berlin'")
+        with pytest.raises(psycopg.DataError, match="comes twice"):
+            connection.execute(f"CALL seal('{meters.table}', '2025-10-26 02:45')".encode())
+    assert meters.watermark() == "2025-10-26T00:30:00Z"
 
 
 @pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend", strict=True)

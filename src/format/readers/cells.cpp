@@ -114,6 +114,10 @@ Cells::Cells(const ReadOptions& options)
   const Conventions& conventions = options.conventions;
   if (options.values.zone != absl::UTCTimeZone()) {
     local_times_.emplace(options.values, conventions);
+    for (size_t column = 0; column < width_; ++column) {
+      if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
+        other_time_columns_.push_back(column);
+    }
   } else if (options.syntax >= Syntax::kCopyCsv ||
              (conventions.spelling != Conventions::Spelling::kHasNoOptions && !conventions.names_zone)) {
     unzoned_times_.emplace(options.values, conventions);
@@ -385,11 +389,32 @@ void Cells::observe_local_times() {
     std::optional<Doubt> doubt =
         local_times_->observe(records_.first_row + in_step, cells_[row * width_ + column],
                               times.as<int64_t>()[in_step], [&] { return series_of(row); });
-    if (!doubt || faults_.contains(row)) continue;
-    doubt->line = origins_[row].line;
-    if (options_.keep_invalid) doubt->raw = printable(origins_[row].raw, kRecordBytesMax);
-    local_times_->add_doubt(std::move(*doubt));
+    if (faults_.contains(row)) continue;
+    observe_other_times(row, doubt ? std::nullopt : std::optional(times.as<int64_t>()[in_step]));
+    if (doubt) local_times_->add_doubt(located(row, column, std::move(*doubt)));
   }
+}
+
+// `event_time` is given unless it is in doubt.
+void Cells::observe_other_times(size_t row, std::optional<int64_t> event_time) {
+  const size_t in_step = converted_rows_ + row;
+  for (const size_t column : other_time_columns_) {
+    const std::string_view text = cells_[row * width_ + column];
+    if (text.data() == nullptr) continue;
+    const int64_t time = builder_[column].borrow().as<int64_t>()[in_step];
+    if (other_times_.is_in_doubt(column, text, time)) {
+      other_doubts_.push_back(located(row, column, {.row = records_.first_row + in_step}));
+    } else if (event_time) {
+      other_times_.note_distance(column, time, *event_time);
+    }
+  }
+}
+
+Doubt Cells::located(size_t row, size_t column, Doubt doubt) const {
+  doubt.column = column;
+  doubt.line = origins_[row].line;
+  if (options_.keep_invalid) doubt.raw = printable(origins_[row].raw, kRecordBytesMax);
+  return doubt;
 }
 
 void Cells::convert_block() {

@@ -9,7 +9,7 @@
 #include "format/parse.h"
 #include "format/printable.h"
 #include "format/readers/field_names.h"
-#include "format/readers/local_times.h"
+#include "format/readers/other_times.h"
 #include "format/readers/plain_values.h"
 #include "format/readers/record_reader.h"
 #include "format/scan.h"
@@ -40,6 +40,9 @@ class Cells {
   }
   // Null unless event times are in a zone other than UTC.
   LocalTimes* local_times() { return local_times_ ? &*local_times_ : nullptr; }
+  OtherTimes& other_times() { return other_times_; }
+  // Those of columns besides the event time, since the last call, in the order of their rows.
+  std::vector<Doubt> take_other_doubts() { return std::exchange(other_doubts_, {}); }
   bool is_null_word(std::string_view text) const;
   Error undeclared_field(std::string_view name) const;
 
@@ -142,6 +145,8 @@ class Cells {
   void follow_conventions(size_t column);
   void convert_block();
   void observe_local_times();
+  void observe_other_times(size_t row, std::optional<int64_t> event_time);
+  Doubt located(size_t row, size_t column, Doubt doubt) const;
   void convert_column(size_t column);
   void leave_watched_times(CellColumn cells, PlainValues& values) const;
   bool read_plain(size_t column, PlainValues& values) const;
@@ -161,6 +166,9 @@ class Cells {
   FieldNames names_{options_.schema, options_.conventions};
   std::optional<LocalTimes> local_times_;      // Unless the zone is UTC.
   std::optional<UnzonedTimes> unzoned_times_;  // If a zone could have been given, and was not.
+  std::vector<size_t> other_time_columns_;
+  OtherTimes other_times_{options_.values, options_.conventions};
+  std::vector<Doubt> other_doubts_;
 
   uint64_t empty_rows_ = 0;
 

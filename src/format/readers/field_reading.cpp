@@ -64,7 +64,11 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
     text = *number;
   }
   if (is_integer(type) && text.ends_with(".0")) text.resize(text.size() - 2);
-  if (type.id == TypeId::kTimestamp) refuse_span_of_time(text, values);
+  if (type.id == TypeId::kTimestamp) {
+    const Bytes time = Bytes::copy_of(text);
+    refuse_span_of_time(time.view(), values);
+    if (parse_earliest(time.view(), values) < parse_timestamp(time.view(), values)) return std::nullopt;
+  }
   ColumnBuilder value(type);
   ValueParser(type, values).append(Bytes::copy_of(text).view(), value);
   return value.view();

@@ -94,24 +94,32 @@ void refuse_unclear_time(std::string_view text, const Options& values) {
   if (const std::optional<absl::Time> wall = wall_time(text, values)) refuse_unclear_time(*wall, values.zone);
 }
 
-const std::optional<LocalTimes::Change>& LocalTimes::change_near(int64_t micros) {
+int64_t parse_earliest(std::string_view text, const Options& values) {
+  const int64_t micros = parse_timestamp(text, values);
+  const std::optional<absl::Time> wall = wall_time(text, values);
+  if (!wall) return micros;
+  const absl::TimeZone::TimeInfo times = values.zone.At(absl::UTCTimeZone().At(*wall).cs);
+  if (times.kind == absl::TimeZone::TimeInfo::SKIPPED) return absl::ToUnixMicros(times.trans);
+  return micros - absl::ToInt64Microseconds(times.post - times.pre);
+}
+
+const std::optional<ClockChange>& ClockChanges::near(int64_t micros) {
   const int64_t day = micros / kMicrosPerDay;
-  if (std::exchange(day_, day) == day) return change_near_day_;
-  change_near_day_.reset();
+  if (std::exchange(day_, day) == day) return change_;
+  change_.reset();
   const auto start_of = [](int64_t number) { return absl::FromUnixMicros(number * kMicrosPerDay); };
-  for (absl::Time from = start_of(day - 2); !change_near_day_;) {
+  for (absl::Time from = start_of(day - 2); !change_;) {
     absl::TimeZone::CivilTransition next;
-    if (!values_.zone.NextTransition(from, &next)) break;
-    from = values_.zone.At(next.to).trans;
+    if (!zone_.NextTransition(from, &next)) break;
+    from = zone_.At(next.to).trans;
     if (from > start_of(day + 2)) break;
-    if (next.from != next.to)
-      change_near_day_ = {absl::ToUnixMicros(from), (next.from - next.to) * kMicrosPerSecond};
+    if (next.from != next.to) change_ = {absl::ToUnixMicros(from), (next.from - next.to) * kMicrosPerSecond};
   }
-  return change_near_day_;
+  return change_;
 }
 
 void LocalTimes::check_exists(std::string_view text, int64_t micros) {
-  const std::optional<Change>& change = change_near(micros);
+  const std::optional<ClockChange>& change = changes_.near(micros);
   if (!change || micros < change->at || micros >= change->at - change->back_by) return;
   const std::optional<absl::Time> wall = wall_time(text, values_);
   if (wall && values_.zone.At(absl::UTCTimeZone().At(*wall).cs).kind == absl::TimeZone::TimeInfo::SKIPPED) {
@@ -120,7 +128,7 @@ void LocalTimes::check_exists(std::string_view text, int64_t micros) {
   }
 }
 
-void LocalTimes::note_side(Change change, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+void LocalTimes::note_side(ClockChange change, int64_t micros, absl::FunctionRef<uint64_t()> series) {
   if (micros < change.at - change.back_by) {
     if (!past_.empty()) past_.erase(series() ^ change.at);
   } else if (micros > change.at + change.back_by && micros <= change.at + 6 * change.back_by &&
@@ -132,7 +140,7 @@ void LocalTimes::note_side(Change change, int64_t micros, absl::FunctionRef<uint
 // A local time that is one of two has been parsed as the later.
 std::optional<Doubt> LocalTimes::observe(uint64_t row, std::string_view text, int64_t micros,
                                          absl::FunctionRef<uint64_t()> series) {
-  const std::optional<Change>& near = change_near(micros);
+  const std::optional<ClockChange>& near = changes_.near(micros);
   if (near && near->back_by > 0) note_side(*near, micros, series);
   if (near && near->back_by > 0 && (!open_ || open_->change.at != near->at) &&
       micros <= near->at + near->back_by &&

@@ -21,9 +21,33 @@ bool is_local_time(std::string_view text, const Options& values);
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone);
 void refuse_unclear_time(std::string_view text, const Options& values);
 
-// A valid row whose event time is one of two.
+// The earliest instant that a local time may mean. Any other timestamp is parsed as usual.
+int64_t parse_earliest(std::string_view text, const Options& values);
+
+// In microseconds.
+struct ClockChange {
+  int64_t at;
+  int64_t back_by;  // Negative if the clocks went forward.
+};
+
+// Quick while it is asked about one day.
+class ClockChanges {
+ public:
+  explicit ClockChanges(absl::TimeZone zone) : zone_(zone) {}
+
+  // Within about two days.
+  const std::optional<ClockChange>& near(int64_t micros);
+
+ private:
+  absl::TimeZone zone_;
+  std::optional<int64_t> day_;
+  std::optional<ClockChange> change_;
+};
+
+// A time of a valid row that is one of two.
 struct Doubt {
   uint64_t row = 0;
+  uint64_t column = 0;
   uint64_t line = 0;
   uint64_t series = 0;
   uint64_t stretch = 0;  // The number of the stretch of input that will tell.
@@ -60,25 +84,17 @@ class LocalTimes {
   }
 
  private:
-  // In microseconds.
-  struct Change {
-    int64_t at;
-    int64_t back_by;  // Negative if the clocks went forward.
-  };
-
   struct Stretch {
-    Change change;
+    ClockChange change;
     RepeatedHour rows;
     bool has_doubts = false;
   };
 
-  const std::optional<Change>& change_near(int64_t micros);
-  void note_side(Change change, int64_t micros, absl::FunctionRef<uint64_t()> series);
+  void note_side(ClockChange change, int64_t micros, absl::FunctionRef<uint64_t()> series);
 
   const Options& values_;
   const Conventions& conventions_;
-  std::optional<int64_t> day_;
-  std::optional<Change> change_near_day_;
+  ClockChanges changes_{values_.zone};
   std::optional<Stretch> open_;
   std::deque<Stretch> settled_;  // Only those with doubts count.
   uint64_t forgotten_ = 0;

@@ -43,6 +43,15 @@ struct MovedFields::Row {
              (is_null(column) ? value->is_null(0) : equal_values(*value, 0, batch.columns[column], number));
     };
     if (is(reading.read(field, type)) || (is_null(column) && reading.may_be_null_word(field))) return true;
+    if (type.id == TypeId::kTimestamp && !is_null(column)) {
+      // Either pass of an hour that comes twice, or the end of the first.
+      const absl::Time time = absl::FromUnixMicros(batch.columns[column].as<int64_t>()[number]);
+      for (const absl::Time near : {time, time - absl::Seconds(1)}) {
+        FieldReading fixed = reading;
+        fixed.values.zone = absl::FixedTimeZone(reading.values.zone.At(near).offset);
+        if (is(fixed.read(field, type))) return true;
+      }
+    }
     reading.is_csv = !reading.is_csv;
     if (!reading.decimal_comma && is(reading.read(field, type))) return true;
     if (type.id != TypeId::kText || is_null(column) || field.string) return is(read_in_any_load(field, type));

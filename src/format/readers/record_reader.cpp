@@ -49,7 +49,7 @@ class RecordReader::Impl {
   explicit Impl(ReadOptions options) : options_(std::move(options)) {
     if (options_.syntax == Syntax::kDetect && !options_.conventions.header.empty())
       options_.syntax = Syntax::kCsv;
-    if (LocalTimes* const times = cells_.local_times()) held_.emplace(options_, *times);
+    if (LocalTimes* const times = cells_.local_times()) held_.emplace(options_, *times, cells_.other_times());
   }
 
   void push(Bytes chunk) { input_.push(std::move(chunk)); }
@@ -67,7 +67,9 @@ class RecordReader::Impl {
       return release();
     }
     if (splitter_ || start()) split();
-    return held_ ? held_->pass(cells_.take()) : cells_.take();
+    Records records = cells_.take();
+    if (!held_) return records;
+    return held_->pass(std::move(records), cells_.take_other_doubts());
   }
 
   bool holds_records() const { return awaits_checksum() || (held_ && !held_->empty()); }

@@ -78,15 +78,17 @@ struct Loaded {
   size_t memory_bytes = 0;
 };
 
-Loaded load(std::string_view text, size_t piece_bytes = 200) {
+Loaded load(std::string_view text, size_t piece_bytes = 200, bool truth_is_of_other = false) {
   static const absl::TimeZone kBerlin = find_zone("Europe/Berlin");
-  RecordReader reader(
-      {.schema = {{"meter", {TypeId::kBigint}}, {"ts", {TypeId::kTimestamp}}, {"truth", {TypeId::kBigint}}},
-       .key = {0, 1},
-       .event_time = 1,
-       .values = {kBerlin},
-       .keep_invalid = true,
-       .make_spool_file = [] { return std::make_unique<FileInMemory>(); }});
+  RecordReader reader({.schema = {{"meter", {TypeId::kBigint}},
+                                  {"ts", {TypeId::kTimestamp}},
+                                  {"truth", {TypeId::kBigint}},
+                                  {"other", {TypeId::kTimestamp}}},
+                       .key = {0, 1},
+                       .event_time = 1,
+                       .values = {kBerlin},
+                       .keep_invalid = true,
+                       .make_spool_file = [] { return std::make_unique<FileInMemory>(); }});
   Loaded loaded;
   const auto drain = [&] {
     while (const std::optional<Records> records = reader.next()) {
@@ -97,7 +99,7 @@ Loaded load(std::string_view text, size_t piece_bytes = 200) {
       const std::vector<Column>& columns = records->batch.columns;
       for (size_t row = 0; row < records->batch.rows; ++row) {
         const int64_t truth = columns[2].as<int64_t>()[row] * kMicrosPerSecond;
-        ++(columns[1].as<int64_t>()[row] == truth ? loaded.right : loaded.wrong);
+        ++(columns[truth_is_of_other ? 3 : 1].as<int64_t>()[row] == truth ? loaded.right : loaded.wrong);
       }
     }
   };
@@ -125,6 +127,39 @@ bool has_lone_end(const Export& form, const Night& rows) {
                     return other.meter == end.meter && other.second != 0 && std::abs(other.second) <= kHour;
                   });
          });
+}
+
+// Loads a night with a second timestamp in each row, which is `distance` seconds after the first.
+Loaded load_with_another_time(const Export& form, const std::function<int64_t()>& distance) {
+  const auto wall = [&](int64_t second) {
+    const int64_t offset = second < 0 || (second == 0 && form.has_interval_ends) ? 2 * kHour : kHour;
+    return absl::FormatCivilTime(absl::CivilSecond(1970) + kChange + second + offset);
+  };
+  std::string csv = "meter,ts,truth,other\n";
+  for (const auto [meter, second] : form.night()) {
+    const int64_t other = second + distance();
+    csv += fmt::format("{},{},{},{}\n", meter, wall(second), kChange + other, wall(other));
+  }
+  return load(csv, 200, true);
+}
+
+TEST(RepeatedHour, AnotherTimeIsPlacedByItsDistanceFromTheEventTime) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
+  for (const Export& form : exports()) {
+    for (const int64_t distance : {-form.step, int64_t{0}, form.step})
+      EXPECT_EQ(load_with_another_time(form, [&] { return distance; }).right, form.night().size())
+          << distance;
+    EXPECT_EQ(load_with_another_time(form, [&] { return random() % 300; }).right, form.night().size());
+  }
+}
+
+TEST(RepeatedHour, AnotherTimeThatKeepsNoDistanceIsRefused) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
+  const Export form{600, 50, true, false};
+  const Loaded loaded = load_with_another_time(form, [&] { return 1 + random() % (2 * kHour); });
+  EXPECT_EQ(loaded.wrong, 0);
+  EXPECT_GT(loaded.refused, 0);
+  EXPECT_EQ(loaded.right + loaded.refused, form.night().size());
 }
 
 TEST(RepeatedHour, AnOrderedExportLoadsWholeAndNeedNotEndForThat) {

@@ -273,6 +273,8 @@ Command call_command(Binder& binder, const PgQuery__CallStmt& call) {
     throw Error(code::kUndefinedFunction, "the arguments of {} are ({})", procedure.name,
                 procedure.signature);
   }
+  // Neither a seal nor a restatement can be undone.
+  binder.environment.context.refuses_unclear_times = true;
   std::vector<Expr> args;
   for (const Node* node : nodes) {
     const Type type = args.empty() ? expr::kText : procedure.types[args.size() - 1];

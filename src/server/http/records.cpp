@@ -5,6 +5,7 @@
 #include "feed/fields.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "format/readers/local_times.h"
 #include "server/http/body_writer.h"
 #include "server/http/call.h"
 #include "server/record_stream.h"
@@ -54,7 +55,8 @@ feed::Progress progress_of(const Request& request, const format::Options& option
   const std::optional<std::string> text = request.parameter("progress");
   if (!text) return {};
   if (text == "now") return {feed::Progress::Kind::kNow};
-  return {feed::Progress::Kind::kStated, timestamp(format::parse_timestamp(*text, options))};
+  // Of two times, only the earlier is sure to have been reached.
+  return {feed::Progress::Kind::kStated, timestamp(format::parse_earliest(*text, options))};
 }
 
 Task<partition::TablePtr> find_table(const Call& call, std::string name) {
