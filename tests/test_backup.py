@@ -155,6 +155,34 @@ def test_open_windows_keep_their_records_while_later_tables_are_restored(
     assert node.sql("SELECT * FROM v") == windows != []
 
 
+def test_no_table_counts_as_idle_until_the_restore_is_over(cluster: Cluster, tmp_path: Path) -> None:
+    def has_leapt(table: str) -> bool:
+        return (table,) in node.sql("SELECT table_name FROM millrace.tables WHERE watermark > '2025-01-01'")
+
+    node = cluster[0]
+    for table in "a", "z":
+        node.sql(f"CREATE TABLE {table} (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+        node.sql(f"INSERT INTO {table} VALUES ('2024-01-01Z'); CALL seal('{table}', '2024-01-02Z')")
+    with node.connect() as holder, holder.transaction():
+        holder.execute("SET millrace.feed = 'north'; INSERT INTO a VALUES ('2024-01-03Z')")
+        node.sql("ALTER TABLE a SET (idle_advance = '1 second')")
+        cluster.run("backup", tmp_path / "backup")
+    node.sql("DROP TABLE a, z")
+
+    # The restore gets no further than z, however long one waits.
+    missing = max(tmp_path.glob("backup/*/*/records-0"))
+    missing.rename(tmp_path / "missing")
+    assert "lacks its file" in cluster.run("restore", tmp_path / "backup", check=False).stderr
+    node.sql("CALL open_feed('z', 'north'); ALTER TABLE z SET (idle_advance = '2 seconds')")
+    eventually(lambda: has_leapt("z"))
+    assert not has_leapt("a")
+
+    node.sql("DROP TABLE a, z")
+    (tmp_path / "missing").rename(missing)
+    cluster.run("restore", tmp_path / "backup")
+    eventually(lambda: has_leapt("a"))
+
+
 def test_mistakes_and_damage_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     def complaint(command: str) -> str:
         done = cluster.run(command, tmp_path, check=False)

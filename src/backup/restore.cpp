@@ -72,7 +72,9 @@ class TableRestorer {
     co_await partition::expire(router_, table_->id, saved_.cutoff);
     // Retention keeps out of the open windows only of those views that it knows.
     co_await restore_views();
-    co_await restore_options();
+    partition::TableOptions never_idle = original_.options;
+    never_idle.idle_advance.reset();
+    co_await set_options(never_idle);
 
     feed::Request aside = feeds_.begin(table_, kFeed, {.is_restored = true});
     co_await each_batch(true, [&](const Batch& batch) { return send_aside(aside, batch); });
@@ -86,6 +88,16 @@ class TableRestorer {
     target_.report(fmt::format("Table {}: {} records, and {} set aside", original_.name,
                                records.tally()[Outcome::kSaved] + records.tally()[Outcome::kDuplicate],
                                aside.tally().set_aside()));
+  }
+
+  // Once the table's senders can be back, since its silence until then says nothing of them.
+  Task<> restore_idle_advance() {
+    if (!original_.options.idle_advance) co_return;
+    co_await refresh();
+    feed::Request last_word = feeds_.begin(table_, kFeed);  // The silence is counted from this.
+    co_await last_word.finish({feed::Progress::Kind::kUnchanged});
+    co_await set_options(original_.options);
+    co_await partition::close_feed(router_, table_->id, kFeed);
   }
 
  private:
@@ -170,11 +182,11 @@ class TableRestorer {
     co_await window::announce_views(router_, co_await target_.state(), table_->id);
   }
 
-  Task<> restore_options() {
+  Task<> set_options(partition::TableOptions options) {
     for (bool altered = false; !altered;) {
       co_await refresh();
       TableDef edited = *table_;
-      edited.options = original_.options;
+      edited.options = options;
       try {
         co_await target_.change({catalog::AlterTable{std::move(edited)}});
         altered = true;
@@ -289,6 +301,10 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
     co_await target.change({catalog::CreateReferenceTable{*table}});
   co_await restore_plain_views(target, original);
   if (with_subscriptions) co_await restore_sources(target, original);
+  for (const auto& [name, table] : original.tables) {
+    TableRestorer restorer(target, manifest, *table);
+    co_await restorer.restore_idle_advance();
+  }
   co_await restore_users(target, original);
   report(fmt::format("Restored {} tables and {} views", tables,
                      original.views.size() + original.plain_views.size()));

@@ -57,6 +57,8 @@ class Network {
   virtual void send(const Address& to, Pieces message, Lane lane) = 0;
   void send(const Address& to, const Bytes& message) { send(to, Pieces(&message, 1), Lane::kOrdinary); }
   virtual size_t queued_bytes(const Address& to) const = 0;
+  // Whether a long message, to or from `peer`, has got further since the last time that this was asked.
+  virtual bool is_transferring(const Address& /*peer*/) { return false; }
   // What a linked client presented, unchecked. Null if `peer` is a node.
   virtual const Credentials* credentials(const Address& peer) const = 0;
 

@@ -109,13 +109,23 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       co_return std::unexpected(fits.error());
     const uint64_t id = next_call_++;
     const Future<Result<Bytes>> outcome(runtime_);
-    watch(to).calls.emplace(id, Call{outcome, ticks_});
+    Peer& peer = watch(to);
+    peer.calls.emplace(id, Call{outcome, ticks_, peer.transfer_ticks, time_out(to, id, timeout)});
     const auto forget = while_alive([to, id](Impl& self) { self.abandon(to, id); });
-    const Timer timer = runtime_.after(timeout, [outcome, &to] {
-      outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
-    });
     transmit(to, Lane::kOrdinary, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
+  }
+
+  // `to` must last as long as the call.
+  Timer time_out(const Address& to, uint64_t id, Duration timeout) {
+    return runtime_.after(timeout, [this, &to, id] {
+      Peer& peer = peers_.at(to);
+      Call& call = peer.calls.at(id);
+      const int64_t excused = peer.transfer_ticks - std::exchange(call.transfer_ticks, peer.transfer_ticks);
+      if (excused == 0)
+        return call.outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
+      call.timer = time_out(to, id, excused * kTick);
+    });
   }
 
   void transmit(const Address& to, Lane lane, Header header,
@@ -213,12 +223,15 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   struct Call {
     Future<Result<Bytes>> outcome;
     int64_t made_at_tick;
+    int64_t transfer_ticks;  // The peer's, when the timer was set.
+    Timer timer;
   };
 
   struct Peer {
     std::map<uint64_t, Call> calls;
     Instant probed_until;
     Instant remembered_until;
+    int64_t transfer_ticks = 0;
     int silent_ticks = 0;
     int unanswered_ticks = 0;
     std::optional<Instant> suspected_since;
@@ -497,6 +510,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void probe(const Address& address, Peer& peer) {
+    // A client may be on a slow line. If it gave up, its next try would only queue behind this one.
+    if (network_.self().empty() && network_.is_transferring(address)) {
+      ++peer.transfer_ticks;
+      peer.silent_ticks = peer.unanswered_ticks = 0;
+      return;
+    }
     ++peer.unanswered_ticks;
     peer.silent |= ++peer.silent_ticks > kSilentTicksMax;
     if (peer.silent_ticks > 1 || peer.unanswered_ticks > 2)

@@ -33,7 +33,8 @@ class Rpc {
 
   // Fails with kUnavailable on a broken link, silence or timeout, when the request may or may not have run;
   // otherwise with the Error that the handler threw. A call to self() skips the network. Cancelling the
-  // call, or its timing out, cancels the handler if the peer can be told.
+  // call, or its timing out, cancels the handler if the peer can be told. In a client, the time in which long
+  // messages move on the link is no silence, and does not count towards the timeout.
   template <class Request>
   Task<Result<typename Request::Reply>> call(Address to, const Request& request, Duration timeout) {
     return decoded<typename Request::Reply>(call_encoded(std::move(to), frame(request), timeout));

@@ -18,6 +18,8 @@ constexpr Duration kGreetingTimeout = 10s;
 // A failure to connect is reported this much later, which paces callers that retry at once.
 constexpr Duration kRedialPause = 20ms;
 constexpr size_t kStrangerBytesMax = size_t{16} << 10;
+// So many may be pings, which the kernel of a paused peer takes too.
+constexpr size_t kShortBytesMax = 1024;
 constexpr size_t kQueuedBytesMax = size_t{256} << 20;
 constexpr int kTcpRtoMinMicros = 45;  // TCP_RTO_MIN_US. Linux before 6.15 refuses it, and that is all.
 
@@ -106,6 +108,13 @@ bool Link::dialled_by(uid_t account) const {
   return connection_owner(ends_->remote, ends_->local) == account;
 }
 
+bool Link::is_transferring() {
+  if (phase_ != Phase::kOpen) return false;
+  const Stream::Output output = stream_->output();
+  const bool has_delivered = std::exchange(delivered_bytes_, output.delivered_bytes) < output.delivered_bytes;
+  return std::exchange(has_read_part_, false) || (has_delivered && output.waiting_bytes > kShortBytesMax);
+}
+
 void Link::close() {
   phase_ = Phase::kClosed;
   ends_->deadline.cancel();
@@ -150,11 +159,10 @@ void Link::set_quiet(bool quiet) {
 void Link::rewatch() {
   Watch wanted = Watch::kNone;
   if (is_reading()) {
-    const bool in_message = frame_missing_ > 0 || arriving_[frame_.lane].left > 0;
     const bool has_output = stream_->blocked() || (stream_->may_write() && !outbox_.empty() && !write_due_);
-    wanted = has_output              ? Watch::kForInputAndRoom
-             : quiet_ && !in_message ? Watch::kQuietly
-                                     : Watch::kForInput;
+    wanted = has_output                   ? Watch::kForInputAndRoom
+             : quiet_ && !is_in_message() ? Watch::kQuietly
+                                          : Watch::kForInput;
   }
   if (wanted == watch_ || poller_.rewatch(*this, stream_->socket(), std::exchange(watch_, wanted), wanted))
     return;
@@ -179,6 +187,7 @@ void Link::read() {
     total += arrival->placed + arrival->rest.size();
     if (is_reading() && !stream_->holds_input() && (!arrival->maybe_more || total >= turn_bytes_max_)) break;
   }
+  has_read_part_ |= is_in_message();
   if (phase_ == Phase::kGreeting) write_soon();  // The handshake may have ended.
   rewatch();
 }

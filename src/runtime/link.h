@@ -57,6 +57,7 @@ class Link : public std::enable_shared_from_this<Link> {
   // When it was made, or last read anything.
   std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
   size_t queued_bytes() const { return outbox_.bytes(); }
+  bool is_transferring();  // As Network's.
   bool encrypted() const { return stream_ && stream_->encrypted(); }
   bool peer_has_certificate() const { return stream_ && stream_->peer_has_certificate(); }
   bool peer_is_local() const { return ends_->remote.address().is_loopback(); }
@@ -98,6 +99,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void fail(std::string_view why, Blame blame = Blame::kOutage);
 
   bool is_reading() const { return phase_ == Phase::kGreeting || phase_ == Phase::kOpen; }
+  bool is_in_message() const { return frame_missing_ > 0 || arriving_[frame_.lane].left > 0; }
   void rewatch();
   void write_soon();
   void take(std::string_view input);
@@ -110,6 +112,8 @@ class Link : public std::enable_shared_from_this<Link> {
   LinkPoller::Watch watch_ = LinkPoller::Watch::kNone;
   bool quiet_ = false;
   bool write_due_ = false;
+  bool has_read_part_ = false;    // Of a message, since is_transferring().
+  uint64_t delivered_bytes_ = 0;  // As of then.
   uint32_t turn_bytes_max_ =
       1 << 20;  // After reading or writing this much, it lets the others have their turn.
   std::chrono::steady_clock::time_point heard_at_ = std::chrono::steady_clock::now();

@@ -1,5 +1,7 @@
 #include "runtime/stream.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/ssl/context.hpp>
@@ -117,6 +119,12 @@ Result<Stream::Arrival> Stream::decrypt() {
   return Arrival{0, {scratch_.decrypted.data(), count}, filled};
 }
 
+Stream::Output Stream::output() const {
+  int waiting_bytes = 0;
+  ioctl(socket(), SIOCOUTQ, &waiting_bytes);
+  return {taken_bytes_ - waiting_bytes, static_cast<size_t>(waiting_bytes)};
+}
+
 void Stream::flush() {
   if (blocked()) send(std::array{std::exchange(unsent_, {}).share()});
 }
@@ -148,6 +156,7 @@ void Stream::send(Pieces pieces) {
   }
   for (size_t taken = std::max<ssize_t>(count, 0); const Bytes& piece : pieces) {
     const size_t skipped = std::min(taken, piece.size());
+    taken_bytes_ += skipped;
     unsent_.append(piece.view().substr(skipped));
     taken -= skipped;
   }

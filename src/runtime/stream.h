@@ -27,6 +27,11 @@ class Stream {
     bool maybe_more = false;  // In the socket.
   };
 
+  struct Output {
+    uint64_t delivered_bytes = 0;  // To the peer's kernel.
+    size_t waiting_bytes = 0;      // In this one.
+  };
+
   // Takes over `socket`. `tls` may be null. An accepted stream uses it only if the peer starts TLS.
   Stream(int socket, Side side, TlsContext tls, Scratch& scratch);
 
@@ -48,6 +53,7 @@ class Stream {
   // Only if may_write(). What the socket does not take is copied. A failure is left for read() to report,
   // after the peer's last words.
   void write(Pieces pieces);
+  Output output() const;
 
  private:
   enum class Phase : uint8_t { kAwaitingFirstByte, kShakingHands, kOpen };
@@ -67,6 +73,7 @@ class Stream {
   Scratch& scratch_;
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
   std::string_view undecrypted_;
+  uint64_t taken_bytes_ = 0;  // By the socket, in all.
   Buffer unsent_;
   TlsContext context_;
 };

@@ -83,6 +83,11 @@ class TcpNetwork final : public Network {
     return peer == peers_.end() ? 0 : peer->second.sending->queued_bytes();
   }
 
+  bool is_transferring(const Address& address) override {
+    const auto peer = peers_.find(address);
+    return peer != peers_.end() && peer->second.sending->is_transferring();
+  }
+
   const Credentials* credentials(const Address& address) const override {
     const auto peer = peers_.find(address);
     return peer == peers_.end() ? nullptr : peer->second.credentials.get();

@@ -13,7 +13,7 @@ RemoteViews::RemoteViews(Rpc& rpc, const Services& services)
                     [this](const Caller&, VerifyRequest request) { return verify(request); })} {}
 
 Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request) {
-  const auto key = std::tuple(caller.address, request.view, request.id);
+  const Key key(caller.address, request.view, request.id);
   const auto user = catalog::find(services_.catalog.state()->users, caller.user);
   catalog::ReadRights rights(
       services_.runtime, services_.catalog, user ? catalog::Login::of(*user) : catalog::Login(),
@@ -32,9 +32,19 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
   WatchRequest::Reply events = co_await subscription->next();
   // Whoever has the secret is no user.
   if (user) co_await rights.check();
-  resting_[key] = {std::move(subscription),
-                   services_.runtime.after(30s, [this, key] { resting_.erase(key); })};
+  resting_[key] = {std::move(subscription), lapse_later(key)};
   co_return events;
+}
+
+// On a slow line, the caller may still be getting the last reply.
+Timer RemoteViews::lapse_later(const Key& key) {
+  return services_.runtime.after(30s, [this, key] {
+    if (services_.runtime.network().is_transferring(std::get<Address>(key))) {
+      resting_.at(key).expiry = lapse_later(key);
+    } else {
+      resting_.erase(key);
+    }
+  });
 }
 
 Task<window::Verification> RemoteViews::verify(VerifyRequest request) {

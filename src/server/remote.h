@@ -42,17 +42,20 @@ class RemoteViews {
   RemoteViews(Rpc& rpc, const Services& services);
 
  private:
+  using Key = std::tuple<Address, uint32_t, uint64_t>;  // The caller, the view and the id.
+
   struct Watch {
     std::unique_ptr<window::Subscription> subscription;
     Timer expiry;
   };
 
   Task<WatchRequest::Reply> watch(Caller caller, WatchRequest request);
+  Timer lapse_later(const Key& key);
   Task<window::Verification> verify(VerifyRequest request);
   Task<window::ViewPtr> find_view(uint32_t id);
 
   const Services& services_;
-  std::map<std::tuple<Address, uint32_t, uint64_t>, Watch> resting_;  // By caller, view and id.
+  std::map<Key, Watch> resting_;
   std::vector<std::shared_ptr<void>> handlers_;
 };
 

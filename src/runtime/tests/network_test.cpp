@@ -78,6 +78,49 @@ TEST(NetworkTest, CarriesMessagesOfEverySizeWithAndWithoutTls) {
   }
 }
 
+// Passes one connection on to `target`, at 100 KB a second each way.
+class SlowLine {
+ public:
+  explicit SlowLine(const Address& target) {
+    acceptor_.set_option(Socket::receive_buffer_size(4096));
+    thread_ = std::jthread([this, target] {
+      Socket near = acceptor_.accept();
+      Socket far(io_);
+      far.connect(resolve_address(target));
+      const std::jthread back([&] { pass(far, near); });
+      pass(near, far);
+    });
+  }
+
+  Address address() const { return fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port()); }
+
+ private:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  static void pass(Socket& from, Socket& to) {
+    std::array<char, 1000> piece{};
+    for (boost::system::error_code error; !error; std::this_thread::sleep_for(10ms)) {
+      const size_t size = from.read_some(boost::asio::buffer(piece), error);
+      if (!error) boost::asio::write(to, boost::asio::buffer(piece, size), error);
+    }
+    shutdown(to.native_handle(), SHUT_RDWR);
+  }
+
+  boost::asio::io_context io_;
+  boost::asio::ip::tcp::acceptor acceptor_ = listen_on(io_, "127.0.0.1:0");
+  std::jthread thread_;
+};
+
+TEST(NetworkTest, AClientsCallOutlastsItsTimeoutWhileItsBytesAreOnTheirWay) {
+  const Server server;
+  const SlowLine line(server.address());
+  SystemRuntime runtime({});
+  Rpc rpc(runtime);
+  const auto reply =
+      runtime.run(rpc.call(line.address(), Echo{Bytes::copy_of(std::string(300'000, 'x'))}, 2s));
+  EXPECT_TRUE(reply) << reply.error().message();
+}
+
 TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItIsInTheMiddleOfAMessage) {
   for (const TlsContext& tls : {TlsContext(), Authority("a secret of enough bytes").node_context()}) {
     SystemRuntime server({.network = {.listen = "127.0.0.1:0", .tls = tls}});
