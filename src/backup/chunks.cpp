@@ -51,7 +51,8 @@ Task<> read_aside(Runtime& runtime, const TableDef& table, PartitionId partition
   constexpr size_t kRowsPerVisit = 4096;
   const Schema schema = partition::aside_schema(table);
   // A table of 0.1.0 may have a column of that name too.
-  const auto added = std::ranges::find(schema.begin() + table.schema.size(), schema.end(), "aside_at", &Field::name);
+  const auto added =
+      std::ranges::find(schema.begin() + table.schema.size(), schema.end(), "aside_at", &Field::name);
   const std::array aside_at = {static_cast<uint32_t>(added - schema.begin())};
   const auto times = [&](const Batch& batch) { return batch.columns[aside_at[0]].as<int64_t>(); };
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/protocol.h"
+#include "partition/clock/client.h"
 #include "partition/protocol.h"
 
 namespace millrace::catalog {
@@ -74,9 +75,11 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
   const auto await = std::bind_front(partition::await_level, std::ref(router), table->id);
   if (const auto left = co_await await(partition::ReadLevel{.epoch = table->epoch}, kPatience); !left.empty())
     throw unfinished(*table, left);
-  if (may_change_retention(*old, *table) &&
-      !(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
+  if (!may_change_retention(*old, *table)) co_return;
+  if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
     throw unfinished(*table, std::array{partition::kClock});
+  const bool is_older_than_0_3 = table->first_lineages.empty();
+  if (is_older_than_0_3) co_await partition::forget_dropped_views(router, table->id);
 }
 
 // A replica that knows of the removal is gone, and one replica alone commits nothing.

@@ -62,6 +62,10 @@ Task<> expire(Router& router, TableId table, Timestamp before) {
   co_await command(router, table, ClockCommand::Expire{before});
 }
 
+Task<> forget_dropped_views(Router& router, TableId table) {
+  co_await command(router, table, ClockCommand::ForgetDroppedViews{});
+}
+
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
 }

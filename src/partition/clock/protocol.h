@@ -133,8 +133,9 @@ struct ClockCommand {
   struct NoteOutlived {
     Timestamp before;
   };
+  struct ForgetDroppedViews {};  // See ClockRecord::keeps_for_dropped_view().
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived>;
+                              Lose, NoteSaved, NoteOutlived, ForgetDroppedViews>;
 
   struct Answer {
     ClockReading reading;

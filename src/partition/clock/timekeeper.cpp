@@ -282,12 +282,25 @@ void Timekeeper::follow_views(const ViewDemands& views) {
   if (views.catalog_version <= record_.catalog_version) return;
   if (views.window_size > record_.window_size_max) record_.marks.expiring_before = kBeginningOfTime;
   record_.catalog_version = views.catalog_version;
-  record_.longest_view = views.longest_view;
-  record_.window_size_max = views.window_size;
+  if (!record_.keeps_for_dropped_view() || views.window_size >= record_.window_size_max) {
+    record_.longest_view = views.longest_view;
+    record_.window_size_max = views.window_size;
+  }
   Marks& marks = record_.marks;
   if (!views.longest_view.empty()) marks.sealing = true;
   marks.rollups.follow(views.rollups, marks.cutoff);
   marks.expiring_before = std::min(marks.expiring_before, marks.rollups.needed_from(kEndOfTime));
+}
+
+void Timekeeper::review_dropped_view(const Moment& moment) {
+  if (!record_.keeps_for_dropped_view() || moment.views.catalog_version < record_.catalog_version) return;
+  const std::optional<Duration> retention = moment.options.retention;
+  const bool keeps_records =
+      retention && (!moment.time_is_sure ||
+                    record_.marks.watermark < moment.cluster_time - *retention + record_.window_size_max);
+  if (keeps_records && !forgets_dropped_view_) return;
+  record_.longest_view = moment.views.longest_view;
+  record_.window_size_max = moment.views.window_size;
 }
 
 void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
@@ -340,6 +353,7 @@ void Timekeeper::advance(const Moment& moment) {
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss)
     add_loss(kEndOfTime, UINT32_MAX, moment);
   follow_views(moment.views);
+  review_dropped_view(moment);
   holds_.expire(moment.now, moment.options.feed_timeout);
   record_.holding_senders = holds_.senders();
   follow_feeds(moment);
@@ -449,6 +463,7 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
   if (moment.time_may_be_ahead) return "too few nodes to tell the time";
   if (doubts_time(moment)) return "a leap of the cluster's clock";
+  if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is set again";
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;

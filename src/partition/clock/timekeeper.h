@@ -50,6 +50,8 @@ struct ClockRecord {
 
   static ClockRecord from_saved(Bytes saved);
 
+  // Up to 0.2.0, `window_size_max` never fell. Its user may have come to rely on the records that this kept.
+  bool keeps_for_dropped_view() const { return longest_view.empty() && window_size_max > Duration::zero(); }
   bool is_open(const std::string& feed) const;
   bool holds_watermark(const Feed& feed) const {
     return feed.state == FeedState::kOpen && feed.progress <= marks.watermark;
@@ -125,6 +127,7 @@ class Timekeeper {
   bool believe_time(const Moment& moment);
   Timestamp published_through(const Moment& moment, Duration step);
   void follow_views(const ViewDemands& views);
+  void review_dropped_view(const Moment& moment);
   void follow_retention(const Moment& moment);
 
   void add_loss(Timestamp seal, uint32_t restated, const Moment& moment);
@@ -141,6 +144,9 @@ class Timekeeper {
   }
   void apply(const ClockCommand::NoteOutlived& command, const Moment& /*moment*/) {
     record_.outlived_before = std::max(record_.outlived_before, command.before);
+  }
+  void apply(const ClockCommand::ForgetDroppedViews& /*command*/, const Moment& /*moment*/) {
+    forgets_dropped_view_ = true;
   }
   void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
@@ -162,6 +168,7 @@ class Timekeeper {
   Instant delivered_at_;
   Duration delivery_at_oldest_word_{};  // At most that of any open feed, which spares looking at each.
 
+  bool forgets_dropped_view_ = false;
   Instant expired_at_;
   // The last reading of the cluster's clock that was not doubted, and when it was taken.
   std::optional<std::pair<Instant, Timestamp>> believed_;

@@ -343,6 +343,41 @@ TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   EXPECT_EQ(marks().expiring_before, at(701));
 }
 
+// Its record is of 0.2.0, which kept the longest window that a view of the table had ever had.
+class UpgradedTimekeeperTest : public TimekeeperTest {
+ protected:
+  UpgradedTimekeeperTest() {
+    keeper_ = Timekeeper({.window_size_max = 1h}, moment_.now);
+    moment_.options = {.retention = 1min, .feed_timeout = std::nullopt};
+    moment_.views = {1, "fast", 1s};
+  }
+
+  Duration kept_later() {
+    for (int i = 0; i < 4; ++i) {
+      pass(10s);
+      hear({.feed = "north", .stated = {moment_.cluster_time}});
+    }
+    return moment_.cluster_time - marks().expiring_before;
+  }
+};
+
+TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIsSetAgain) {
+  EXPECT_EQ(kept_later(), 1h + 20s);
+  fail_over();
+  moment_.views = {2};
+  EXPECT_EQ(kept_later(), 1h + 20s);
+  EXPECT_THAT(keeper_.retention_held_by(moment_), testing::HasSubstr("until it is set again"));
+  perform(ClockCommand::ForgetDroppedViews{});
+  EXPECT_EQ(kept_later(), 1min);
+}
+
+TEST_F(UpgradedTimekeeperTest, ADroppedViewThatKeepsNothingIsForgotten) {
+  moment_.options.retention = 2h;
+  EXPECT_EQ(kept_later(), 2h);
+  EXPECT_EQ(keeper_.record().longest_view, "fast");
+  EXPECT_EQ(keeper_.record().window_size_max, 1s);
+}
+
 TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   moment_.options.retention = 1min;
   moment_.options.feed_timeout.reset();
