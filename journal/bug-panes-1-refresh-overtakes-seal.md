@@ -7,4 +7,4 @@
   neither.
 - **Fix.** A leader keeps open panes that lie up to two panes before a refresh.
 - **Cost.** None.
-- **Test.** That test, which passes with this change alone on the commit where it failed (bdae4a5). No test forces the order.
+- **Test.** That test, which passes with this change alone on the commit where it failed (bdae4a5). `Faults.ARefreshThatOvertakesASealLeavesItNothingToReadAgain` forces the order.

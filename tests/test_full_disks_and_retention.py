@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, eventually
+from meters import Meters, reading
 from shims import form_with_shims, set_shims
 
 
@@ -47,3 +48,15 @@ def test_a_backup_goes_on_while_the_watermark_runs_ahead_of_full_partitions(
 @pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none", strict=False)
 def test_retention_goes_on(full: Cluster) -> None:
     eventually(lambda: full[0].sql("SELECT count(*) FROM t") == [(0,)], 15)
+
+
+def test_a_new_view_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1))
+    set_shims(cluster.nodes, "free_bytes", 100 << 20)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW later AS
+                       SELECT window_end, count(*) FROM TUMBLE({meters.table}, ts, '1 hour') GROUP BY 1""")
+    assert cluster[0].sql("SELECT count FROM later", options="-c statement_timeout=10s") == [(1,)]

@@ -5,23 +5,8 @@ from collections.abc import Callable
 import pytest
 
 from cluster import Cluster, eventually
-from meters import Meters, reading
-from shims import form_with_shims, set_shims
 
 MakeCluster = Callable[..., Cluster]
-
-
-@pytest.mark.xfail(reason="tools-16: a full log takes no layout from a merger", strict=False)
-def test_a_new_view_can_be_read_on_full_disks(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster()
-    form_with_shims(cluster)
-    meters = Meters(cluster[0])
-    meters.save(reading(1, 1))
-    set_shims(cluster.nodes, "free_bytes", 100 << 20)
-    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
-    cluster[0].sql(f"""CREATE MATERIALIZED VIEW later AS
-                       SELECT window_end, count(*) FROM TUMBLE({meters.table}, ts, '1 hour') GROUP BY 1""")
-    assert cluster[0].sql("SELECT count FROM later", options="-c statement_timeout=10s") == [(1,)]
 
 
 @pytest.mark.xfail(reason="recovery-1: a window is parted by time, and one instant cannot be", strict=False)

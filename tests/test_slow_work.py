@@ -81,8 +81,6 @@ def test_a_new_leader_seals_before_it_has_read_all_open_records(cluster: Cluster
     assert sum(map(cpu_seconds, others)) < before + 15 and not reading_all.done()
 
 
-@pytest.mark.xfail(reason="load-3: a node has one core for a table's panes, and live feeds are never slowed",
-                   raises=psycopg.errors.QueryCanceled)
 def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--threads", 8])
     cluster.form()
@@ -110,17 +108,32 @@ def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cl
     assert len(set(cluster[0].sql(await_sets))) == 2
 
 
-@pytest.mark.xfail(reason="access-12: a merger assembles all its views' results in one job",
-                   raises=psycopg.errors.QueryCanceled, strict=False)
-def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Background) -> None:
+ENDLESS = quadratic("1000000 + {}::int")
+SLOW_VIEWS = {
+    "output": f"SELECT window_end, {ENDLESS.format('count(*)')} {WINDOWS}",
+    "having": f"SELECT window_end, count(*) {WINDOWS} HAVING {ENDLESS.format('count(*)')} > 0",
+    "top": f"SELECT window_end, {ENDLESS.format('count(*)')} {WINDOWS}, id ORDER BY count(*) DESC LIMIT 1",
+    "argument": f"SELECT window_end, sum({ENDLESS.format('id')}) {WINDOWS}",
+}
+
+
+def is_idle(cluster: Cluster) -> bool:
+    before = sum(map(cpu_seconds, cluster.nodes))
+    time.sleep(1)
+    return sum(map(cpu_seconds, cluster.nodes)) - before < 0.15
+
+
+@pytest.mark.parametrize("part", SLOW_VIEWS)
+def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Background, part: str) -> None:
     create_table(cluster[0])
-    cluster[0].sql(f"""CREATE MATERIALIZED VIEW slow AS
-                       SELECT window_end, {quadratic('1000000 + count(*)::int')} {WINDOWS}""")
-    in_background(cluster[1], "SELECT * FROM subscribe('slow', emit => 'final')")
+    cluster[0].sql(f"CREATE MATERIALIZED VIEW slow AS {SLOW_VIEWS[part]}")
+    in_background(cluster[2], "SELECT * FROM subscribe('slow')")
     eventually(lambda: cluster[0].sql("SELECT 1 FROM millrace.views WHERE subscribers > 0"))
     for second in range(0, 50, 10):
         insert(cluster[0], 1, second)
         await_final(cluster[2], second + 10)
+    cluster[0].sql("DROP MATERIALIZED VIEW slow")
+    eventually(lambda: is_idle(cluster))
 
 
 @pytest.mark.xfail(reason="K38: a new view reads its window's stored records before its first final",
@@ -148,19 +161,37 @@ def test_large_views_do_not_stop_a_new_one(make_cluster: MakeCluster) -> None:
     await_final(cluster[0], 10, seconds=60, view="later")
 
 
-@pytest.mark.xfail(reason="views-5: a merger seals nothing while any restatement runs",
-                   raises=psycopg.errors.QueryCanceled)
+def set_aside_in_turns(node: Node, second_of: Callable[[int], int]) -> None:
+    """Two feeds take turns to send 300 late records, for one meter."""
+    node.sql("CALL seal('t', to_timestamp(1000))")
+    for number in range(300):
+        path = f"/v1/tables/t/records?feed=f{number % 2}&on_error=aside&epoch=s"
+        assert node.http(path, f"id,ts,turn\n1,{second_of(number)},{number}\n").status < 300
+
+
 def test_a_restatement_holds_no_finals_of_another_period(cluster: Cluster, in_background: Background) -> None:
     create_table(cluster[0])
-    cluster[0].sql("CALL seal('t', to_timestamp(1000))")
-    for number in range(300):  # Each change of feed costs a commit.
-        path = f"/v1/tables/t/records?feed=f{number % 2}&on_error=aside&epoch=s"
-        assert cluster[0].http(path, f"id,ts\n1,{number}\n").status < 300
+    cluster[0].sql("ALTER TABLE t ADD COLUMN turn int")
+    set_aside_in_turns(cluster[0], lambda number: 0)  # Each rival for a key costs a commit.
     cluster.slow_down_disks()
     cluster.restart()
     insert(cluster[0], 1, 1000)
     await_final(cluster[0], 1010, seconds=60)
     insert(cluster[0], 1, 1010)
-    in_background(cluster[1], "CALL restate('t', to_timestamp(0), to_timestamp(500))")
+    restating = in_background(cluster[1], "CALL restate('t', to_timestamp(0), to_timestamp(500))")
     eventually(lambda: cluster[0].sql("SELECT count(*) > 2 FROM t") == [(True,)])
     await_final(cluster[0], 1020)
+    assert cluster[2].sql("SELECT count FROM counts WHERE window_end > to_timestamp(1000)") == [(1,), (1,)]
+    assert not restating.done()
+
+
+def test_feeds_that_took_turns_are_restated_in_few_commits(cluster: Cluster) -> None:
+    create_table(cluster[0], partitions=1)
+    cluster[0].sql("ALTER TABLE t ADD COLUMN turn int")
+    set_aside_in_turns(cluster[0], lambda number: number % 99)
+    syncs = cluster[0].metric("millrace_log_syncs_total")
+    cluster[0].sql("CALL restate('t', to_timestamp(0), to_timestamp(500))")
+    assert cluster[0].metric("millrace_log_syncs_total") - syncs < 100
+    assert cluster[0].sql("SELECT count(*), max(turn) FROM t") == [(99, 98)]
+    losers = "SELECT aside_feed, aside_reason, count(*) FROM t_aside GROUP BY 1, 2 ORDER BY 1"
+    assert cluster[0].sql(losers) == [("f0", "conflict", 100), ("f1", "conflict", 101)]

@@ -31,6 +31,12 @@ class WorkLimit {
   WorkLimit(const WorkLimit&) = delete;
   ~WorkLimit();
 
+  // Negative once it has been exceeded.
+  int64_t units_left() const {
+    settle();
+    return units_left_;
+  }
+
  private:
   friend void exertion_detail::check(size_t units);
 

@@ -1,14 +1,18 @@
 #include "partition/restate.h"
 
 #include <algorithm>
+#include <map>
+#include <unordered_map>
 
 #include "column/frame_writer.h"
+#include "column/kernels.h"
 #include "lsm/keys.h"
 
 namespace millrace::partition {
 namespace {
 
 constexpr size_t kChunkBytes = 2 << 20;
+constexpr size_t kWritesAtOnce = 64;
 // Rows are refused at once while this node lacks the newest catalog, or is unsure of the time.
 constexpr Duration kRetryPause = 50ms;
 
@@ -50,15 +54,36 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
   }
 }
 
-// A write is of one feed, so that a record which loses to an earlier one is set aside under its own.
-Task<> save(Target target, LateRecords late) {
+// Writes that have no key in common, by feed. A write is of one feed, so that a record which loses to an
+// earlier one is set aside under its own.
+using Wave = std::map<std::string, Rows>;
+
+// One after the other, they keep each key's records in order.
+std::vector<Wave> in_waves(const TableDef& table, const LateRecords& late) {
   const auto feed_of = [&](size_t row) {
     return late.feeds.is_null(row) ? std::string_view() : late.feeds.string(row);
   };
-  for (size_t begin = 0, end = 0; begin < late.records.rows; begin = end) {
-    while (end < late.records.rows && feed_of(end) == feed_of(begin)) ++end;
-    co_await save(target, late.records.slice(begin, end), late.matchings.slice(begin, end),
-                  std::string(feed_of(begin)));
+  const std::vector<uint64_t> hashes = hash_rows(late.records, table.key);
+  std::vector<Wave> waves;
+  std::unordered_map<uint64_t, std::pair<size_t, std::string_view>> last_of_key;
+  for (uint32_t row = 0; row < late.records.rows; ++row) {
+    auto& [wave, feed] = last_of_key.try_emplace(hashes[row], 0, feed_of(row)).first->second;
+    if (std::exchange(feed, feed_of(row)) != feed_of(row)) ++wave;
+    if (wave == waves.size()) waves.emplace_back();
+    waves[wave][std::string(feed)].push_back(row);
+  }
+  return waves;
+}
+
+Task<> save(Target target, LateRecords late) {
+  Runtime& runtime = target.context.runtime;
+  const auto plan = [table = target.context.table, late] { return in_waves(*table, late); };
+  for (const Wave& wave : co_await offload(runtime, Priority::kScan, plan)) {
+    const std::vector<std::pair<std::string, Rows>> writes(wave.begin(), wave.end());
+    co_await for_each_index(runtime, writes.size(), kWritesAtOnce, [&](size_t i) {
+      const auto& [feed, rows] = writes[i];
+      return save(target, late.records.take(rows), late.matchings.take(rows), feed);
+    });
   }
 }
 

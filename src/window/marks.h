@@ -42,6 +42,26 @@ inline TimeRange held_by(const partition::Restatement& restatement, const Window
                           std::min(windows.last_starting_by(period.end - 1us).end, watermark) + 1us});
 }
 
+// The last restatement through which the records of `range` stay as the finished ones have left them.
+inline uint32_t last_restatement_sparing(TimeRange range, const partition::Marks& marks) {
+  uint32_t last = marks.restatements_done();
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (restatement.done) continue;
+    if (restatement.cause == partition::Restatement::Cause::kLoss || restatement.period.overlaps(range))
+      break;
+    last = restatement.number;
+  }
+  return last;
+}
+
+// Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.
+inline bool is_in_step(uint32_t restated, const partition::Marks& marks) {
+  return restated == marks.restatements_done() &&
+         std::ranges::none_of(marks.recent_restatements, [](const partition::Restatement& restatement) {
+           return !restatement.done && restatement.cause == partition::Restatement::Cause::kLoss;
+         });
+}
+
 // The end of the newest window up to which all can have their finals.
 inline Timestamp settled_through(const Windows& windows, const partition::Marks& marks) {
   Timestamp through = marks.seal();

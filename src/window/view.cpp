@@ -15,6 +15,7 @@ namespace {
 using expr::Expr;
 
 constexpr Duration kShortWindowMax = 15min;
+constexpr size_t kSharedCallsMax = 64;
 
 bool may_use_zones(const ViewPlan& plan) {
   bool uses = format::is_listed_zone(plan.window.zone);
@@ -54,6 +55,15 @@ bool can_fail(const ViewPlan& plan) {
   return can_fail;
 }
 
+// Whatever else takes long for one record can also fail.
+bool is_elaborate(const ViewPlan& plan) {
+  size_t calls = 0;
+  for_each_input(plan, [&](const Expr& input) {
+    expr::for_each_node(input, [&](const Expr& node) { calls += node.kind == Expr::Kind::kCall ? 1 : 0; });
+  });
+  return calls > kSharedCallsMax;
+}
+
 // A group for each of the table's entities: there are probably very many.
 bool groups_by_identity(const ViewPlan& plan, const partition::TableDef& table) {
   std::set<uint32_t> columns;
@@ -86,7 +96,7 @@ std::optional<Expr> term_implied_by_having(const ViewPlan& plan) {
 
 FamilyId family_of(const View& view, const partition::TableDef& table) {
   const ViewPlan& plan = view.plan;
-  const bool is_fragile = can_fail(plan);
+  const bool is_fragile = can_fail(plan) || is_elaborate(plan);
 
   Buffer traits;
   encode(traits, table.id);
@@ -96,7 +106,7 @@ FamilyId family_of(const View& view, const partition::TableDef& table) {
   const bool is_coarse = plan.window.size > kShortWindowMax && grain > kLivePaneMax.count();
   encode(traits, is_coarse ? grain : std::gcd(grain, kLivePaneMax.count()));
   encode(traits, plan.window.size > 4 * kShortWindowMax);
-  // A record's error must reach exactly the views that would meet it alone.
+  // A record's error, or a long computation, must reach exactly the views that would meet it alone.
   std::set<expr::State> costly;
   for (const expr::State& state : plan.states) {
     if (is_fragile || !is_light(state)) costly.insert(state);

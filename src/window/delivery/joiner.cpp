@@ -1,5 +1,7 @@
 #include "window/delivery/joiner.h"
 
+#include "base/stoppable.h"
+#include "window/allowance.h"
 namespace millrace::window {
 namespace {
 
@@ -9,6 +11,13 @@ constexpr Duration kTick = 1s;
 // Subscribers tend to come many at a time.
 constexpr Duration kDemandPause = 5ms;
 constexpr size_t kUnjoinedBytesMax = size_t{64} << 20;
+
+// This takes a view's top, and computes its outputs.
+News with_rows(const View& view, News news) {
+  for (SharedEdition& edition : news.finals) edition = decoded(view, *edition);
+  for (SharedEdition& edition : news.provisional) edition = decoded(view, *edition);
+  return news;
+}
 
 }  // namespace
 
@@ -195,28 +204,46 @@ Task<> Joiner::join_changed() {
     const auto outlet = board_.outlets().find(id);
     const auto parts = parts_.find(id);
     if (outlet == board_.outlets().end() || parts == parts_.end() || sources_.empty()) continue;
+    if (parts->second.ranking.size() > 0) continue;
     if (audience_ == For::kThisNode && !views.emplace(id, context_.views.find(id)).first->second) continue;
     const Bulletin& whole = outlet->second->bulletin;
     News news = join(id, parts->second, whole);
     if (is_new(news, whole.through(), whole.restated())) all.push_back(std::move(news));
   }
   if (all.empty()) co_return;
-  if (audience_ == For::kThisNode) {
-    all = co_await offload(context_.runtime, Priority::kPane, [all = std::move(all), views]() mutable {
-      for (News& news : all) {
-        const View& view = *views.at(news.view);
-        for (SharedEdition& edition : news.finals) edition = decoded(view, *edition);
-        for (SharedEdition& edition : news.provisional) edition = decoded(view, *edition);
-      }
-      return std::move(all);
-    });
+  if (audience_ == For::kBranch) {
+    for (News& news : all) apply(std::move(news));
+    co_return;
   }
-  for (News& news : all) {
-    const auto outlet = board_.outlets().find(news.view);
-    if (outlet == board_.outlets().end()) continue;
-    outlet->second->bulletin.apply(std::move(news), context_.runtime.now());
-    label(*outlet->second);
+  std::vector<std::optional<News>> quick = co_await offload(context_.runtime, Priority::kPane, [all, views] {
+    std::vector<std::optional<News>> quick;
+    for (const News& news : all) {
+      const View& view = *views.at(news.view);
+      // A nominee takes several bytes.
+      const size_t units_max = view.ranking ? allowance_for_groups(news.bytes() / 8) : INT64_MAX;
+      quick.push_back(within_units(units_max, [&] { return with_rows(view, news); }));
+    }
+    return quick;
+  });
+  for (size_t i = 0; i < all.size(); ++i) {
+    const ViewId id = all[i].view;
+    quick[i] ? apply(std::move(*quick[i]))
+             : parts_.at(id).ranking.spawn(decode_alone(views.at(id), std::move(all[i])));
   }
+}
+
+Task<> Joiner::decode_alone(SharedView view, News news) {
+  apply(co_await offload_stoppable(context_.runtime, Priority::kScan,
+                                   [view, news = std::move(news)] { return with_rows(*view, news); }));
+  changed_.insert(view->id());
+  wake();
+}
+
+void Joiner::apply(News news) {
+  const auto outlet = board_.outlets().find(news.view);
+  if (outlet == board_.outlets().end()) return;
+  outlet->second->bulletin.apply(std::move(news), context_.runtime.now());
+  label(*outlet->second);
   board_.announce();
 }
 

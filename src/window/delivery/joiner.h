@@ -35,6 +35,7 @@ class Joiner {
     // What the provisional windows were last joined from, by end.
     std::map<Timestamp, std::vector<Basis>> joined;
     bool has_new_revisions = true;
+    TaskScope ranking;  // Of news that was too slow to decode with the others'. More waits for it.
   };
 
   void wake();
@@ -45,6 +46,8 @@ class Joiner {
   Follow request_to(size_t source) const;
   void note_missing();
   Task<> join_changed();
+  Task<> decode_alone(SharedView view, News news);
+  void apply(News news);
   static News join(ViewId view, Parts& parts, const Bulletin& whole);
   static void join_revisions(Parts& parts, News& news);
   void label(Outlet& outlet) const;

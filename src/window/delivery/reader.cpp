@@ -1,5 +1,6 @@
 #include "window/delivery/reader.h"
 
+#include "base/stoppable.h"
 #include "window/delivery/joiner.h"
 #include "window/marks.h"
 #include "window/panes/survey.h"
@@ -207,12 +208,12 @@ Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
     ReadWindows::Answer answer = co_await ask_mergers(ends);
     if (answer.rest) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
-      co_return {co_await offload(context_.runtime, Priority::kScan,
-                                  [view = view_, editions = std::move(answer.editions)]() mutable {
-                                    for (SharedEdition& edition : editions)
-                                      edition = decoded(*view, *edition);
-                                    return std::move(editions);
-                                  }),
+      co_return {co_await offload_stoppable(context_.runtime, Priority::kScan,
+                                            [view = view_, editions = std::move(answer.editions)]() mutable {
+                                              for (SharedEdition& edition : editions)
+                                                edition = decoded(*view, *edition);
+                                              return std::move(editions);
+                                            }),
                  *answer.rest};
     }
     const TimeRange held = answer.held;

@@ -1,5 +1,6 @@
 #include "window/delivery/recomputation.h"
 
+#include "base/stoppable.h"
 #include "window/marks.h"
 #include "window/merging/protocol.h"
 #include "window/panes/sharing.h"
@@ -19,7 +20,7 @@ constexpr uint32_t kSlicesMax = 64;
 constexpr size_t kSmallChunkBytes = size_t{4} << 20;
 
 Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
-  co_return co_await offload(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
+  co_return co_await offload_stoppable(runtime, Priority::kScan, [view, chunk = std::move(chunk)]() mutable {
     for (WindowResult& result : chunk.results) result = view->finished(std::move(result));
     return std::move(chunk);
   });
@@ -171,7 +172,7 @@ Task<std::optional<Chunk>> Recomputation::sweep_unrolled(TimeRange some, const p
   for (const PackedPane& pane : found.panes) records += pane.records;
   if (found.bytes() < kSmallChunkBytes && records < kSmallChunkRecords)
     chunk_span_ = std::min(chunk_span_ * 4, kChunkSpanMax);
-  std::optional<std::vector<WindowResult>> results = co_await offload(
+  std::optional<std::vector<WindowResult>> results = co_await offload_stoppable(
       context_.runtime, Priority::kScan,
       [unrolled = unrolled_, panes = std::move(found.panes)] { return unrolled->assemble(panes); });
   if (!results) co_return std::nullopt;
@@ -197,12 +198,13 @@ Task<Chunk> Recomputation::sweep(TimeRange some, const partition::Marks& marks) 
   const SweepRequest request{some, options_.descending, kChunkWindowsMax,
                              missing_.empty() ? marks.seal() : kBeginningOfTime,
                              missing_.empty() ? Status::kProvisional : Status::kIncomplete};
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
-                               Chunk chunk = workspace->sweeper.sweep(*panes, request);
-                               if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
-                               return chunk;
-                             });
+  co_return co_await offload_stoppable(
+      context_.runtime, Priority::kScan,
+      [workspace = workspace_, panes = panes_, request, condense = options_.condense] {
+        Chunk chunk = workspace->sweeper.sweep(*panes, request);
+        if (condense != nullptr) std::ranges::for_each(chunk.results, condense);
+        return chunk;
+      });
 }
 
 // `some` is one window. Its rows must still fit, but those are few if it has a HAVING.
@@ -318,9 +320,14 @@ Task<std::optional<std::vector<PackedPane>>> Recomputation::pull_part(SharedPane
                                    .sealed_through = std::min(part.end, marks.seal()),
                                    .restated = restated_};
   const partition::TablePtr table = context_.router.table(view_->table());
-  const Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
-                     {{std::move(set), part}}};
-  Pulled pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
+  Pull request{{table->id, PullTerms::Purpose::kOnce, slice_, level, Priority::kScan},
+               {{std::move(set), part}}};
+  request.terms.restated_max = last_restatement_sparing(part, marks);
+  Pulled pulled;
+  do {
+    request.terms.is_apart = is_slow_;
+    pulled = co_await pull(context_, request, without(table->partition_ids(), missing_), kPatience);
+  } while (pulled.sets[0].is_slow && !std::exchange(is_slow_, true));
   leave_out(pulled.missing);
   if (!pulled.is_consistent) throw restating(*view_);
   if (pulled.cutoff > part.begin)

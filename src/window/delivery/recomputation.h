@@ -84,6 +84,7 @@ class Recomputation {
   Shard slice_;
   Batch last_key_;  // That take_part() has given.
   bool should_skip_ = true;
+  bool is_slow_ = false;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();
   Charge charge_;

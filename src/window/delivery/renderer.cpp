@@ -1,5 +1,7 @@
 #include "window/delivery/renderer.h"
 
+#include "base/stoppable.h"
+
 namespace millrace::window {
 namespace {
 
@@ -20,18 +22,19 @@ Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority pri
     if (weak_from_this().use_count() > 1 && !delivery.more) renderings_.push_back(rendering);
     if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
     ++runtime_.metrics()["window_renderings_total"];
-    // Not a task of this subscriber's, which may leave while others wait.
-    const auto events = std::make_shared<std::vector<EventPtr>>();
-    runtime_.submit(
-        priority,
-        [events, view = view_, filter = filter_, delivery] { *events = render(*view, filter, delivery); },
-        [events, rendering] {
-          rendering->events = std::move(*events);
-          rendering->done.notify();
-        });
+    tasks_.spawn(run(rendering, priority));
   }
   if (!rendering->events) co_await rendering->done.wait();
   co_return *rendering->events;
+}
+
+// Not a task of any one subscriber's, which may leave while others wait.
+Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
+  rendering->events = co_await offload_stoppable(
+      runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
+        return render(*view, filter, delivery);
+      });
+  rendering->done.notify();
 }
 
 void Renderer::tick() {

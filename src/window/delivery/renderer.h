@@ -26,10 +26,13 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
     std::optional<std::vector<EventPtr>> events;
   };
 
+  Task<> run(std::shared_ptr<Rendering> rendering, Priority priority);
+
   Runtime& runtime_;
   SharedView view_;
   std::optional<expr::Evaluator> filter_;
   std::deque<std::shared_ptr<Rendering>> renderings_;
+  TaskScope tasks_;
 };
 
 }  // namespace millrace::window

@@ -103,7 +103,7 @@ std::optional<std::vector<WindowResult>> UnrolledView::assemble(std::span<const 
   Slider slider(*sets_[0], binding_->states);
   slider.move_to(*all, {});
   const WindowResult whole =
-      binding_->view->finished(Assembler().assemble(*all, slider, {}, Status::kFinal, {&binding_, 1})[0]);
+      binding_->view->finished(*Assembler().assemble(*all, slider, {}, Status::kFinal, {&binding_, 1})[0]);
   if (whole.error) return std::nullopt;
 
   std::vector<WindowResult> results;

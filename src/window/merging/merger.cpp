@@ -1,5 +1,9 @@
 #include "window/merging/merger.h"
 
+#include <ranges>
+
+#include "window/marks.h"
+
 namespace millrace::window {
 namespace {
 
@@ -41,6 +45,15 @@ Timestamp seal_end(const PaneSet& set, Timestamp from, Timestamp target, Duratio
   return cut > from ? cut : end;
 }
 
+// Ends `range` before the first pane that an unfinished restatement may change.
+Timestamp before_restating(const PaneSet& set, TimeRange range, const partition::Marks& marks) {
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (!restatement.done && !is_empty(range) && restatement.period.overlaps(range))
+      range.end = sealable(set, std::max(restatement.period.begin, range.begin));
+  }
+  return range.end;
+}
+
 size_t cells_in(const PanesFound& found) {
   size_t cells = 0;
   for (const PackedPane& pane : found.panes) cells += pane.cell_count;
@@ -64,10 +77,6 @@ Instant Cadence::after(Instant start, Duration wait, Duration step) const {
   const Instant soonest = start + wait - std::min<Duration>(wait / 16, 300ms);
   const Timestamp time(soonest.time_since_epoch() + clock_offset);
   return soonest + (floor_to(time + step - 1us, step) - time);
-}
-
-bool is_restating(uint32_t restated, const partition::Marks& marks) {
-  return restated != marks.restatements_issued() || restated != marks.restatements_done();
 }
 
 Timestamp sealable(const PaneSet& set, Timestamp watermark) {
@@ -128,6 +137,11 @@ Edit Merger::drop_open(Progress& progress) const {
           progress.frontier()};
 }
 
+Edit Merger::set_apart(Progress& progress) const {
+  progress.is_slow = true;
+  return drop_open(progress);
+}
+
 Edit Merger::suspend(Progress& progress, Instant now) {
   Edit edit = start(progress, {.restated = progress.restated}, kBeginningOfTime);
   progress.phase = Phase::kSuspended;
@@ -163,19 +177,31 @@ Merger::Effects Merger::step(const Moment& moment) {
     if (progress.phase != Phase::kRestoring && !progress.sealing_by)
       keep_up_with_clock(progress, moment, effects);
   }
+  std::vector<Progress*> together;
+  for (auto& [id, progress] : sets_) {
+    if (progress.is_slow) {
+      start_rounds(std::array{&progress}, moment, effects);
+    } else {
+      together.push_back(&progress);
+    }
+  }
+  if (!together.empty()) start_rounds(together, moment, effects);
+  return effects;
+}
+
+void Merger::start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const auto is_free = [&](Lane lane) {
-    const LaneState& state = lanes_[lane];
+    const LaneState& state = (sets[0]->is_slow ? sets[0]->own_lanes : lanes_)[lane];
     if (state.is_busy || state.resting_until <= moment.now) return !state.is_busy;
     effects.wake_at = std::min(effects.wake_at, state.resting_until);
     return false;
   };
   for (const Lane lane : {Lane::kRevisions, Lane::kLargeRevisions, Lane::kBacklog}) {
-    if (is_free(lane)) start_refresh(lane, moment, effects);
+    if (is_free(lane)) start_refresh(lane, sets, moment, effects);
   }
   for (const Lane lane : {Lane::kFinals, Lane::kLargeFinals, Lane::kBacklog}) {
-    if (is_free(lane)) start_seal(lane, moment, effects);
+    if (is_free(lane)) start_seal(lane, sets, moment, effects);
   }
-  return effects;
 }
 
 void Merger::keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects) {
@@ -229,24 +255,26 @@ Edit Merger::follow_restatements(Progress& progress, const partition::Marks& mar
   return {set.id, Edit::Kind::kRestate, kept, progress.restated, kept.end};
 }
 
-void Merger::start_seal(Lane lane, const Moment& moment, Effects& effects) {
+void Merger::start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects) {
   const partition::Marks& marks = moment.clock.marks;
   Pull pull{{table_,
              Purpose::kSeal,
              shard_,
              {.restated = marks.restatements_done()},
              lane == Lane::kBacklog ? Priority::kScan : Priority::kPane}};
-  for (auto& [id, progress] : sets_) {
+  pull.terms.restated_max = marks.restatements_issued();
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
     const Lane own = progress.phase != Phase::kLive ? Lane::kBacklog
                      : progress.is_large            ? Lane::kLargeFinals
                                                     : Lane::kFinals;
     const bool is_at_work = progress.phase != Phase::kRestoring && progress.phase != Phase::kSuspended;
-    // A window that is still open when a restatement begins has no final to replace, so its first must wait.
-    if (own != lane || !is_at_work || progress.sealing_by || is_restating(progress.restated, marks)) continue;
-    const Timestamp target = sealable(*progress.set, marks.seal());
+    if (own != lane || !is_at_work || progress.sealing_by || !is_in_step(progress.restated, marks)) continue;
+    const Timestamp closed = sealable(*progress.set, marks.seal());
+    const Timestamp target = before_restating(*progress.set, {progress.sealed_through, closed}, marks);
     if (target <= progress.sealed_through) continue;
     progress.sealing_by = next_round();
-    progress.seal_target = target;
+    progress.seal_target = closed;
     progress.sealing_through = seal_end(*progress.set, progress.sealed_through, target, progress.seal_span);
     pull.sets.push_back(
         {progress.set, {progress.sealed_through, progress.sealing_through}, progress.receipts});
@@ -267,19 +295,21 @@ Instant Merger::refresh_due(const Progress& progress, Lane lane, const Moment& m
     if (progress.sealed_through != kBeginningOfTime) due = std::min(due, progress.refresh_at);
   }
   // A partition that is lost or back changes the status of every window, which should not wait its turn.
-  const Instant probe_at = lanes_.at(lane).ended_at + moment.cadence.idle_period();
+  const Instant probe_at =
+      (progress.is_slow ? progress.own_lanes : lanes_).at(lane).ended_at + moment.cadence.idle_period();
   if (!missing_.empty()) due = std::min(due, probe_at);
   if (unavailable_since_) due = std::min(due, std::max(probe_at, *unavailable_since_ + kElectionTime));
   return std::max(due, progress.refresh_from);
 }
 
-void Merger::start_refresh(Lane lane, const Moment& moment, Effects& effects) {
+void Merger::start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment,
+                           Effects& effects) {
   // A leader that loses its majority soon steps down, so only then need all show that they have one.
   const partition::ReadLevel level{.confirmed = !missing_.empty() || unavailable_since_,
                                    .restated = moment.clock.marks.restatements_done()};
   Pull pull{{table_, Purpose::kRefresh, shard_, level, Priority::kRevision, kRefreshPeriod}};
-  for (auto& [id, progress] : sets_) {
-    pull.terms.kept_sets.push_back(id);
+  for (Progress* const one : sets) {
+    Progress& progress = *one;
     const Instant due = refresh_due(progress, lane, moment);
     if (!Cadence::has_come(due, moment.now)) {
       effects.wake_at = std::min(effects.wake_at, due);
@@ -293,20 +323,26 @@ void Merger::start_refresh(Lane lane, const Moment& moment, Effects& effects) {
     pull.terms.age_max = 0us;
     pull.terms.priority = Priority::kPane;
   }
+  if (!pull.sets.empty())
+    std::ranges::copy(std::views::keys(sets_), std::back_inserter(pull.terms.kept_sets));
   start_round(lane, std::move(pull), moment, effects);
 }
 
 void Merger::start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects) {
   if (pull.sets.empty()) return;
   last_round_ = next_round();
-  lanes_[lane].is_busy = true;
-  effects.rounds.push_back({last_round_, lane, moment.now, std::move(pull)});
+  pull.terms.is_apart = is_slow(pull.sets[0].set->id);
+  lane_of(effects.rounds.emplace_back(last_round_, lane, moment.now, std::move(pull))).is_busy = true;
+}
+
+Merger::LaneState& Merger::lane_of(const Round& round) {
+  return (round.pull.terms.is_apart ? sets_.at(round.pull.sets[0].set->id).own_lanes : lanes_)[round.lane];
 }
 
 std::vector<Edit> Merger::absorb(const Round& round, Result<Pulled> pulled, const Moment& moment) {
   const bool is_seal = round.pull.terms.purpose == Purpose::kSeal;
   const bool has_failed = !pulled || (is_seal && (!pulled->missing.empty() || !pulled->is_consistent));
-  if (has_failed) lanes_[round.lane].resting_until = moment.now + kRetryDelay;
+  if (has_failed) lane_of(round).resting_until = moment.now + kRetryDelay;
   if (!has_failed && !is_seal) missing_ = pulled->missing;
 
   std::vector<Edit> edits;
@@ -334,6 +370,7 @@ Edit Merger::absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound 
                          const Moment& moment) {
   const TimeRange range = asked.range;
   invariant(range.begin == progress.sealed_through, "seals leave no gap");
+  if (found.is_slow) return set_apart(progress);
   if (found.is_too_much) {
     progress.seal_span = (range.end - range.begin) / 4;
     return progress.seal_span < kSealSpanMin ? suspend(progress, moment.now) : drop_open(progress);
@@ -361,6 +398,7 @@ Edit Merger::absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound 
 
 std::optional<Edit> Merger::absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                            PanesFound found, const Moment& moment) {
+  if (found.is_slow) return set_apart(progress);
   // What has been sealed meanwhile, or is being, gets its own records, by the same receipts.
   const Timestamp frontier = progress.frontier();
   std::erase_if(found.panes, [&](const PackedPane& pane) { return pane.range.end <= frontier; });
@@ -390,7 +428,7 @@ std::optional<Edit> Merger::absorb_refresh(Progress& progress, const Round& roun
 }
 
 void Merger::end(const Round& round, const Moment& moment) {
-  LaneState& lane = lanes_[round.lane];
+  LaneState& lane = lane_of(round);
   invariant(std::exchange(lane.is_busy, false), "a round ends once");
   lane.ended_at = moment.now;
   if (round.pull.terms.purpose == Purpose::kSeal) return;

@@ -11,7 +11,7 @@
 //
 // One round asks for many sets, in one message to each leader. Rounds run in lanes, one at a time in each, so
 // that finals never wait for revisions, small sets for large ones, or live sets for those that are catching
-// up.
+// up. A set whose expressions are slow has lanes of its own.
 #pragma once
 
 #include "partition/clock/reading.h"
@@ -81,7 +81,7 @@ class Merger {
 
   struct Effects {
     std::vector<Edit> edits;
-    std::vector<Round> rounds;  // To be pulled, absorbed and ended.
+    std::vector<Round> rounds;  // To be pulled, absorbed and ended, or given up if apart and removed.
     Instant wake_at = Instant::max();
   };
 
@@ -118,6 +118,7 @@ class Merger {
   // Whether the open panes have all that every partition had at the last refresh.
   bool has_open_panes(PaneSetId id) const { return sets_.at(id).open == Open::kWhole; }
 
+  bool is_slow(PaneSetId id) const { return sets_.at(id).is_slow; }
   bool has(PaneSetId id) const { return sets_.contains(id); }
   Phase phase(PaneSetId id) const { return sets_.at(id).phase; }
   // Whether a reader had better not wait for its finals, or its open panes.
@@ -129,6 +130,13 @@ class Merger {
  private:
   enum class Open : uint8_t { kNone, kPartial, kWhole };
 
+  struct LaneState {
+    bool is_busy = false;
+    Instant resting_until;
+    Instant ended_at;
+  };
+  using Lanes = std::map<Lane, LaneState>;
+
   struct Progress {
     // Where the open panes begin that refreshes may change.
     Timestamp frontier() const { return sealing_by ? sealing_through : sealed_through; }
@@ -137,6 +145,8 @@ class Merger {
     Phase phase = Phase::kRestoring;
     Instant suspended_until;
     bool is_large = false;
+    bool is_slow = false;
+    Lanes own_lanes;  // If it is.
     Demand demand;
 
     Timestamp sealed_through = kBeginningOfTime;
@@ -156,24 +166,22 @@ class Merger {
     Instant refresh_from;
   };
 
-  struct LaneState {
-    bool is_busy = false;
-    Instant resting_until;
-    Instant ended_at;
-  };
-
   Edit start(Progress& progress, PaneCopy sealed, Timestamp watermark);
   void forget_open(Progress& progress) const;
   void keep_up_with_clock(Progress& progress, const Moment& moment, Effects& effects);
   Edit follow_restatements(Progress& progress, const partition::Marks& marks) const;
-  void start_seal(Lane lane, const Moment& moment, Effects& effects);
-  void start_refresh(Lane lane, const Moment& moment, Effects& effects);
+  // `sets` share their lanes.
+  void start_rounds(std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void start_seal(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
+  void start_refresh(Lane lane, std::span<Progress* const> sets, const Moment& moment, Effects& effects);
   Instant refresh_due(const Progress& progress, Lane lane, const Moment& moment) const;
   void start_round(Lane lane, Pull pull, const Moment& moment, Effects& effects);
   Edit absorb_seal(Progress& progress, const Pull::Set& asked, PanesFound found, Timestamp cutoff,
                    const Moment& moment);
   std::optional<Edit> absorb_refresh(Progress& progress, const Round& round, const Pull::Set& asked,
                                      PanesFound found, const Moment& moment);
+  LaneState& lane_of(const Round& round);
+  Edit set_apart(Progress& progress) const;
   Edit drop_open(Progress& progress) const;
   Edit suspend(Progress& progress, Instant now);
   RoundId next_round() const { return RoundId{std::to_underlying(last_round_) + 1}; }
@@ -181,14 +189,12 @@ class Merger {
   partition::TableId table_;
   Shard shard_;
   std::map<PaneSetId, Progress> sets_;
-  std::map<Lane, LaneState> lanes_;
+  Lanes lanes_;
   RoundId last_round_{};
   std::vector<partition::PartitionId> missing_;
   std::optional<Instant> unavailable_since_;  // While the clock says that some partition has no leader.
 };
 
-// Whether panes with that many restatements must wait for the clock, or for the partitions, to finish one.
-bool is_restating(uint32_t restated, const partition::Marks& marks);
 // Where a set can be sealed to under this watermark.
 Timestamp sealable(const PaneSet& set, Timestamp watermark);
 // Whether sealed panes of that reach are so recent that the leaders still have those that follow.

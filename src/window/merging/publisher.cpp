@@ -1,6 +1,8 @@
 #include "window/merging/publisher.h"
 
+#include "base/stoppable.h"
 #include "window/marks.h"
+#include "window/merging/slow_view.h"
 #include "window/panes/sweep.h"
 
 namespace millrace::window {
@@ -47,6 +49,26 @@ bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Mark
   return true;
 }
 
+Publisher::Publisher(Runtime& runtime, Board& board, size_t piece_bytes_max, For audience)
+    : runtime_(runtime), board_(board), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
+
+Publisher::~Publisher() = default;
+
+void Publisher::clear() {
+  drop_sums();
+  slow_.clear();
+}
+
+Priority Publisher::priority_for(const Holding& holding, Priority usual) const {
+  return audience_ == For::kSet ? holding.priority(usual) : Priority::kScan;
+}
+
+SlowView& Publisher::set_aside(const Served& view) {
+  std::unique_ptr<SlowView>& slow = slow_[view_of(view).id()];
+  if (!slow) slow = std::make_unique<SlowView>(runtime_, board_, piece_bytes_max_);
+  return *slow;
+}
+
 std::shared_ptr<Publisher::Track> Publisher::track_for(const PaneSet& set, std::span<const Served> views) {
   std::set<uint32_t> needed;
   for (const Served& view : views) needed.insert(view.binding->states.begin(), view.binding->states.end());
@@ -60,6 +82,14 @@ std::shared_ptr<Publisher::Track> Publisher::track_for(const PaneSet& set, std::
 }
 
 Task<> Publisher::publish_finals(Holding holding, partition::Marks marks, std::vector<Served> views) {
+  std::erase_if(slow_, [&](const auto& slow) {
+    return std::ranges::none_of(views, [&](const Served& view) { return view_of(view).id() == slow.first; });
+  });
+  std::erase_if(views, [&](const Served& view) {
+    if (!is_slow(view_of(view).id())) return false;
+    set_aside(view).publish_finals(view, holding, marks);
+    return true;
+  });
   const std::map<WindowSpec, std::vector<Served>> alike = by_window(std::move(views));
   std::erase_if(tracks_, [&](const auto& track) { return !alike.contains(track.first); });
   std::vector<Task<>> tasks;
@@ -71,15 +101,15 @@ Task<> Publisher::publish_finals(Holding holding, partition::Marks marks, std::v
 Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks& marks,
                                  std::span<const Served> all) {
   const Windows& windows = view_of(all[0]).windows;
-  const Timestamp watermark_closed = closed_through(windows, marks.seal());
-  const Timestamp closed = std::min(closed_through(windows, holding.sealed.end), watermark_closed);
-  const Timestamp unheld = std::min(holding.unheld_through(windows), watermark_closed);
+  const Timestamp settled = settled_through(windows, marks);
+  const Timestamp closed = std::min(closed_through(windows, holding.sealed.end), settled);
+  const Timestamp unheld = std::min(holding.unheld_through(windows), settled);
   Timestamp through = closed;
   for (const Served& view : all) {
     Bulletin& bulletin = view.outlet->bulletin;
     if (bulletin.restated() > holding.restated) continue;
     if (bulletin.restated() < holding.restated || bulletin.through() < unheld) {
-      bulletin.skip_to(std::clamp(bulletin.through(), unheld, watermark_closed), holding.restated);
+      bulletin.skip_to(std::clamp(bulletin.through(), unheld, settled), holding.restated);
       board_.announce();
     }
     through = std::min(through, bulletin.through());
@@ -87,11 +117,14 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
   if (through == closed) co_return;
 
   // A view that has just moved here may still get finals from its old set.
+  std::set<const Served*> left_out;
   const auto those_before = [&](Timestamp end) {
-    return those(all, [&](const Bulletin& bulletin) {
+    std::vector<const Served*> views = those(all, [&](const Bulletin& bulletin) {
       return bulletin.restated() == holding.restated && bulletin.through() >= through &&
              bulletin.through() < end;
     });
+    std::erase_if(views, [&](const Served* view) { return left_out.contains(view); });
+    return views;
   };
   const std::shared_ptr<Track> track = track_for(*holding.panes->set, all);
   while (const auto first = first_with_records(*holding.panes, windows, {through + 1us, closed + 1us})) {
@@ -99,8 +132,8 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
     const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
     const auto assemble = [track, panes = holding.panes, windows, ends = TimeRange{first->end, last + 1us},
                            marks, restated = holding.restated, bindings = bindings_of(waiting),
-                           bytes_max = piece_bytes_max_] mutable {
-      std::vector<SharedEdition> editions;
+                           bytes_max = piece_bytes_max_, is_shared = audience_ == For::kSet] mutable {
+      std::vector<SharedEdition> editions;  // Null for a view that is slow.
       for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
         const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
         if (!window) break;
@@ -108,22 +141,31 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
         annotate(label, marks);
         track->slider.move_to(*panes, *window);
         const Basis basis{panes->records_within(*window), restated};
-        for (WindowResult& result :
-             track->finals.assemble(*panes, track->slider, *window, label.status, bindings)) {
-          result.missing_feeds = label.missing_feeds;
-          groups += result.rows.rows;
-          editions.push_back(encoded(std::move(result), basis, bytes_max));
+        for (std::optional<WindowResult>& result :
+             track->finals.assemble(*panes, track->slider, *window, label.status, bindings, is_shared)) {
+          SharedEdition& edition = editions.emplace_back();
+          if (!result) continue;
+          result->missing_feeds = label.missing_feeds;
+          groups += result->rows.rows;
+          edition = encoded(std::move(*result), basis, bytes_max);
         }
         groups += panes->keys.rows;
         ends.begin = window->end + 1us;
+        if (!is_shared || std::ranges::count(editions, nullptr) > 0) break;
       }
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
       return std::pair(std::move(editions), ends.begin - 1us);
     };
-    const auto [editions, reached] = co_await offload(runtime_, holding.priority(Priority::kPane), assemble);
+    const auto [editions, reached] =
+        co_await offload_stoppable(runtime_, priority_for(holding, Priority::kPane), assemble);
     for (size_t i = 0; i < editions.size(); ++i) {
-      Bulletin& bulletin = waiting[i % waiting.size()]->outlet->bulletin;
-      if (bulletin.restated() == holding.restated) bulletin.add_final(editions[i], runtime_.now());
+      const Served& view = *waiting[i % waiting.size()];
+      if (!editions[i]) {
+        left_out.insert(&view);
+        set_aside(view).publish_finals(view, holding, marks);
+      } else if (view.outlet->bulletin.restated() == holding.restated) {
+        view.outlet->bulletin.add_final(editions[i], runtime_.now());
+      }
     }
     through = reached;
     board_.announce();
@@ -159,6 +201,13 @@ Task<std::set<ViewId>> Publisher::revise(Holding holding, Timestamp event_time, 
     revision.ahead = nullptr;
   }
   std::set<ViewId> changed;
+  for (const Revision& revision : revisions) {
+    for (const Served& view : revision.views) {
+      if (!is_slow(view_of(view).id())) continue;
+      set_aside(view).revise(view, holding, event_time, is_whole);
+      changed.insert(view_of(view).id());
+    }
+  }
   for (auto& [view, edition] : editions) {
     changed.insert(view_of(*view).id());
     if (!edition->is_paged()) view->outlet->bulletin.revise(std::move(edition));
@@ -193,21 +242,26 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
       return bulletin.through() < window.end &&
              (last == bulletin.provisional().end() || last->second->basis != basis);
     });
-    std::erase_if(stale, [&](const Served* view) { return too_large.contains(view); });
+    std::erase_if(
+        stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
     if (stale.empty()) continue;
-    std::vector<SharedEdition> made =
-        co_await offload(runtime_, holding.priority(Priority::kRevision),
-                         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window,
-                          basis, bindings = bindings_of(stale), bytes_max = piece_bytes_max_] {
-                           ahead->move_to(*panes, window);
-                           std::vector<SharedEdition> made;
-                           for (WindowResult& result : track->revisions.assemble(
-                                    *panes, *ahead, window, Status::kProvisional, bindings))
-                             made.push_back(encoded(std::move(result), basis, bytes_max));
-                           track->revisions_bytes = track->revisions.memory_bytes();
-                           return made;
-                         });
+    std::vector<SharedEdition> made = co_await offload_stoppable(
+        runtime_, priority_for(holding, Priority::kRevision),
+        [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
+         bindings = bindings_of(stale), bytes_max = piece_bytes_max_, is_shared = audience_ == For::kSet] {
+          ahead->move_to(*panes, window);
+          std::vector<SharedEdition> made;
+          for (std::optional<WindowResult>& result :
+               track->revisions.assemble(*panes, *ahead, window, Status::kProvisional, bindings, is_shared))
+            made.push_back(result ? encoded(std::move(*result), basis, bytes_max) : nullptr);
+          track->revisions_bytes = track->revisions.memory_bytes();
+          return made;
+        });
     for (size_t i = 0; i < stale.size(); ++i) {
+      if (!made[i]) {
+        set_aside(*stale[i]);
+        continue;
+      }
       if (made[i]->is_paged()) too_large.insert(stale[i]);
       editions.emplace_back(stale[i], std::move(made[i]));
     }
@@ -217,6 +271,7 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
 size_t Publisher::memory_bytes() const {
   size_t bytes = 0;
   for (const auto& [spec, track] : tracks_) bytes += track->finals_bytes + track->revisions_bytes;
+  for (const auto& [id, slow] : slow_) bytes += slow->memory_bytes();
   return bytes;
 }
 

@@ -17,6 +17,8 @@ struct Served {
 // there.
 bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Marks& marks);
 
+class SlowView;
+
 // Run one publish_finals() or prepare() at a time, in the order of the holdings. One revise() may run beside
 // them.
 class Publisher {
@@ -31,8 +33,11 @@ class Publisher {
     std::shared_ptr<Slider> ahead;
   };
 
-  Publisher(Runtime& runtime, Board& board, size_t piece_bytes_max)
-      : runtime_(runtime), board_(board), piece_bytes_max_(piece_bytes_max) {}
+  // One that is for a set hands each view that exceeds its allowance to a SlowView, and does not wait for it.
+  enum class For : uint8_t { kSet, kOneSlowView };
+
+  Publisher(Runtime& runtime, Board& board, size_t piece_bytes_max, For audience = For::kSet);
+  ~Publisher();
 
   // `views` are all that are followed.
   Task<> publish_finals(Holding holding, partition::Marks marks, std::vector<Served> views);
@@ -43,7 +48,11 @@ class Publisher {
   Task<std::set<ViewId>> revise(Holding holding, Timestamp event_time, bool is_whole,
                                 std::vector<Revision> revisions);
 
-  void clear() { tracks_.clear(); }
+  bool is_slow(ViewId view) const { return slow_.contains(view); }
+
+  void drop_sums() { tracks_.clear(); }
+  // Also stops the work on slow views.
+  void clear();
   size_t memory_bytes() const;
 
  private:
@@ -57,6 +66,8 @@ class Publisher {
   };
 
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
+  Priority priority_for(const Holding& holding, Priority usual) const;
+  SlowView& set_aside(const Served& view);
   Task<> publish_finals(const Holding& holding, const partition::Marks& marks, std::span<const Served> all);
   Task<> revise(const Holding& holding, Timestamp event_time, bool is_whole, const Revision& revision,
                 std::vector<std::pair<const Served*, SharedEdition>>& editions);
@@ -64,7 +75,9 @@ class Publisher {
   Runtime& runtime_;
   Board& board_;
   size_t piece_bytes_max_;
+  For audience_;
   std::map<WindowSpec, std::shared_ptr<Track>> tracks_;
+  std::map<ViewId, std::unique_ptr<SlowView>> slow_;
 };
 
 }  // namespace millrace::window

@@ -109,6 +109,7 @@ void ShardReplica::start_tenure() {
 
 void ShardReplica::end_tenure() {
   tenure_tasks_.cancel();
+  unlogged_layout_ = {};
   if (tenure_) std::exchange(tenure_, nullptr)->stop();
 }
 
@@ -121,9 +122,10 @@ Task<> ShardReplica::ask_for_more_shards() {
 
 Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
   const Turns::Turn turn = co_await planning_.take();
-  if (!tenure_) co_return std::nullopt;
+  const std::shared_ptr<Tenure> tenure = tenure_;
+  if (!tenure) co_return std::nullopt;
   const std::shared_ptr<const catalog::State> state = context_.catalog.state();
-  const Layout layout = Layout::parse(group_->note());
+  const Layout layout = Layout::parse(unlogged_layout_.empty() ? group_->note() : unlogged_layout_);
   std::vector<SharedView> views = context_.views.of_table(table_);
   const bool is_laid_out = !layout.views.empty() && layout.views.back() >= request.newest_view;
   if (!is_laid_out && state->next_id <= std::to_underlying(request.newest_view))
@@ -133,7 +135,20 @@ Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
                                       [layout, views = std::move(views), version = state->version] {
                                         return to_bytes(revised(layout, views, version));
                                       });
-  co_return co_await group_->write_note(next) ? std::optional(next) : std::nullopt;
+  if (tenure_ != tenure) co_return std::nullopt;
+  if (std::exchange(unlogged_layout_, next).empty()) tenure_tasks_.spawn(log_layout());
+  co_return next;
+}
+
+Task<> ShardReplica::log_layout() {
+  while (!unlogged_layout_.empty()) {
+    const Bytes layout = unlogged_layout_;
+    if (!co_await group_->write_note(layout)) {
+      co_await sleep(context_.runtime, kCopyEvery);
+    } else if (layout.view() == unlogged_layout_.view()) {
+      unlogged_layout_ = {};
+    }
+  }
 }
 
 Task<> ShardReplica::follow_layout() {

@@ -60,6 +60,7 @@ class ShardReplica {
   void start_tenure();
   void end_tenure();
 
+  Task<> log_layout();
   Task<> follow_layout();
   Task<> adopt(Layout layout, std::vector<SharedView> views);
   void add_set(SharedPaneSet set);
@@ -90,6 +91,7 @@ class ShardReplica {
 
   std::optional<consensus::Term> term_;
   std::shared_ptr<Tenure> tenure_;
+  Bytes unlogged_layout_;  // Of this tenure. A full log takes none, and views must go on.
   Turns planning_;
   Signal catalog_changed_;
   Signal sets_changed_;

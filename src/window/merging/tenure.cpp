@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/stoppable.h"
 #include "window/marks.h"
 #include "window/panes/survey.h"
 #include "window/panes/sweep.h"
@@ -67,6 +68,7 @@ Tenure::Tenure(const Context& context, partition::TableId table, Shard shard, Li
 void Tenure::stop() {
   is_stopped_ = true;
   tasks_.cancel();
+  rounds_apart_.clear();
   board_.close();
   progressed_.notify();
 }
@@ -97,6 +99,7 @@ void Tenure::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member
   }
   for (const auto& [id, set] : before) {
     set->views.clear();
+    rounds_apart_.erase(id);
     merger_.remove(id);
   }
   members_ = std::move(members);
@@ -143,7 +146,10 @@ Task<> Tenure::run() {
       SharedSet set = sets_.at(edit.set);
       tasks_.spawn(apply(std::move(set), std::move(edit)));
     }
-    for (Merger::Round& round : effects.rounds) tasks_.spawn(run_round(std::move(round)));
+    for (Merger::Round& round : effects.rounds) {
+      TaskScope& scope = round.pull.terms.is_apart ? rounds_apart_[round.pull.sets[0].set->id] : tasks_;
+      scope.spawn(run_round(std::move(round)));
+    }
     // Panes from a peer may be ahead of what this node has heard from the clock.
     for (const auto& [id, set] : sets_) {
       if (watermark < set->holding.sealed.end && watermark != marks().seal()) tasks_.spawn(publish_soon(set));
@@ -178,7 +184,9 @@ void Tenure::note_demand(const Set& set) {
   if (!is_current(set)) return;
   Merger::Demand demand;
   for (const auto& [binding, outlet] : followed(set)) {
-    demand.finals_after = std::min(demand.finals_after, outlet->bulletin.through());
+    // One that is slow must not keep the set from leaping.
+    if (!set.publisher.is_slow(binding->view->id()))
+      demand.finals_after = std::min(demand.finals_after, outlet->bulletin.through());
     if (!outlet->wants_revisions()) continue;
     demand.revise_at = std::min(demand.revise_at, outlet->revise_at);
     demand.revise_every = std::min(demand.revise_every, binding->view->revise_every());
@@ -281,7 +289,7 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
         [panes = set.panes, edit = std::move(edit), spare_bytes] { return panes->apply(edit, spare_bytes); });
     progressed_.notify();
     if (kind == Edit::Kind::kStart) note_start(set);
-    if (set.holding.is_newly_thinned) set.publisher.clear();  // Its sums hold on to the old panes.
+    if (set.holding.is_newly_thinned) set.publisher.drop_sums();  // Its sums hold on to the old panes.
     if (kind != Edit::Kind::kRefresh) co_await publish_finals(set);
     if (kind != Edit::Kind::kRefresh && !is_restored) {
       const auto pack = [holding = set.holding, changed_from] { return holding.copy_after(changed_from); };
@@ -323,12 +331,13 @@ void Tenure::shed(Set& set, Edit::Kind kind) {
 
 void Tenure::give_up(Set& set, const Error& error) {
   spdlog::warn("pane set {} failed: {}", set.set->name(), error.message());
+  set.publisher.drop_sums();  // They may be half made.
   shed(set, Edit::Kind::kSeal);
 }
 
 Task<> Tenure::publish_finals(Set& set) {
   // Its windows would lack their label if only a peer knew what a restatement changed.
-  if (is_restating(set.holding.restated, marks()) || !is_current(set) ||
+  if (!is_in_step(set.holding.restated, marks()) || !is_current(set) ||
       merger_.phase(set.set->id) == Merger::Phase::kRestoring)
     co_return;
   co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
@@ -406,11 +415,12 @@ Tenure::Readiness Tenure::readiness(const ReadWindows& request, RoundId asked_af
   if (holding.restated > request.restated) throw Error(kClockMoved, "the table has been restated");
   // Whoever waited for a partition that has no majority would wait for good.
   const bool is_hopeless = !merger_.missing().empty();
+  const Windows& windows = members_.at(request.view).view->windows;
   if (merger_.phase(id) == Merger::Phase::kRestoring || holding.restated < request.restated ||
-      is_restating(holding.restated, marks()) || marks().seal() < request.watermark)
+      !is_in_step(holding.restated, marks()) || marks().seal() < request.watermark ||
+      last_restatement_sparing(windows.covered_by(request.ends), marks()) != marks().restatements_issued())
     return is_hopeless ? Readiness::kNoPanes : Readiness::kNotYet;
 
-  const Windows& windows = members_.at(request.view).view->windows;
   const Timestamp last = windows.last_ending_by(request.ends.end - 1us).end;
   if (holding.sealed.end < std::min(last, closed_through(windows, request.watermark)))
     return is_hopeless || merger_.is_behind(id, request.watermark) ? Readiness::kSealedPanes
@@ -454,18 +464,18 @@ Task<ReadWindows::Answer> Tenure::sweep(ReadWindows request, Readiness ready) {
                            static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};
   TimeRange rest;
   std::tie(rest, answer.editions) =
-      co_await offload(context_.runtime, Priority::kScan,
-                       [panes = holding.panes, binding, sweep, restated = holding.restated, marks = marks(),
-                        bytes_max = piece_bytes_max_] {
-                         Chunk swept = Sweeper(*panes->set, binding).sweep(*panes, sweep);
-                         std::vector<SharedEdition> editions;
-                         for (WindowResult& result : swept.results) {
-                           annotate(result, marks);
-                           const Basis basis{panes->records_within(result.window), restated};
-                           editions.push_back(encoded(std::move(result), basis, bytes_max));
-                         }
-                         return std::pair(swept.rest, std::move(editions));
-                       });
+      co_await offload_stoppable(context_.runtime, Priority::kScan,
+                                 [panes = holding.panes, binding, sweep, restated = holding.restated,
+                                  marks = marks(), bytes_max = piece_bytes_max_] {
+                                   Chunk swept = Sweeper(*panes->set, binding).sweep(*panes, sweep);
+                                   std::vector<SharedEdition> editions;
+                                   for (WindowResult& result : swept.results) {
+                                     annotate(result, marks);
+                                     const Basis basis{panes->records_within(result.window), restated};
+                                     editions.push_back(encoded(std::move(result), basis, bytes_max));
+                                   }
+                                   return std::pair(swept.rest, std::move(editions));
+                                 });
   answer.rest = left_of(request.ends, sweep.ends, rest, request.descending);
   for (const SharedEdition& edition : answer.editions) keep_pages(request.view, edition);
   co_return answer;
@@ -544,8 +554,8 @@ bool Tenure::finals_are_late() const {
   return std::ranges::any_of(board_.outlets(), [&](const auto& followed) {
     const auto& [view, outlet] = followed;
     const SharedSet set = set_of(view);
-    return set && merger_.phase(set->set->id) == Merger::Phase::kLive &&
-           !is_restating(set->holding.restated, marks()) &&
+    return set && merger_.phase(set->set->id) == Merger::Phase::kLive && !merger_.is_slow(set->set->id) &&
+           !set->publisher.is_slow(view) && set->holding.restated == marks().restatements_issued() &&
            outlet->bulletin.through() < closed_through(members_.at(view).view->windows, seal);
   });
 }
@@ -565,7 +575,9 @@ Task<std::optional<DescribeShard::Answer>> Tenure::answer(Address /*node*/, Desc
       standing.final_through =
           std::min(closed_through(windows, confirmed_seal_), settled_through(windows, marks()));
     } else if (phase == Merger::Phase::kLive || phase == Merger::Phase::kCaughtUp) {
-      standing.final_through = closed_through(member.view->windows, set->holding.sealed.end);
+      const Windows& windows = member.view->windows;
+      standing.final_through =
+          std::min(closed_through(windows, set->holding.sealed.end), settled_through(windows, marks()));
     }
   }
   answer.gatherers = gatherers_of(context_.router, *context_.router.table(table_), shard_);

@@ -127,6 +127,7 @@ class Tenure {
   Signal progressed_;
   Signal restated_;
   TaskScope tasks_;
+  std::map<PaneSetId, TaskScope> rounds_apart_;  // They may never end, so they go with their set.
 };
 
 }  // namespace millrace::window

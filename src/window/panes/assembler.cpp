@@ -1,6 +1,8 @@
 #include "window/panes/assembler.h"
 
 #include <numeric>
+#include "base/exertion.h"
+#include "window/allowance.h"
 
 #include "column/flags.h"
 #include "column/kernels.h"
@@ -99,6 +101,19 @@ class Assembler::Totals {
         rows_where(reached.size(), [reached = reached.data()](size_t group) { return reached[group] != 0; });
   }
 
+  size_t size() const { return groups_.size(); }
+
+  WindowResult result_for(const Binding& binding, WindowResult result) {
+    try {
+      if (!result.error) fill_in(binding, result);
+    } catch (const Error& error) {
+      result.error = error;
+    }
+    if (result.error && is_closed(result.status)) result.status = Status::kFailed;
+    return result;
+  }
+
+ private:
   // Throws what the view's expressions throw.
   void fill_in(const Binding& binding, WindowResult& result) {
     if (groups_.empty()) return;
@@ -115,7 +130,6 @@ class Assembler::Totals {
     result.keys = keys(binding, passed);
   }
 
- private:
   // `positions` are in groups_.
   Batch batch(const Binding& binding, std::span<const uint32_t> wanted,
               const std::optional<Rows>& positions) {
@@ -195,27 +209,26 @@ Assembler::Assembler(Assembler&&) noexcept = default;
 Assembler& Assembler::operator=(Assembler&&) noexcept = default;
 Assembler::~Assembler() = default;
 
-std::vector<WindowResult> Assembler::assemble(const Panes& panes, const Slider& slider, TimeRange window,
-                                              Status status, std::span<const SharedBinding> views) {
+std::vector<std::optional<WindowResult>> Assembler::assemble(const Panes& panes, const Slider& slider,
+                                                             TimeRange window, Status status,
+                                                             std::span<const SharedBinding> views,
+                                                             bool skips_slow) {
   if (std::exchange(generation_, panes.generation) != panes.generation) groupings_.clear();
   std::map<decltype(groupings_)::key_type, std::vector<size_t>> alike;
   for (size_t i = 0; i < views.size(); ++i) alike[{views[i]->keys, views[i]->classes}].push_back(i);
 
-  std::vector<WindowResult> results(views.size(),
-                                    {.window = window, .status = status, .error = slider.error()});
+  const WindowResult blank{.window = window, .status = status, .error = slider.error()};
+  std::vector<std::optional<WindowResult>> results(views.size());
   for (const auto& [traits, indexes] : alike) {
     std::unique_ptr<Grouping>& grouping = groupings_[traits];
     if (!grouping) grouping = std::make_unique<Grouping>(*panes.set, *views[indexes[0]]);
     grouping->catch_up(panes);
-    Totals totals(*grouping, panes, slider, window);
+    std::optional<Totals> totals;
     for (const size_t i : indexes) {
-      WindowResult& result = results[i];
-      try {
-        if (!result.error) totals.fill_in(*views[i], result);
-      } catch (const Error& error) {
-        result.error = error;
-      }
-      if (result.error && is_closed(status)) result.status = Status::kFailed;
+      if (!totals) totals.emplace(*grouping, panes, slider, window);
+      const auto compute = [&] { return totals->result_for(*views[i], blank); };
+      results[i] = skips_slow ? within_units(allowance_for_groups(totals->size()), compute) : compute();
+      if (!results[i]) totals.reset();  // A sum may be half made.
     }
   }
   return results;

@@ -18,9 +18,11 @@ class Assembler {
   ~Assembler();
 
   // A result for each view, with the given status unless it fails. `slider` is at `window`, and has the
-  // views' states. See also View::finished().
-  std::vector<WindowResult> assemble(const Panes& panes, const Slider& slider, TimeRange window,
-                                     Status status, std::span<const SharedBinding> views);
+  // views' states. With `skips_slow`, a view that exceeds its allowance has none. See also View::finished().
+  std::vector<std::optional<WindowResult>> assemble(const Panes& panes, const Slider& slider,
+                                                    TimeRange window, Status status,
+                                                    std::span<const SharedBinding> views,
+                                                    bool skips_slow = false);
 
   size_t memory_bytes() const;
 

@@ -20,10 +20,13 @@ constexpr Duration kCrowdedFor = 1min;
 // Partitions that were gained one by one are made one when leadership has been still this long.
 constexpr Duration kUniteAfter = 1min;
 constexpr size_t kLongScansMax = 2;
+constexpr size_t kLongScansApartMax = 8;
 constexpr size_t kLongScansWaitingMax = 256;
 constexpr int kReadsMax = 3;
 // A final may wait for the seal before its own as well, and then for the merger.
 constexpr Duration kSealSlowAfter = 750ms;
+// Slower feeds would not help a slow set's seal that has taken this long.
+constexpr Duration kSealStuckAfter = 30s;
 // For a first reading of all open records. After it, a seal reads its own records by itself.
 constexpr Duration kSealWaitMax = 400ms;
 
@@ -42,7 +45,10 @@ PaneCache::Entry::Entry(const Context& context, LocalPanes panes)
       charge(context) {}
 
 PaneCache::PaneCache(const Context& context)
-    : context_(context), long_scans_(context.runtime, kLongScansMax), updated_(context.runtime) {
+    : context_(context),
+      long_scans_(context.runtime, kLongScansMax),
+      long_scans_apart_(context.runtime, kLongScansApartMax),
+      updated_(context.runtime) {
   tasks_.spawn(tend());
 }
 
@@ -58,8 +64,9 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
     if (reading.views.empty() || !reply.is_consistent) co_return reply;
     std::shared_ptr<void> sealing;
     if (request.terms.purpose == Purpose::kSeal && request.terms.priority == Priority::kPane) {
-      const auto since = sealing_since_.emplace(request.terms.table, context_.runtime.now());
-      sealing = on_release([this, since] { sealing_since_.erase(since); });
+      const auto seal = sealing_.emplace(sealing_.end(), request.terms.table, context_.runtime.now(),
+                                         request.terms.is_apart);
+      sealing = on_release([this, seal] { sealing_.erase(seal); });
     }
     if (request.terms.purpose == Purpose::kOnce) {
       co_await answer_once(request, sets, reading, reply);
@@ -75,9 +82,10 @@ Task<PullPanes::Reply> PaneCache::answer(PullPanes request, std::vector<Known> s
 }
 
 bool PaneCache::holds_up_finals(partition::TableId table) const {
-  const auto oldest = sealing_since_.lower_bound({table, Instant::min()});
-  return oldest != sealing_since_.end() && oldest->first == table &&
-         context_.runtime.now() - oldest->second >= kSealSlowAfter;
+  return std::ranges::any_of(sealing_, [&, now = context_.runtime.now()](const Seal& seal) {
+    const Duration taken = now - seal.since;
+    return seal.table == table && taken >= kSealSlowAfter && (!seal.is_apart || taken < kSealStuckAfter);
+  });
 }
 
 void PaneCache::rest_unwanted(const PullTerms& terms) {
@@ -104,16 +112,22 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
     const auto is_restating = [&](const PanesWanted& set) {
       return header.restating && header.restating->overlaps(set.range);
     };
-    reply.is_consistent &=
-        header.restated == terms.level.restated && std::ranges::none_of(request.sets, is_restating);
+    reply.is_consistent &= header.restated <= std::max(terms.level.restated, terms.restated_max) &&
+                           std::ranges::none_of(request.sets, is_restating);
   }
   co_return {asked_at, std::move(views.served)};
 }
 
-Task<Turns::Turn> PaneCache::take_long_turn() {
-  if (long_scans_.waiting() >= kLongScansWaitingMax)
-    throw Error(sqlstate::kBusy, "too many scans are waiting");
-  co_return co_await long_scans_.take();
+// Slow sets have turns of their own, run in the background, and share the workers there.
+Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
+                       std::span<const partition::View> views, Priority priority, bool is_apart) {
+  Turns::Turn turn;
+  if (priority == Priority::kScan) turn = co_await (is_apart ? long_scans_apart_ : long_scans_).take();
+  scans_apart_ += is_apart ? 1 : 0;
+  const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
+  const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
+  co_await run_passes(context_, table, std::move(passes), views,
+                      {is_apart ? Priority::kScan : priority, workers, is_apart});
 }
 
 // It runs in the caller's task, and so ends if the caller gives up.
@@ -130,17 +144,24 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     all.push_back(
         &passes.emplace_back(sets[i].recipe, range, start, cuts_for(*sets[i].set, range), terms.shard.count));
   }
-  const Turns::Turn turn = co_await take_long_turn();
+  if ((terms.is_apart ? long_scans_apart_ : long_scans_).waiting() >= kLongScansWaitingMax)
+    throw Error(sqlstate::kBusy, "too many scans are waiting");
   try {
-    co_await run_passes(context_, terms.table, std::move(all), reading.views, terms.priority);
+    co_await scan(terms.table, std::move(all), reading.views, Priority::kScan, terms.is_apart);
   } catch (const Error& error) {
     throw for_caller(error);
   }
   for (Pass& pass : passes) {
-    PanesFound& found = reply.sets.emplace_back(PanesFound{.is_too_much = pass.is_too_much});
+    PanesFound& found =
+        reply.sets.emplace_back(PanesFound{.is_too_much = pass.is_too_much, .is_slow = pass.is_slow});
     if (pass.is_too_much) continue;
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
   }
+}
+
+bool PaneCache::refuses(const PullTerms& terms, PaneSetId set) const {
+  const auto found = entries_.find(key_of(terms, set));
+  return !terms.is_apart && found != entries_.end() && std::ranges::any_of(found->second, &Entry::is_slow);
 }
 
 // Entries that between them have each of the views' partitions once.
@@ -169,7 +190,10 @@ std::vector<PaneCache::SharedEntry> PaneCache::choose(const PullTerms& terms, co
                      context_.runtime.random());
     chosen.push_back(entries.emplace_back(std::make_shared<Entry>(context_, std::move(panes))));
   }
-  for (const SharedEntry& entry : chosen) entry->used_at = now;
+  for (const SharedEntry& entry : chosen) {
+    entry->used_at = now;
+    entry->is_slow |= terms.is_apart;
+  }
   if (terms.purpose != Purpose::kRefresh) return chosen;
 
   for (const SharedEntry& entry : entries) {
@@ -205,7 +229,9 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     lacking.clear();
     for (size_t set = 0; set < sets.size(); ++set) {
       const TimeRange range = request.sets[set].range;
-      for (const SharedEntry& entry : chosen.emplace_back(choose(terms, sets[set], range, reading.views))) {
+      std::vector<SharedEntry>& entries = chosen.emplace_back();
+      if (!refuses(terms, request.sets[set].set)) entries = choose(terms, sets[set], range, reading.views);
+      for (const SharedEntry& entry : entries) {
         if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
       }
     }
@@ -216,40 +242,15 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
                           [&](const auto& one) { return one.second->panes.is_ahead_of(reading.views); }))
     co_return std::nullopt;
 
-  // Sets that have much to read go apart, so that the others are soon free for a seal.
-  std::vector<Job> quick;
-  std::vector<Job> slow;
-  for (const auto& [set, entry] : lacking) {
-    LocalPanes& panes = entry->panes;
-    const TimeRange range = request.sets[set].range;
-    // A refresh may overtake the seal of the panes before it, which would then have to be read again.
-    const bool awaits_seal = terms.purpose == Purpose::kRefresh && panes.can_keep_open_before(range.begin);
-    if (range.begin > panes.sealed_through() && !awaits_seal) panes.forget_before(range.begin);
-    entry->is_updating = true;
-    if (terms.purpose == Purpose::kSeal) {
-      quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
-    } else {
-      if (!panes.knows_all()) entry->reading_all_since = context_.runtime.now();
-      std::vector<Job>& jobs = panes.knows_all() && !panes.is_large() ? quick : slow;
-      jobs.push_back(
-          {entry, panes.plan_refresh(LocalPanes::Refresh::kAnswer, reading.views, event_time(terms.table)),
-           reading.asked_at});
-    }
-  }
-  // A reader wants one set, at once. A round of revisions is worth a scan for all.
-  if (!quick.empty() && terms.age_max > 0us) add_companions(terms.table, reading.views, quick);
-  // They go on if the caller gives up, since it will ask again.
-  std::vector<Future<Result<>>> running;
-  for (std::vector<Job>* jobs : {&quick, &slow}) {
-    if (jobs->empty()) continue;
-    tasks_.spawn(run(terms.table, std::move(*jobs), reading.views, terms.priority,
-                     running.emplace_back(context_.runtime)));
-  }
-  for (const Future<Result<>>& done : running) or_throw(co_await done);
+  co_await update(request, lacking, reading);
 
   std::vector<PanesFound> all(sets.size());
   for (size_t set = 0; set < sets.size(); ++set) {
     const PanesWanted& wanted = request.sets[set];
+    if (chosen[set].empty() || refuses(terms, wanted.set)) {
+      all[set] = {.is_too_much = true, .is_slow = true};
+      continue;
+    }
     if (terms.purpose == Purpose::kRefresh) unite(key_of(terms, wanted.set), chosen[set]);
     for (const SharedEntry& entry : chosen[set]) {
       const LocalPanes& panes = entry->panes;
@@ -263,6 +264,56 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
     }
   }
   co_return all;
+}
+
+Task<> PaneCache::update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
+                         const Reading& reading) {
+  const PullTerms& terms = request.terms;
+  // Sets that have much to read go by themselves, so that the others are soon free for a seal.
+  std::vector<Job> quick;
+  std::vector<Job> lengthy;
+  for (const auto& [set, entry] : lacking) {
+    LocalPanes& panes = entry->panes;
+    const TimeRange range = request.sets[set].range;
+    // A refresh may overtake the seal of the panes before it, which would then have to be read again.
+    const bool awaits_seal = terms.purpose == Purpose::kRefresh && panes.can_keep_open_before(range.begin);
+    if (range.begin > panes.sealed_through() && !awaits_seal) panes.forget_before(range.begin);
+    entry->is_updating = true;
+    if (terms.purpose == Purpose::kSeal) {
+      quick.push_back({entry, panes.plan_seal(range, reading.views, terms.priority)});
+    } else {
+      if (!panes.knows_all()) entry->reading_all_since = context_.runtime.now();
+      std::vector<Job>& jobs = panes.knows_all() && !panes.is_large() && !terms.is_apart ? quick : lengthy;
+      jobs.push_back(
+          {entry, panes.plan_refresh(LocalPanes::Refresh::kAnswer, reading.views, event_time(terms.table)),
+           reading.asked_at});
+    }
+  }
+  // A reader wants one set, at once. A round of revisions is worth a scan for all.
+  if (!quick.empty() && terms.age_max > 0us) add_companions(terms.table, reading.views, quick);
+  // They go on if the caller gives up, since it will ask again. Slow ones do until their entry is forgotten.
+  std::vector<Future<Result<>>> running;
+  std::vector<std::shared_ptr<void>> waiting;
+  const auto start = [&](TaskScope& scope, std::vector<Job> jobs) {
+    scope.spawn(run(terms.table, std::move(jobs), reading.views, terms.priority,
+                    running.emplace_back(context_.runtime)));
+  };
+  for (std::vector<Job>* jobs : {&quick, &lengthy}) {
+    if (!terms.is_apart) {
+      if (!jobs->empty()) start(tasks_, std::move(*jobs));
+      continue;
+    }
+    for (Job& job : *jobs) {
+      const SharedEntry entry = job.entry;
+      ++entry->waiters;
+      waiting.push_back(on_release([this, entry] {
+        --entry->waiters;
+        entry->used_at = context_.runtime.now();
+      }));
+      start(slow_tasks_[entry], {std::move(job)});
+    }
+  }
+  for (const Future<Result<>>& done : running) or_throw(co_await done);
 }
 
 // They stay as they are, since other requests may have chosen them.
@@ -279,6 +330,7 @@ void PaneCache::unite(const Key& key, std::span<const SharedEntry> entries) {
   for (const SharedEntry& entry : entries) entry->enter(Entry::State::kResting, now);
   whole.enter(Entry::State::kFilling, now);
   whole.used_at = now;
+  whole.is_slow = entries[0]->is_slow;
   whole.seals = entries[0]->seals;
 }
 
@@ -290,8 +342,8 @@ void PaneCache::add_companions(partition::TableId table, std::span<const partiti
        ++next) {
     for (const SharedEntry& entry : next->second) {
       LocalPanes& panes = entry->panes;
-      if (entry->state != Entry::State::kFilling || entry->is_updating || panes.is_large() ||
-          !std::ranges::includes(served, panes.partitions()) || panes.is_ahead_of(views))
+      if (entry->state != Entry::State::kFilling || entry->is_updating || entry->is_slow ||
+          panes.is_large() || !std::ranges::includes(served, panes.partitions()) || panes.is_ahead_of(views))
         continue;
       entry->is_updating = true;
       jobs.push_back({entry, panes.plan_refresh(LocalPanes::Refresh::kFill, views, event_time(table))});
@@ -310,9 +362,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
     for (Pass& pass : job.update.passes) passes.push_back(&pass);
   }
   try {
-    Turns::Turn turn;
-    if (priority == Priority::kScan) turn = co_await long_scans_.take();
-    co_await run_passes(context_, table, std::move(passes), views, priority);
+    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
     std::vector<Task<>> takings;
     for (auto& [entry, update, as_of] : jobs) {
       if (update.filler) {
@@ -339,8 +389,10 @@ void PaneCache::finish(Job job) {
   const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
   if (!is_empty(job.update.read_again)) ++context_.runtime.metrics()["window_panes_read_again_total"];
   entry.end_update();
+  const bool was_slow = std::ranges::any_of(job.update.passes, &Pass::is_slow);
+  entry.is_slow |= was_slow;
   if (!entry.panes.finish(std::move(job.update))) {
-    if (!is_seal) entry.enter(Entry::State::kCrowded, now);
+    if (!is_seal) entry.enter(was_slow ? Entry::State::kResting : Entry::State::kCrowded, now);
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
@@ -354,6 +406,9 @@ Task<> PaneCache::tend() {
   while (true) {
     co_await sleep(context_.runtime, kFillEvery / 2);
     trim();
+    const auto is_fresh = [&](const SharedEntry& entry) {
+      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
+    };
     // Large sets go alone, so that no other's seal waits for them.
     std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
              std::vector<SharedEntry>>
@@ -361,28 +416,31 @@ Task<> PaneCache::tend() {
     for (const auto& [key, entries] : entries_) {
       for (const SharedEntry& entry : entries) {
         if (entry->state == Entry::State::kResting || entry->is_updating) continue;
+        if (entry->is_slow) {
+          if (!is_fresh(entry)) slow_tasks_[entry].spawn(fill(key.table, {entry}, true));
+          continue;
+        }
         const LocalPanes& panes = entry->panes;
         due[{key.table, panes.partitions(), panes.is_large() ? std::optional(key.set) : std::nullopt}]
             .push_back(entry);
       }
     }
-    const auto is_fresh = [&](const SharedEntry& entry) {
-      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
-    };
     for (auto& [alike, entries] : due) {
-      if (!std::ranges::all_of(entries, is_fresh)) tasks_.spawn(fill(std::get<0>(alike), std::move(entries)));
+      if (!std::ranges::all_of(entries, is_fresh))
+        tasks_.spawn(fill(std::get<0>(alike), std::move(entries), false));
     }
   }
 }
 
-Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entries) {
+Task<> PaneCache::fill(partition::TableId table, std::vector<SharedEntry> entries, bool is_apart) {
   try {
     partition::Views views = co_await context_.partitions.read(table, entries[0]->panes.partitions(), {});
     if (!views.redirected.empty()) co_return;
     const Timestamp reached = event_time(table);
     std::vector<Job> jobs;
     for (const SharedEntry& entry : entries) {
-      if (entry->is_updating || entry->panes.is_ahead_of(views.served)) continue;
+      if (entry->is_updating || entry->is_slow != is_apart || entry->panes.is_ahead_of(views.served))
+        continue;
       entry->is_updating = true;
       jobs.push_back({entry, entry->panes.plan_refresh(LocalPanes::Refresh::kFill, views.served, reached)});
     }
@@ -400,7 +458,8 @@ void PaneCache::trim() {
   for (auto& [key, entries] : entries_) {
     std::erase_if(entries, [&](const SharedEntry& entry) {
       const Duration kept_for = entry->state == Entry::State::kResting ? sealed_kept_for : kOpenKeptFor;
-      return !entry->is_updating && now - entry->used_at > kept_for;
+      if (now - entry->used_at <= kept_for || entry->waiters > 0) return false;
+      return slow_tasks_.erase(entry) > 0 || !entry->is_updating;
     });
     for (const SharedEntry& entry : entries) {
       // Else a shard that is slow would have them read again, and be slower still.

@@ -57,6 +57,8 @@ class PaneCache {
     State state = State::kResting;
     Instant state_since;
     bool is_updating = false;
+    bool is_slow = false;                      // It is updated alone, for pulls that are apart.
+    size_t waiters = 0;                        // Such pulls, while it is.
     std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
     Instant made_at;
     Instant used_at;
@@ -81,6 +83,12 @@ class PaneCache {
     std::vector<partition::View> views;
   };
 
+  struct Seal {
+    partition::TableId table;
+    Instant since;
+    bool is_apart;
+  };
+
   static Key key_of(const PullTerms& terms, PaneSetId set);
   void rest_unwanted(const PullTerms& terms);
   Task<Reading> read(const PullPanes& request, PullPanes::Reply& reply) const;
@@ -89,6 +97,9 @@ class PaneCache {
   Task<std::optional<std::vector<PanesFound>>> answer_from(const PullPanes& request,
                                                            std::span<const Known> sets,
                                                            const Reading& reading);
+  bool refuses(const PullTerms& terms, PaneSetId set) const;
+  Task<> update(const PullPanes& request, std::span<const std::pair<size_t, SharedEntry>> lacking,
+                const Reading& reading);
   std::vector<SharedEntry> choose(const PullTerms& terms, const Known& known, TimeRange range,
                                   std::span<const partition::View> views);
   static bool lacks(const Entry& entry, const PullTerms& terms, TimeRange range, const Reading& reading);
@@ -98,19 +109,23 @@ class PaneCache {
   Timestamp event_time(partition::TableId table) const;
   Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
              Priority priority, Future<Result<>> done);
-  Task<Turns::Turn> take_long_turn();
+  Task<> scan(partition::TableId table, std::vector<Pass*> passes, std::span<const partition::View> views,
+              Priority priority, bool is_apart);
   void finish(Job job);
 
   Task<> tend();
   void trim();
-  Task<> fill(partition::TableId table, std::vector<SharedEntry> entries);
+  Task<> fill(partition::TableId table, std::vector<SharedEntry> entries, bool is_apart);
 
   const Context& context_;
   std::map<Key, std::vector<SharedEntry>> entries_;
-  std::multiset<std::pair<partition::TableId, Instant>> sealing_since_;
+  std::list<Seal> sealing_;
   Turns long_scans_;
+  Turns long_scans_apart_;
+  size_t scans_apart_ = 0;
   Signal updated_;
   TaskScope tasks_;
+  std::map<SharedEntry, TaskScope> slow_tasks_;
 };
 
 }  // namespace millrace::window

@@ -1,6 +1,8 @@
 #include "window/panes/filler.h"
 
 #include <bit>
+#include "base/exertion.h"
+#include "window/allowance.h"
 
 #include "column/flags.h"
 #include "expr/columns.h"
@@ -36,10 +38,25 @@ Recipe::Recipe(PaneSetDef def_in)
 Filler::Filler(SharedRecipe recipe, TimeRange range, Cuts cuts)
     : recipe_(std::move(recipe)), range_(range), cuts_(std::move(cuts)) {}
 
-void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time) {
+void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time,
+                 std::optional<size_t> allowance) {
+  records_seen_ += records.batch().rows;
+  work_ += records.batch().rows * (1 + recipe_->def.classes.dimensions.size());
+  if (is_slow_ || !extent.overlaps(range_)) return;
+  const uint64_t units_max = allowance ? kUnitsGranted + *allowance * records_seen_ : INT64_MAX;
+  const uint64_t units_left = units_max - std::min(units_, units_max);
+  const WorkLimit limit(units_left);
+  try {
+    select_and_add(records, extent, event_time);
+  } catch (const Interrupted& interrupted) {
+    if (!interrupted.is_by(limit)) throw;
+    is_slow_ = true;
+  }
+  units_ += units_left - limit.units_left();
+}
+
+void Filler::select_and_add(expr::Worksheet& records, TimeRange extent, uint32_t event_time) {
   const Batch& batch = records.batch();
-  work_ += batch.rows * (1 + recipe_->def.classes.dimensions.size());
-  if (!extent.overlaps(range_)) return;
   Selector::Selected selected;
   try {
     selected = recipe_->selector.select(records);

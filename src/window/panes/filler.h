@@ -20,6 +20,7 @@ struct Recipe {
   std::vector<expr::Formula> keys;
   std::vector<Type> key_types;
   expr::Tally empty_states;
+  mutable size_t work_per_record = 0;  // In its last scan. Only on the event loop.
 };
 
 using SharedRecipe = std::shared_ptr<const Recipe>;
@@ -39,12 +40,16 @@ class Filler {
   const Cuts& cuts() const { return cuts_; }
 
   // `extent` covers the records' times, which are needed only if it reaches beyond one pane.
-  void add(expr::Worksheet& records, TimeRange extent, uint32_t event_time);
+  // It turns slow if its expressions have taken more than an `allowance` for each record.
+  void add(expr::Worksheet& records, TimeRange extent, uint32_t event_time, std::optional<size_t> allowance);
 
   // Takes out the panes that end by `through`. `shard_count` is a power of two.
   std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);
-  // How many values it has tested or aggregated so far.
-  uint64_t work() const { return work_; }
+  // How many values it has tested or aggregated so far, and the units that its expressions took.
+  uint64_t work() const { return work_ + units_; }
+  uint64_t records_seen() const { return records_seen_; }
+  // It then lacks records.
+  bool is_slow() const { return is_slow_; }
   // Whether it lacks records, for an error that not all of its views would have met.
   bool has_failed() const { return has_failed_; }
   size_t pane_count() const { return panes_.size(); }
@@ -61,6 +66,7 @@ class Filler {
     Rows rows;  // Among those selected from the batch in hand.
   };
 
+  void select_and_add(expr::Worksheet& records, TimeRange extent, uint32_t event_time);
   template <class Visit>
   void for_each_pane(const Batch& batch, TimeRange extent, uint32_t event_time,
                      const Selector::Selected& selected, Visit visit);
@@ -79,7 +85,10 @@ class Filler {
   int recent_shift_ = 0;
   Rows cells_;  // Of the rows in hand.
   bool has_failed_ = false;
+  bool is_slow_ = false;
+  uint64_t records_seen_ = 0;
   uint64_t work_ = 0;
+  uint64_t units_ = 0;
   size_t memory_bytes_ = 0;
 };
 

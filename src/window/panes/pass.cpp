@@ -1,6 +1,7 @@
 #include "window/panes/pass.h"
 
 #include "base/stoppable.h"
+#include "window/allowance.h"
 #include "window/panes/scan.h"
 
 namespace millrace::window {
@@ -9,6 +10,9 @@ namespace {
 constexpr size_t kPanesMax = 8192;
 // What a scan takes before it has any groups: its cursors' blocks and its pool.
 constexpr size_t kScanBytesReserved = size_t{8} << 20;
+
+// A scan decodes its records and returns cells of its own, so each must have this much work for a record.
+constexpr size_t kWorkPerScan = 1024;
 
 struct Source {
   lsm::Snapshot records;
@@ -24,27 +28,28 @@ TimeRange around(Timestamp time, TimeRange range) {
 // One scan, with a filler for each of its passes.
 class Job {
  public:
-  Job(const Context& context, std::span<Pass* const> passes, Priority priority)
+  // Only the first of the jobs that have a pass uses the pass's own filler.
+  Job(const Context& context, std::span<Pass* const> passes, Priority priority, bool is_first)
       : context_(context), priority_(priority), charge_(context) {
     for (Pass* pass : passes)
-      fillers_.emplace_back(pass, pass->filler
+      fillers_.emplace_back(pass, is_first && pass->filler
                                       ? pass->filler
                                       : std::make_shared<Filler>(pass->recipe, pass->range, pass->cuts));
   }
 
-  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
+  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time,
+             std::optional<size_t> allowance) {
     const size_t reserved = std::min(kScanBytesReserved, context_.memory->limit_bytes / 32);
     charge_.set(reserved);
     std::vector<std::shared_ptr<Filler>> fillers;
     fillers.reserve(fillers_.size());
     for (const auto& [pass, filler] : fillers_) fillers.push_back(filler);
-    const auto scan = co_await offload(context_.runtime, priority_,
-                                       [fillers = std::move(fillers), sources, time, event_time] {
-                                         auto opened = std::make_shared<Scan>(fillers, time, event_time);
-                                         for (const Source& source : sources)
-                                           opened->read(source.records, source.after);
-                                         return opened;
-                                       });
+    const auto scan = co_await offload(
+        context_.runtime, priority_, [fillers = std::move(fillers), sources, time, event_time, allowance] {
+          auto opened = std::make_shared<Scan>(fillers, time, event_time, allowance);
+          for (const Source& source : sources) opened->read(source.records, source.after);
+          return opened;
+        });
     for (bool has_more = true; has_more;) {
       has_more = co_await offload_stoppable(context_.runtime, priority_, [scan] { return scan->step(); });
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
@@ -53,7 +58,8 @@ class Job {
 
     std::vector<Task<>> takings;
     for (const auto& [pass, filler] : fillers_) {
-      if (!pass->filler)
+      if (filler->records_seen() > 0) pass->recipe->work_per_record = filler->work() / filler->records_seen();
+      if (filler != pass->filler)
         takings.push_back(
             take_panes(context_.runtime, priority_, filler, pass->shard_count, kEndOfTime, pass->panes));
     }
@@ -74,7 +80,8 @@ class Job {
       const size_t own = filler->memory_bytes();
       bytes += own;
       if (own > largest.first) largest = {own, pass};
-      pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed();
+      pass->is_slow |= filler->is_slow();
+      pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow();
     }
     charge_.set(bytes);
     if (charge_.is_excessive() && largest.second != nullptr) largest.second->is_too_much = true;
@@ -90,23 +97,52 @@ class Job {
   Charge charge_;
 };
 
+struct Team {
+  std::vector<Pass*> passes;
+  size_t work_per_record = 0;
+};
+
+// As many as the work is worth, each with about as much.
+std::vector<Team> in_teams(std::span<Pass* const> passes, size_t count_max) {
+  size_t work = 0;
+  for (const Pass* pass : passes) work += pass->recipe->work_per_record;
+  std::vector<Team> teams(std::clamp<size_t>(work / kWorkPerScan, 1, count_max));
+  for (Pass* pass : passes) {
+    Team& team = *std::ranges::min_element(teams, {}, &Team::work_per_record);
+    team.passes.push_back(pass);
+    team.work_per_record += pass->recipe->work_per_record;
+  }
+  std::erase_if(teams, [](const Team& team) { return team.passes.empty(); });
+  return teams;
+}
+
 // `passes` agree on their positions, and between them cover `time`.
 Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange time,
-                std::span<const partition::View> views, uint32_t event_time, Priority priority) {
-  // Each scan returns cells of its own, so only history, which is long, is split among the workers.
-  const size_t splits = priority == Priority::kScan ? std::max<size_t>(context.runtime.worker_count(), 1) : 1;
-  std::vector<std::vector<Source>> shares(splits);
-  size_t sources = 0;
+                std::span<const partition::View> views, uint32_t event_time, Pace pace) {
+  std::vector<Source> sources;
   for (const auto& [partition, after] : passes[0]->after) {
     const partition::View& view = view_of(views, partition);
-    if (after < view.position && view.records.extent(time))
-      shares[sources++ % splits].push_back({view.records, after});
+    if (after < view.position && view.records.extent(time)) sources.push_back({view.records, after});
   }
+  if (sources.empty()) co_return;
+  const std::optional<size_t> allowance =
+      pace.is_apart ? std::nullopt : std::optional(allowance_per_record(passes.size(), pace.workers));
+  // The workers divide the partitions of history, which is long. Otherwise they first divide the passes.
+  const bool is_history = pace.priority == Priority::kScan;
+  const std::vector<Team> teams =
+      in_teams(passes, is_history ? (pace.workers + sources.size() - 1) / sources.size() : pace.workers);
   std::list<Job> jobs;
   std::vector<Task<>> running;
-  for (std::vector<Source>& share : shares) {
-    if (!share.empty())
-      running.push_back(jobs.emplace_back(context, passes, priority).run(std::move(share), time, event_time));
+  for (const Team& team : teams) {
+    const size_t worth = is_history
+                             ? pace.workers
+                             : std::min(team.work_per_record / kWorkPerScan, pace.workers / teams.size());
+    std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
+    for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
+    for (size_t i = 0; i < shares.size(); ++i) {
+      Job& job = jobs.emplace_back(context, team.passes, pace.priority, i == 0);
+      running.push_back(job.run(std::move(shares[i]), time, event_time, allowance));
+    }
   }
   co_await when_all(context.runtime, std::move(running));
 }
@@ -142,7 +178,7 @@ const partition::View& view_of(std::span<const partition::View> views, partition
 }
 
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
-                  std::span<const partition::View> views, Priority priority) {
+                  std::span<const partition::View> views, Pace pace) {
   const uint32_t event_time = context.router.table(table)->event_time;
   std::ranges::sort(passes, {}, [](const Pass* pass) { return std::tie(pass->after, pass->range); });
   std::vector<Task<>> scans;
@@ -152,7 +188,7 @@ Task<> run_passes(const Context& context, partition::TableId table, std::vector<
     for (; last != passes.end() && (*last)->after == (*first)->after && (*last)->range.begin < time.end;
          ++last)
       time = hull(time, (*last)->range);
-    scans.push_back(scan_for(context, {first, last}, time, views, event_time, priority));
+    scans.push_back(scan_for(context, {first, last}, time, views, event_time, pace));
     first = last;
   }
   co_await when_all(context.runtime, std::move(scans));

@@ -20,17 +20,24 @@ struct Pass {
   Positions after;
   Cuts cuts;
   uint32_t shard_count = 1;
-  // If there is one, the records go into it and stay there. Otherwise they come back as `panes`.
+  // If there is one, records go into it and stay there. Any others come back as `panes`.
   std::shared_ptr<Filler> filler;
 
   std::vector<SplitPane> panes;
   bool is_too_much = false;  // Then neither those nor the filler are of use.
+  bool is_slow = false;      // With that, if it is rather that it exceeded its allowance.
+};
+
+struct Pace {
+  Priority priority;
+  size_t workers;  // The most that one scan is split among.
+  bool is_apart;   // Whether the passes may take any time.
 };
 
 // Passes that start from the same positions, and overlap in time, share a scan. `views` has all their
 // partitions, in order.
 Task<> run_passes(const Context& context, partition::TableId table, std::vector<Pass*> passes,
-                  std::span<const partition::View> views, Priority priority);
+                  std::span<const partition::View> views, Pace pace);
 
 // Runs Filler::take_panes on a worker, and adds what it gives to `panes`.
 Task<> take_panes(Runtime& runtime, Priority priority, std::shared_ptr<Filler> filler, uint32_t shard_count,

@@ -31,7 +31,8 @@ struct PanesFound {
 
   // Adds those of other partitions.
   void add(PanesFound other) {
-    if (other.is_too_much && !error) *this = {.is_too_much = true, .error = std::move(other.error)};
+    if (other.is_too_much && !error)
+      *this = {.is_too_much = true, .error = std::move(other.error), .is_slow = is_slow || other.is_slow};
     if (is_too_much) return;
     std::ranges::move(other.panes, std::back_inserter(panes));
     std::ranges::copy(other.receipts, std::back_inserter(receipts));
@@ -43,6 +44,7 @@ struct PanesFound {
   std::vector<Receipt> receipts;  // For these panes and those left out, if they are open.
   bool is_too_much = false;       // For the memory of a node on the way. There are then no panes.
   std::optional<Error> error;     // With that, if it is rather that the set cannot run on such a node.
+  bool is_slow = false;           // Or that others should not wait for it. Ask again apart.
 };
 
 // What all the sets of a pull have in common.
@@ -61,6 +63,9 @@ struct PullTerms {
   Duration age_max{};  // A refresh may lack the records that are younger than this.
   std::vector<PaneSetId>
       kept_sets;  // With a refresh: all that the merger has, in order. Others need no filling.
+  // Partitions may also have finished the restatements through this one, which spare the ranges.
+  uint32_t restated_max = 0;
+  bool is_apart = false;  // The pull is of one set, whose expressions may take any time.
 };
 
 // One shard of some pane sets, combined over the partitions that the node leads.
@@ -73,7 +78,7 @@ struct PullPanes {
     partition::Redirects redirects;
     std::vector<PanesFound> sets;
     Timestamp cutoff = kBeginningOfTime;  // Records before this may be lacking.
-    // Whether every partition has exactly the restatements that the level names, as far as the ranges go.
+    // Whether every partition has just the restatements that the level names, as far as the ranges go.
     bool is_consistent = true;
   };
 

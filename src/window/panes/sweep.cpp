@@ -45,7 +45,7 @@ Chunk Sweeper::sweep(const Panes& panes, const SweepRequest& request) {
     const Status status = window.end <= request.sealed_through ? Status::kFinal : request.otherwise;
     slider_.move_to(panes, window);
     chunk.results.push_back(
-        std::move(assembler_.assemble(panes, slider_, window, status, {&binding_, 1})[0]));
+        std::move(*assembler_.assemble(panes, slider_, window, status, {&binding_, 1})[0]));
   }
   if (request.descending) std::ranges::reverse(chunk.results);
   return chunk;

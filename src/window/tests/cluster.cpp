@@ -3,6 +3,7 @@
 #include "feed/relay.h"
 #include "partition/clock/client.h"
 #include "window/demands.h"
+#include "window/panes/sharing.h"
 
 namespace millrace::window {
 namespace {
@@ -188,6 +189,13 @@ void ClusterTest::feed_for(Duration duration, size_t records_per_second) {
 
 Timestamp ClusterTest::watermark() {
   return world->run(partition::read_clock(*router, table->id)).marks.seal();
+}
+
+PanesFound ClusterTest::pull_from_first(const ModelView& model, PullTerms terms, TimeRange range) {
+  const SharedPaneSet set =
+      unshared(compile(std::make_shared<catalog::ViewDef>(model.def("v", table->id)), *table));
+  const PullPanes request{std::move(terms), table->partition_ids(), {{set->id, set->encoded, range}}};
+  return or_throw(world->run(router->rpc().call(nodes[0].machine->address(), request, 5s))).sets.at(0);
 }
 
 SubscribeRequest ClusterTest::all_views() const {

@@ -7,6 +7,7 @@
 #include "feed/client.h"
 #include "partition/host.h"
 #include "sim/world.h"
+#include "window/panes/protocol.h"
 #include "window/service.h"
 #include "window/tests/model.h"
 
@@ -60,6 +61,9 @@ class ClusterTest : public testing::Test {
   // A feed that is up to 8 s out of order, in real time.
   void feed_for(Duration duration, size_t records_per_second = 20);
   Timestamp watermark();
+
+  // Asks the first node for the panes that such a view would have, as a merger does.
+  PanesFound pull_from_first(const ModelView& model, PullTerms terms, TimeRange range);
 
   // It lasts until the node's process ends, and fills in `told`.
   void subscribe(size_t node, SubscribeRequest request);

@@ -116,6 +116,40 @@ TEST_F(Decisions, NothingIsSealedWhileARestatementRuns) {
   EXPECT_EQ(step().at(Lane::kFinals).pull.sets.at(0).range, (TimeRange{kStart - 30s, kStart + 10s}));
 }
 
+TEST_F(Decisions, ARestatementHoldsOnlyThePanesOfItsPeriod) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 40s;
+  clock.marks.recent_restatements = {
+      {.period = {kStart - 1h, kStart}, .watermark = kStart, .number = 1},
+      {.period = {kStart + 25s, kStart + 1h}, .watermark = kStart, .number = 2}};
+  const Merger::Round round = step().at(Lane::kFinals);
+  EXPECT_EQ(round.pull.sets.at(0).range, (TimeRange{kStart, kStart + 20s}));
+  EXPECT_EQ(round.pull.terms.restated_max, 2);
+  answer(round, {});
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, NothingIsSealedWhileALossIsUnfinished) {
+  add({1min, 10s}, kStart);
+  clock.marks.watermark = kStart + 10s;
+  clock.marks.recent_restatements.push_back(
+      {.period = {kEndOfTime, kEndOfTime}, .number = 1, .cause = partition::Restatement::Cause::kLoss});
+  EXPECT_FALSE(step().contains(Lane::kFinals));
+}
+
+TEST_F(Decisions, NoSealWaitsForThatOfASlowSet) {
+  const PaneSetId slow = add({10s, 10s}, kStart - 10s);
+  const PaneSetId quick = add({1min, 10s}, kStart);
+  answer(step().at(Lane::kFinals), {.is_too_much = true, .is_slow = true});
+  const Pull apart = step().at(Lane::kFinals).pull;
+  EXPECT_TRUE(apart.terms.is_apart);
+  EXPECT_EQ(apart.sets.at(0).set->id, slow);
+  clock.marks.watermark = kStart + 10s;
+  const Pull others = step().at(Lane::kFinals).pull;
+  ASSERT_EQ(others.sets.size(), 1);
+  EXPECT_EQ(others.sets[0].set->id, quick);
+}
+
 TEST(Archives, AgreeThoughTwoMergersJoinedPanesDifferently) {
   const SharedPaneSet set = set_of({1h, 1h});
   Archive follower(set);

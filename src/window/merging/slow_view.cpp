@@ -1,0 +1,56 @@
+#include "window/merging/slow_view.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millrace::window {
+
+SlowView::SlowView(Runtime& runtime, Board& board, size_t piece_bytes_max)
+    : board_(board),
+      finals_{Publisher(runtime, board, piece_bytes_max, Publisher::For::kOneSlowView)},
+      revisions_{Publisher(runtime, board, piece_bytes_max, Publisher::For::kOneSlowView)} {}
+
+void SlowView::publish_finals(Served view, Holding holding, partition::Marks marks) {
+  enqueue(finals_, try_finals(std::move(view), std::move(holding), std::move(marks)));
+}
+
+void SlowView::revise(Served view, Holding holding, Timestamp event_time, bool is_whole) {
+  enqueue(revisions_, try_revisions(std::move(view), std::move(holding), event_time, is_whole));
+}
+
+void SlowView::enqueue(Lane& lane, Task<> work) {
+  lane.next.emplace(std::move(work));
+  if (lane.running.size() == 0) lane.running.spawn(run(lane));
+}
+
+Task<> SlowView::run(Lane& lane) {
+  while (lane.next) {
+    Task<> work = std::move(*lane.next);
+    lane.next.reset();
+    co_await work;
+  }
+}
+
+Task<> SlowView::try_finals(Served view, Holding holding, partition::Marks marks) {
+  try {
+    co_await finals_.publisher.publish_finals(std::move(holding), marks, std::vector{view});
+  } catch (const Error& error) {
+    spdlog::warn("finals of view {} are left to its readers: {}", view.binding->view->def->name,
+                 error.message());
+    finals_.publisher.clear();
+    if (pass_over(view.outlet->bulletin, view.binding->view->windows, marks)) board_.announce();
+  }
+}
+
+Task<> SlowView::try_revisions(Served view, Holding holding, Timestamp event_time, bool is_whole) {
+  Publisher& publisher = revisions_.publisher;
+  try {
+    std::vector<Publisher::Revision> revisions =
+        co_await publisher.prepare(*holding.panes->set, std::vector{view});
+    co_await publisher.revise(std::move(holding), event_time, is_whole, std::move(revisions));
+  } catch (const Error& error) {
+    spdlog::warn("view {} could not be revised: {}", view.binding->view->def->name, error.message());
+    publisher.clear();
+  }
+}
+
+}  // namespace millrace::window
