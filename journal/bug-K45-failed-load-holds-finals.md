@@ -5,4 +5,4 @@
 - **Cause.** The load is partly in, and its feed stays open.
 - **Fix.** None was made. Closing the feed would publish short finals and make the rest of the load late. The error names the feed and both ways on.
 - **Cost.** None.
-- **Test.** test_a_failed_load_holds_the_watermark_only_if_partly_in.
+- **Test.** test_a_failed_load_holds_the_watermark_only_if_partly_in. Expected to fail: test_a_load_that_fails_part_way_does_not_hold_finals.

@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -150,3 +152,38 @@ def test_a_transaction_is_shown_to_hold_the_watermark(shared_cluster: Cluster) -
         assert meters.node.sql(holders) == [("(unnamed write or transaction)", "writing")]
         connection.execute("COMMIT")
         assert meters.node.sql(holders) == [("north", "open")]
+
+
+@pytest.mark.parametrize("number", range(3))  # One of them leads the clock.
+def test_a_stopped_node_does_not_leave_its_transactions_holding(cluster: Cluster, number: int) -> None:
+    meters, node = Meters(cluster[number - 1]), cluster[number]
+    with closing(node.connect()) as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')".encode())
+        meters.send(feed="north", progress=at(50))
+        time.sleep(2.5)  # From this age on, a silent node is taken to have paused.
+        assert node.process
+        node.process.terminate()
+        assert node.process.wait() == 0
+        eventually(lambda: meters.watermark() == at(50), 20)
+        node.kill()
+
+
+@pytest.mark.xfail(reason="K45: the rest of a failed load may yet come", raises=AssertionError)
+def test_a_load_that_fails_part_way_does_not_hold_finals(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with start_feed(shared_cluster, meters, "--hold") as load:
+        assert load.stdin
+        load.stdin.write(readings(10))
+        eventually(lambda: meters.count() == 5)
+        load.stdin.write(b"no record\n")
+    meters.send(feed="north", progress=at(500))
+    assert meters.watermark() == at(500)
+
+
+@pytest.mark.xfail(reason="inputs-5: a named pipe's sender may be restarting", raises=AssertionError)
+def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    for second in (10, 500):
+        shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
+    assert meters.watermark() == at(495)

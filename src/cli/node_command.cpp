@@ -143,7 +143,11 @@ size_t threads_for(const Options& options) {
   tasks.spawn(node::keep_gauges(node));
   if (!options.key_file.empty())
     tasks.spawn(keep_certificate_current(runtime, tls, options.certificate_file, options.key_file));
-  runtime.on_interrupt([&] { runtime.stop(); });
+  const auto stop = [&] -> Task<> {
+    co_await node.feeds.leave();
+    runtime.stop();
+  };
+  runtime.on_interrupt([&] { tasks.spawn(stop()); });
   runtime.run();
 
   // All that was acknowledged is on disk, so stopping is the same as a crash, and as well tested.

@@ -13,6 +13,7 @@ constexpr Duration kReportPeriod = 250ms;
 // A named feed that the clock has heard open this recently need not be announced again before a write.
 constexpr Duration kOpenLifetime = 1s;
 constexpr Duration kWaitForClock = 1500ms;
+constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
 // Progress that is still undelivered after this is left for the feed's next request to supersede.
 constexpr Duration kDeliveryPatience = 30s;
@@ -111,6 +112,14 @@ void Channel::abandon(uint64_t request) {
   release_finished();
 }
 
+Task<> Channel::leave() {
+  leaving_ = true;
+  if (accounts_.empty()) co_return;
+  const Future<Result<>> heard(runtime_);
+  add_waiter({heard});
+  std::ignore = co_await report_soon(heard, kWaitToLeave);
+}
+
 // Unnamed requests are unrelated, and each holds the watermark for itself. A named feed's count in order.
 void Channel::release_finished() {
   for (auto account = accounts_.begin(); account != accounts_.end();) {
@@ -180,7 +189,7 @@ Task<> Channel::keep_reporting() {
       report.repeats = true;
     }
     holding_ = false;
-    const bool durable = report.repeats || !report.stated.empty() || caught_up_at_;
+    const bool durable = report.repeats || !report.stated.empty() || caught_up_at_ || leaving_;
 
     const Result<ReportReceipt> receipt =
         co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
@@ -199,6 +208,7 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
   const auto make_request = [&] {
     if (caught_up_at) report.caught_up_ago = runtime_.now() - *caught_up_at;
     report.opened_ago = runtime_.now() - last_began_at_;
+    report.leaving = leaving_;
     report.running.clear();
     report.earliest.clear();
     report.ages.clear();

@@ -33,6 +33,8 @@ class Channel {
   Task<> finish(uint64_t request, Progress progress);
   // Ends a request that has rows without an outcome.
   void abandon(uint64_t request);
+  // As Client::leave().
+  Task<> leave();
 
  private:
   struct Account {
@@ -80,6 +82,7 @@ class Channel {
   std::optional<Instant> caught_up_at_;
   Instant last_began_at_;
   bool urgent_ = false;
+  bool leaving_ = false;
   bool holding_ = false;  // The last report had requests under way.
   std::vector<Waiter> waiters_;
 

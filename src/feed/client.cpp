@@ -127,4 +127,12 @@ Request Client::begin(partition::TablePtr table, const std::string& feed, Terms 
   return {channels_[key], std::move(table), std::move(terms), purpose};
 }
 
+Task<> Client::leave() {
+  const auto channels = channels_;  // Others may come and go meanwhile.
+  std::vector<Task<>> leaving;
+  leaving.reserve(channels.size());
+  for (const auto& [key, channel] : channels) leaving.push_back(channel->leave());
+  co_await when_all(router_.runtime(), std::move(leaving));
+}
+
 }  // namespace millrace::feed

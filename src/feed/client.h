@@ -123,6 +123,10 @@ class Client {
   Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {},
                 Purpose purpose = Purpose::kDeliver);
 
+  // Tells the clocks, if that is quick, that this process is about to stop. They then wait for its requests
+  // only as long as it takes their senders to begin again elsewhere.
+  Task<> leave();
+
  private:
   partition::Router& router_;
   std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<Channel>> channels_;

@@ -45,7 +45,8 @@ void Holds::hear(const FeedReport& report, Instant now, std::optional<Timestamp>
     const Duration age = report.ages.contains(request) ? report.ages.at(request) : Duration();
     Hold& hold = sender.holds[request] =
         known.contains(request) ? known.at(request) : Hold{sender.named ? now : now - age, depth, progress};
-    if (std::max(age, now - hold.began_at) >= kLongRequest) sender.patience = kLongPatience;
+    if (std::max(age, now - hold.began_at) >= kLongRequest && !report.leaving)
+      sender.patience = kLongPatience;
     if (report.renewed_ago.contains(request)) hold.began_at = now - report.renewed_ago.at(request);
     // A named feed is waited for until it has been silent for the timeout.
     if (sender.named && report.active) hold = {now};

@@ -20,6 +20,7 @@ struct FeedReport {
   Duration opened_ago{};  // Since the sender's latest request began.
   // The sender has written, or is waiting for the cluster to take a write.
   bool active = false;
+  bool leaving = false;  // Its process is about to stop, so a silence is no pause.
   // The requests under way, by the sender's numbers, and the earliest record that each has saved.
   std::vector<uint64_t> running;
   std::map<uint64_t, Timestamp> earliest;
