@@ -72,6 +72,11 @@ EXCHANGES = {
     "the first bound of BETWEEN types a parameter": [
         parse("SELECT now() BETWEEN $1 AND $1 + interval '1 day', 1 NOT BETWEEN SYMMETRIC $2 AND -$2, "
               "$3 BETWEEN current_date AND $3 + 1"), message("D", "S"), SYNC],
+    "parameters are typed in lists, ranges and rows": [
+        parse("SELECT n IN ($1, 2.5), $2 IN ($3, 1), $4 BETWEEN 1 AND $5, 1 BETWEEN 2 AND $6, "
+              "(1, $7) = (2, 3), current_date IN ($8, now()), 1 IN (1, 2, $9), n IN ($10, $11), "
+              "$12 IN ($13, $14), 0 < ANY (ARRAY[1, $15]) FROM generate_series(1, 2) n"),
+        message("D", "S"), SYNC],
     "a simple query ends the unnamed statement and portal": [
         query("BEGIN"), parse(NUMBERS), bind(), SYNC, query("SAVEPOINT s"), execute(), SYNC,
         query("ROLLBACK TO s"), bind(), SYNC],

@@ -31,6 +31,19 @@ Expr bind_constant(const Node& node) {
   return value.val_case == PG_QUERY__A__CONST__VAL_SVAL ? expr::literal(text) : expr::number(text);
 }
 
+bool is_open_parameter(const Expr& value) {
+  return value.kind == Expr::Kind::kParameter && value.untyped && value.index < kParametersMax;
+}
+
+// Gives parameters the types that they have taken since they were bound. Returns whether any has none yet.
+bool update_parameters(const Environment& environment, std::span<Expr> values) {
+  for (Expr& value : values) {
+    if (is_open_parameter(value))
+      value = expr::parameter(value.index, environment.parameter_types[value.index]);
+  }
+  return std::ranges::any_of(values, is_open_parameter);
+}
+
 Expr bind_parameter(Binder& binder, int32_t number) {
   Environment& environment = binder.environment;
   const size_t count = environment.parameters ? environment.parameters->size() : kParametersMax;
@@ -183,24 +196,43 @@ class ExprBinder {
     }
   }
 
+  void type_by_comparing(std::string_view name, const Expr& value, const Expr& other) const {
+    if (is_open_parameter(value) || is_open_parameter(other)) level_.call(name, {again(value), again(other)});
+  }
+
   Expr between(const Node& tested, Nodes bounds, bool symmetric) {
-    const size_t open_before = level_.binder.untyped_parameter_uses;
     const Expr value = bind(tested);
-    std::vector<Expr> limits{bind(*bounds[0])};
-    // The first comparison types its parameters before the second bound uses them.
-    if (level_.binder.untyped_parameter_uses > open_before)
-      level_.binder.infer_parameters(level_.call(">=", {again(value), again(limits[0])}));
-    limits.push_back(bind(*bounds[1]));
+    std::vector<Expr> limits;
+    for (const Node* bound : bounds) {
+      limits.push_back(bind(*bound));
+      type_by_comparing(limits.size() == 1 ? ">=" : "<=", value, limits.back());
+    }
     Expr inside = level_.call("between", {again(value), limits[0], limits[1]});
     if (!symmetric) return inside;
     return level_.call("or",
                        {inside, level_.call("between", {again(value), again(limits[1]), again(limits[0])})});
   }
 
+  // As in PostgreSQL, several candidates that use no column take one type with the value, if there is one.
+  void type_parameters_of_in(std::span<Expr> args) const {
+    if (!update_parameters(level_.binder.environment, args)) return;
+    std::vector<Expr> listed{again(args.front())};
+    std::ranges::copy_if(args.subspan(1), std::back_inserter(listed),
+                         [](const Expr& candidate) { return expr::columns_used(candidate).empty(); });
+    if (listed.size() > 2) {
+      const Type common{expr::common_type(listed, "IN").id};
+      for (const Expr& value : listed) {
+        if (is_open_parameter(value)) level_.binder.infer_parameters(expr::parameter(value.index, common));
+      }
+    }
+    for (const Expr& candidate : args.subspan(1)) type_by_comparing("=", args.front(), candidate);
+  }
+
   Expr among(const Node& left, Nodes candidates) {
     std::vector<Expr> args = row(left);
     if (args.size() == 1) {
       std::ranges::move(all(candidates), std::back_inserter(args));
+      type_parameters_of_in(args);
       return level_.call("in", std::move(args));
     }
     std::vector<Expr> matches;
@@ -248,6 +280,13 @@ class ExprBinder {
 };
 
 }  // namespace
+
+Expr Level::call(std::string_view name, std::vector<Expr> args) const {
+  const bool has_open = update_parameters(binder.environment, args);
+  Expr result = expr::call(name, std::move(args), context());
+  if (has_open) binder.infer_parameters(result);
+  return result;
+}
 
 void Binder::note_copy(size_t nodes) {
   copied_nodes += nodes;

@@ -78,9 +78,8 @@ struct Level {
   };
 
   const expr::Context& context() const { return binder.environment.context; }
-  Expr call(std::string_view name, std::vector<Expr> args) const {
-    return expr::call(name, std::move(args), context());
-  }
+  // It notes the types that parameters take in it, since a larger call may fold it away.
+  Expr call(std::string_view name, std::vector<Expr> args) const;
 
   Binder& binder;
   Level* outer = nullptr;

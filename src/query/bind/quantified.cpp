@@ -66,6 +66,7 @@ Expr bind_quantified(Level& level, const PgQuery__AExpr& operation, Clause claus
   Expr tested = bind_expr(level, *operation.lexpr, clause);
   Elements elements = bind_array(level, *operation.rexpr, tested.type, clause);
   if (!elements) return expr::null(expr::kBoolean);
+  for (const Expr& element : *elements) level.binder.infer_parameters(element);
   if (elements->empty()) return expr::boolean(for_all);
   level.binder.note_copy(elements->size());
   // Unlike the values of IN, the elements do not take the type real from what they are compared with.

@@ -66,7 +66,7 @@ Task<std::optional<Batch>> Delivery::next() {
     PagePtr page = std::move(ready_.front());
     ready_.pop_front();
     ready_bytes_ -= page->size();
-    if (ready_bytes_ <= memory_->page_bytes_max() / 4) changed_.notify();
+    if (!is_backed_up()) changed_.notify();
     if (Batch rows = co_await read(runtime_, std::move(page)); rows.rows > 0) co_return rows;
   }
 }
@@ -87,7 +87,7 @@ void Delivery::drop(PieceRef piece) {
 }
 
 bool Delivery::must_wait(std::optional<PieceRef> piece) {
-  if (ready_bytes_ > memory_->page_bytes_max() / 4) return true;
+  if (is_backed_up()) return true;
   if (!piece || open_bytes_ <= memory_->page_bytes_max() / 2) return false;
   auto older = open_.begin();
   for (size_t i = 0; i < kGrowingPiecesMax; ++i, ++older) {
@@ -137,8 +137,10 @@ Task<> Inbox::take(DeliverPage request) {
     ++to.runtime_.metrics()["query_pieces_total"];
   }
   request.page = {};
-  while (inboxes_.contains(number_) && to.must_wait(request.reached ? std::nullopt : std::optional(piece)))
+  while (inboxes_.contains(number_) && to.must_wait(request.reached ? std::nullopt : std::optional(piece))) {
+    was_held_up_ |= to.is_backed_up();
     co_await to.changed_.wait();
+  }
 }
 
 void Inbox::check_nothing_half_used(const Address& node) const {

@@ -38,6 +38,7 @@ class Delivery {
 
   void release(Piece& piece);
   void drop(PieceRef piece);
+  bool is_backed_up() const { return ready_bytes_ > memory_->page_bytes_max() / 4; }
   bool must_wait(std::optional<PieceRef> piece);
 
   Runtime& runtime_;
@@ -74,6 +75,8 @@ class Inbox : public std::enable_shared_from_this<Inbox> {
   // Whether any piece was whole, and how far those reached.
   bool has_delivered() const { return has_delivered_; }
   const Unread& reached() const { return reached_; }
+  // Whether the node has had to wait for the query's reader, so that it is no fault of its own if none was.
+  bool was_held_up() const { return was_held_up_; }
   // Why the node could not read its disk, if so.
   const std::string& disk_trouble() const { return disk_trouble_; }
 
@@ -93,6 +96,7 @@ class Inbox : public std::enable_shared_from_this<Inbox> {
   uint64_t number_;
   std::map<uint32_t, Delivery::PieceRef> pieces_;  // By lane.
   bool has_delivered_ = false;
+  bool was_held_up_ = false;
   Unread reached_;
   std::string disk_trouble_;
 };

@@ -100,7 +100,7 @@ class Dispatch {
     if (!inbox->disk_trouble().empty()) disk_trouble_ = "; " + inbox->disk_trouble();
     for (const auto& [partition, time] : inbox->reached()) unread_[partition] = time;
     if (!started.ready()) co_return started.set(std::unexpected(reply.error()));
-    patience.note_failure(asked, runtime_.now(), inbox->has_delivered());
+    patience.note_failure(asked, runtime_.now(), inbox->has_delivered() || inbox->was_held_up());
     co_await place_again(partitions, patience);
   }
 

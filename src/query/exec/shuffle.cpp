@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kFunnelBytesMax = size_t{32} << 20;
 constexpr size_t kShardsPerNodeMax = 4;
 constexpr size_t kShardsMax = 256;
-// Of rounds in a row in which no shard is finished.
+// Of rounds in a row in which no shard is finished, or waits for the reader.
 constexpr int kVainRoundsMax = 4;
 
 class Shuffle {
@@ -58,7 +58,7 @@ class Shuffle {
       const size_t before = unfinished_.size();
       // Links between the others may be cut, but this node has heard from every source.
       co_await run_round(vain_rounds >= 2 ? std::vector{engine_.rpc.self()} : gatherers());
-      vain_rounds = unfinished_.size() < before ? 0 : vain_rounds + 1;
+      vain_rounds = std::exchange(was_held_up_, false) || unfinished_.size() < before ? 0 : vain_rounds + 1;
     }
     tasks_.cancel();
   }
@@ -142,6 +142,7 @@ class Shuffle {
     const auto inbox = std::make_shared<Inbox>(engine_, delivery_);
     request.inbox = inbox->number();
     const Result<RunShard::Reply> reply = co_await inbox->call(node, request);
+    was_held_up_ |= inbox->was_held_up();
     if (inbox->has_delivered()) {
       unfinished_.erase(request.shard);
     } else if (reply) {
@@ -165,6 +166,7 @@ class Shuffle {
   std::map<uint64_t, Source> sources_;  // By their numbers on the shelves.
   Bytes ops_;
   std::set<uint32_t> unfinished_;
+  bool was_held_up_ = false;  // In this round.
   std::optional<Error> last_failure_;
   TaskScope tasks_;
 };

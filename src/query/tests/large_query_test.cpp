@@ -167,6 +167,22 @@ TEST(LargeQuery, RowsFlowBeforeTheScanEndsAndAClosedCursorLeavesNothing) {
   EXPECT_LE(cluster.machine(1).runtime().memory().used_bytes(), idle_bytes + 10'000);
 }
 
+TEST(LargeQuery, ACursorWhoseClientIsBusyOutlastsRollingRestarts) {
+  for (const std::string query : {"SELECT * FROM t", "SELECT DISTINCT ts, note FROM t"}) {
+    LargeQueries cluster(5);
+    cluster.sql("SET work_mem = '8kB'");
+    cluster.sql("DECLARE c CURSOR WITH HOLD FOR " + query);
+    cluster.sql("FETCH 1 FROM c");
+    for (size_t turn = 0; turn < 24; ++turn) {
+      cluster.world.run_for(10s);
+      cluster.machine(1 + turn % 4).kill();
+      cluster.world.run_for(3s);
+      cluster.restart(1 + turn % 4);
+    }
+    EXPECT_THAT(cluster.sql("MOVE ALL c"), ElementsAre(fmt::format("MOVE {}", kRows - 1))) << query;
+  }
+}
+
 TEST(LargeQuery, WhatCannotSpillFailsAloneAndGivesItsMemoryBack) {
   LargeQueries cluster;
   cluster.sql("SET millrace.query_memory = '8MB'");

@@ -3,10 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "consensus/group.h"
 #include "window/panes/sharing.h"
 
 namespace millrace::window {
 namespace {
+
+// Of all sets together, since a layout must fit one log entry.
+constexpr size_t kSetBytesMax = consensus::Group::kCommandBytesMax / 2;
 
 // The views of one family, and the sets that they are given.
 struct Family {
@@ -37,6 +41,20 @@ void assign(const Family& family, std::map<ViewId, SharedPaneSet>& served_by) {
   }
   for (const SharedView& view : family.views) {
     if (SharedPaneSet set = first_to_serve(added, view)) served_by[view->id()] = std::move(set);
+  }
+}
+
+// A set can be larger than the definitions of its views, and keeps parts of those that have been dropped.
+void drop_largest_sets(std::vector<Layout::Set>& sets) {
+  size_t bytes = 0;
+  for (const Layout::Set& set : sets) bytes += set.def.size();
+  while (bytes > kSetBytesMax) {
+    const auto largest =
+        std::ranges::max_element(sets, {}, [](const Layout::Set& set) { return set.def.size(); });
+    spdlog::warn("a pane set of {} bytes is too large beside its table's others; its views read the records",
+                 largest->def.size());
+    bytes -= largest->def.size();
+    sets.erase(largest);
   }
 }
 
@@ -80,6 +98,7 @@ Layout revised(const Layout& layout, std::span<const SharedView> views, uint64_t
   for (const auto& [id, set] : served_by)
     sets.try_emplace(set->id, set->encoded).first->second.views.push_back(id);
   for (auto& [id, set] : sets) next.sets.push_back(std::move(set));
+  drop_largest_sets(next.sets);
   return next;
 }
 

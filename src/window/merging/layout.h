@@ -27,8 +27,8 @@ struct Layout {
 };
 
 // A pane set never changes. A new view that none can serve gets a new one, planned for its whole family, to
-// which the others move too. A set that serves no view is dropped, and views for which none can be made have
-// none. Not for the event loop.
+// which the others move too. A set that serves no view is dropped, and views for which none can be made, or
+// fitted into a log entry, have none. Not for the event loop.
 Layout revised(const Layout& layout, std::span<const SharedView> views, uint64_t catalog_version);
 
 }  // namespace millrace::window

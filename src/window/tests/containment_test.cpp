@@ -46,6 +46,24 @@ TEST_F(Containment, AStoredViewWithABadPatternFailsAlone) {
   expect_to_fail_alone("2201B", [](ViewPlan& plan) { plan.filter = compare("tariff", "~", "(a"); });
 }
 
+TEST_F(Containment, LargePaneSetsLeaveRoomInTheLayoutForSmallOnes) {
+  form();
+  const ModelView model{.window = {10s, 10s}};
+  std::vector<SharedView> views;
+  for (const size_t mebibytes : {22, 23, 24, 0}) {
+    ViewPlan plan = model.plan();
+    plan.keys.push_back(compare("tariff", "=", std::string(mebibytes << 20, 'x')));
+    catalog::ViewDef def = model.def("v", table->id);
+    def.id = 100 + views.size();
+    def.plan = to_bytes(plan);
+    views.push_back(compile(std::make_shared<catalog::ViewDef>(def), *table));
+  }
+  const Layout layout = revised({}, views, 1);
+  EXPECT_LT(to_bytes(layout).size(), size_t{64} << 20);
+  EXPECT_THAT(layout.sets,
+              testing::Contains(testing::Field(&Layout::Set::views, std::vector{views.back()->id()})));
+}
+
 TEST_F(Containment, AStoredViewWithABadZoneInAnArgumentFailsAlone) {
   expect_to_fail_alone("22023", [](ViewPlan& plan) {
     plan.states.push_back(

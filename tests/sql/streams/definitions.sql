@@ -213,3 +213,13 @@ DROP MATERIALIZED VIEW counts CASCADE;
 > DROP MATERIALIZED VIEW
 SELECT * FROM hours;
 > ERROR 42P01: relation "hours" does not exist
+
+-- A plain view keeps its creator's time zone.
+SET TIME ZONE 'Asia/Tokyo';
+> SET
+CREATE VIEW local_hour AS SELECT extract(hour FROM ts) FROM (VALUES (timestamptz '2025-01-01Z')) v (ts);
+> CREATE VIEW
+RESET TIME ZONE;
+> RESET
+TABLE local_hour;
+> 9
