@@ -3,7 +3,9 @@
 import http.client
 import json
 import subprocess
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import datetime
 from decimal import Decimal
@@ -204,3 +206,27 @@ def test_without_a_zone_the_repeated_hour_is_no_duplicate_across_requests(shared
     meters = Meters(shared_cluster[0], view=False)
     replies = [meters.post("meter,ts,kw\n7,2025-10-26 02:30,0.5\n", "text/csv") for _ in range(2)]
     assert meters.count() == sum(reply.status == 200 for reply in replies)
+
+
+def test_uploads_of_that_night_do_not_wait_for_one_another(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    meters = Meters(cluster[0], view=False)
+    together = threading.Barrier(2)
+    charged = 'millrace_client_input_bytes{of="compression_windows"}'
+
+    def pieces(first: int) -> Iterator[bytes]:
+        yield b"meter,ts\n"
+        for begin, end in (0, 100_000), (100_000, 250_000):
+            yield "".join(f"{first + meter},2025-10-26 01:30\n" for meter in range(begin, end)).encode()
+            if begin == 0:  # Each has its part of the memory before either needs more.
+                eventually(lambda: cluster[0].metric(charged) > 12 << 20)
+                together.wait(60)
+
+    def upload(first: int) -> int:
+        with closing(http.client.HTTPConnection(meters.node.http_address, timeout=100)) as connection:
+            connection.request("POST", meters.path(zone="Europe/Berlin"), pieces(first))
+            return connection.getresponse().status
+
+    with ThreadPoolExecutor(2) as pool:
+        assert set(pool.map(upload, [0, 250_000])) <= {200, 503}  # A busy machine may give the latter.

@@ -19,7 +19,7 @@ class Decoder {
     const std::string_view text = format::trim(payload);
     if (text.empty()) return;
     // The usual message is one line, and many of those are parsed together.
-    if (text.starts_with('{') && !text.contains('\n')) {
+    if (text.starts_with('{') && !text.contains('\n') && text.size() <= format::kRecordBytesMax) {
       lines_.append(text);
       lines_.put('\n');
       return;
@@ -53,7 +53,9 @@ class Decoder {
         throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
       read(Bytes::copy_of(text), format::Syntax::kJson);
     } catch (const Error& error) {
-      reject(std::string(payload.substr(0, format::kRecordBytesMax)), error);
+      // Its offset will be committed, so all of it is kept.
+      for (size_t at = 0; at < payload.size(); at += format::kRecordBytesMax)
+        reject(std::string(payload.substr(at, format::kRecordBytesMax)), error);
     }
   }
 

@@ -37,14 +37,18 @@ void InputCharge::release() {
   if (bytes_ > 0) *share_ -= std::exchange(bytes_, 0);
 }
 
-bool InputCharge::try_set(size_t bytes) {
+// Charges that wait for more while they hold some could wait for one another for ever. So such a charge grows
+// whenever the others fit the share. That is always true of the last that grew, and all stay within the share
+// plus one charge.
+bool InputCharge::try_set(size_t bytes, bool would_wait) {
   if (bytes <= kFreeBytes) return release(), true;
   if (std::cmp_equal(bytes, bytes_)) return true;
   const auto [gauge, refusals, fraction] = share_of(kind_, bytes);
   Metrics::Value& share = runtime_.metrics()[gauge];
   const size_t others = share - (&share == share_ ? bytes_ : 0);
+  const size_t counted = would_wait && bytes_ > 0 ? 0 : bytes;
   if (std::cmp_greater(bytes, bytes_) && others > 0 &&
-      others + bytes > runtime_.memory().limit_bytes() / fraction) {
+      others + counted > runtime_.memory().limit_bytes() / fraction) {
     ++runtime_.metrics()[refusals];
     return false;
   }
@@ -77,7 +81,7 @@ Task<> InputCharge::wait_and_judge(Signal& wake) {
 Task<> InputCharge::wait_to_set(size_t bytes) {
   constexpr Duration kPatience = 30s;
   constexpr Duration kLookWithin = 50ms;
-  for (const Instant deadline = runtime_.now() + kPatience; !try_set(bytes);) {
+  for (const Instant deadline = runtime_.now() + kPatience; !try_set(bytes, true);) {
     if (runtime_.now() >= deadline) refuse();
     co_await sleep(runtime_, Duration(runtime_.random() % kLookWithin.count()));
   }

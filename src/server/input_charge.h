@@ -25,7 +25,7 @@ class InputCharge {
   ~InputCharge() { release(); }
 
   // False, with nothing changed, if there is no room for it to grow.
-  [[nodiscard]] bool try_set(size_t bytes);
+  [[nodiscard]] bool try_set(size_t bytes) { return try_set(bytes, false); }
   // These throw kTooMuchInput instead: at once, or after waiting for room.
   void set(size_t bytes);
   Task<> wait_to_set(size_t bytes);
@@ -55,6 +55,7 @@ class InputCharge {
     while (!reading.done()) co_await wait_and_judge(wake);
     co_return reading.take();
   }
+  bool try_set(size_t bytes, bool would_wait);
   Task<> wait_and_judge(Signal& wake);
   void release();
 

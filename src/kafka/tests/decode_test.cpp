@@ -1,6 +1,9 @@
 #include "kafka/decode.h"
 
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
+
+#include "format/scan.h"
 
 namespace millrace::kafka {
 namespace {
@@ -31,9 +34,19 @@ TEST(Decode, ABadMessageSpoilsNoOther) {
   for (const std::string& bad : bad_messages) {
     const Decoded decoded = decode_numbers({R"({"n": 1})", bad, R"({"n": 2})"});
     EXPECT_THAT(numbers_of(decoded), ElementsAre(1, 2));
-    ASSERT_EQ(decoded.invalid.size(), 1);
-    EXPECT_TRUE(bad.starts_with(decoded.invalid[0]));
+    EXPECT_EQ(decoded.invalid.size(), 1 + bad.size() / format::kRecordBytesMax);
+    EXPECT_TRUE(format::trim(absl::StrJoin(decoded.invalid, "")) == format::trim(bad));
     EXPECT_NE(decoded.last_cause, "");
+  }
+}
+
+TEST(Decode, NoRecordOfALongMessageIsLost) {
+  for (const std::string_view between : {"", "\n"}) {
+    std::string message;
+    for (int n = 0; n < 200'000; ++n) message += fmt::format(R"({{"n": {}}}{})", n, between);
+    EXPECT_EQ(decode_numbers({message}).records.rows, 200'000);
+    message += R"({"n": )";
+    EXPECT_TRUE(absl::StrJoin(decode_numbers({message}).invalid, "") == message);
   }
 }
 
