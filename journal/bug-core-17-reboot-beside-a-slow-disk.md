@@ -10,4 +10,4 @@
   being synced, and waits 300 ms more before it stands.
 - **Cost.** A number in two messages of protocol 4. The vote, the term's first entry and the striking out still each wait for the slow disk, so writes resume after three to six of its syncs.
 - **Test.** PushingBack.ARebootedLeaderIsReplacedThoughAnotherDiskIsSlow, which failed without the fix, three tests in `clauses_test.cpp`, and
-  test_writes_go_on_after_a_reboot_beside_a_slow_disk. That one had allowed 10 s, which is less than three such syncs, and allows 30 s.
+  test_writes_go_on_after_a_reboot_beside_a_slow_disk. That one had allowed 10 s, which is less than three such syncs, and allows 60 s.

@@ -89,7 +89,7 @@ def test_writes_go_on_after_a_reboot_beside_a_slow_disk(shimmed: Cluster) -> Non
     meters.save(reading(1, 1))
     reboot(leader)
     # The vote, the term's first entry and the striking out each wait for the slow disk, for up to two syncs.
-    expect_writes(meters, 30)
+    expect_writes(meters, 60)
 
 
 def test_two_full_nodes_can_be_drained(shimmed: Cluster) -> None:

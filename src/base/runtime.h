@@ -34,6 +34,10 @@ class Runtime {
   // Runs `callback` on the loop, after those posted before it. May be called from any thread.
   virtual void post(Callback callback) = 0;
   [[nodiscard]] virtual Timer after(Duration delay, Callback callback) = 0;
+  // Timers and messages wait for the end of a turn, however many callbacks it has. So `pulse` is called
+  // between those, about every 100 ms, and if it returns true, all that has been sent leaves at once. There
+  // is one.
+  [[nodiscard]] virtual Timer keep_pulse(std::function<bool()> /*pulse*/) { return nullptr; }
 
   // Runs `work` on a worker and then `done` on the loop. Work must own or share all that it touches, and
   // should take milliseconds: a more urgent job does not interrupt it.

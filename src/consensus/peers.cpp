@@ -88,7 +88,8 @@ Peers::Peers(Rpc& rpc, Listener listener)
         co_return !rpc_.suspects(request.peer) &&
             (co_await rpc_.call(request.peer, HasLost{}, Rpc::kSilenceMax)).has_value();
       })),
-      watching_links_(rpc.on_link_broken([this](const Address& peer) { lose(peer); })) {}
+      watching_links_(rpc.on_link_broken([this](const Address& peer) { lose(peer); })),
+      pulse_(rpc.runtime().keep_pulse([this] { return send_late_heartbeats(); })) {}
 
 Peers::Peer& Peers::watch(const Address& address) {
   const auto [found, added] = peers_.try_emplace(address);
@@ -164,6 +165,15 @@ void Peers::lose(const Address& address) {
   ++rpc_.runtime().metrics()["raft_peers_lost_total"];
   send_envelope(address, found->second);  // If only the link broke, this makes a new one.
   listener_.on_event(address, Event::kLost);
+}
+
+// A loop that is too busy to tick is slow, not gone. If that lasts, its groups notice: see kGroupSilenceMax.
+bool Peers::send_late_heartbeats() {
+  if (rpc_.runtime().now() - ticked_at_ < 2 * kTickInterval) return false;
+  for (auto& [address, peer] : peers_) {
+    if (peer.watched) send_envelope(address, peer);
+  }
+  return true;
 }
 
 void Peers::tick() {

@@ -49,6 +49,7 @@ class Peers {
 
   Peer& watch(const Address& address);
   void receive(const Address& from, Envelope envelope);
+  bool send_late_heartbeats();
   void lose(const Address& address);
   void send_envelope(const Address& to, Peer& peer);
 
@@ -63,6 +64,7 @@ class Peers {
   std::shared_ptr<void> testifying_;
   std::shared_ptr<void> going_between_;
   std::shared_ptr<void> watching_links_;
+  Timer pulse_;
 };
 
 }  // namespace millrace::consensus

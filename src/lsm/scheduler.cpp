@@ -19,6 +19,7 @@ constexpr size_t kFlushBytesPerRow = 64;  // For its keys, sorting them, and one
 constexpr size_t kFlushBytesPerBlockColumn = 384;
 constexpr size_t kLongStringBytes = 128;  // Enough to fill a block. Longer ones make it shorter.
 constexpr size_t kMergeInputsMin = 4;
+constexpr size_t kMergesDueMax = 4;  // In one tree. A bucket that closes after an outage brings fewer.
 constexpr size_t kMergeBytes =
     32 << 20;  // What a wide merge holds: a block of each input, and its read-ahead.
 
@@ -125,6 +126,7 @@ void Scheduler::tick() {
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
   merge_pace_.let_pass(kTick);
+  merge_pace_.forgive(storage_->tuning.rows_per_second_min / (1s / kTick));
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
   start_flushes();
@@ -182,9 +184,20 @@ void Scheduler::start_merges() {
       const uint64_t bytes = member->next_merge_bytes();
       if (bytes != 0 && bytes < smallest_bytes) std::tie(smallest, smallest_bytes) = std::pair(member, bytes);
     }
-    if (smallest == nullptr) return;
+    if (smallest == nullptr) break;
     smallest->merge(take_turn(merges_running_));
   }
+  note_backlog(most_due);
+}
+
+// Writes do not wait for merges that are paused, fail or have no room.
+void Scheduler::note_backlog(size_t most_due) {
+  uint64_t bytes = 0;
+  if (most_due > kMergesDueMax && merges_running_ > 0) {
+    for (Member* member : members_) bytes += member->merge_backlog_bytes();
+  }
+  is_far_behind_ = bytes > storage_->tuning.merge_backlog_bytes_max;
+  if (!is_far_behind_) merge_pace_.forgive(UINT64_MAX);
 }
 
 void Scheduler::delete_discarded() {

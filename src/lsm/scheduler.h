@@ -32,6 +32,10 @@ class Scheduler {
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 
+  // True while merges are far behind, and have yet to make up for the latest rows. Leaders should then hold
+  // writes.
+  bool waits_for_merges() const { return is_far_behind_ && merge_pace_.is_in_debt(); }
+
   // True from when flushes fail while writes wait for their memory, until there is room again. Likewise if
   // one hangs, until it moves.
   bool is_stuck() const { return failures_without_room_ > 1 || has_hung_; }
@@ -63,6 +67,7 @@ class Scheduler {
     virtual Duration flush_delay() const = 0;
     // How many merges are due, a running one included.
     virtual size_t merges_due() = 0;
+    virtual uint64_t merge_backlog_bytes() = 0;
     // The size of the smallest merge that could start, or zero.
     virtual uint64_t next_merge_bytes() = 0;
     virtual void merge(Turn turn) = 0;
@@ -98,6 +103,7 @@ class Scheduler {
   void tick();
   void start_flushes();
   void start_merges();
+  void note_backlog(size_t most_due);
   void delete_discarded();
 
   Runtime& runtime_;
@@ -119,6 +125,7 @@ class Scheduler {
   Instant merges_paused_until_ = Instant::min();
   MergePace merge_pace_;
   bool behind_ = false;
+  bool is_far_behind_ = false;
   uint64_t ticks_ = 0;
   Timer poke_;
   Timer tick_;

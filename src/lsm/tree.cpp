@@ -6,6 +6,7 @@
 #include "column/prefetch.h"
 #include "lsm/key_filter.h"
 #include "lsm/keys.h"
+#include "lsm/logged_rows.h"
 #include "lsm/merge_policy.h"
 #include "lsm/mirror.h"
 #include "lsm/snapshot_state.h"
@@ -205,6 +206,7 @@ Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   Bytes staged = contents.memory().admit(position, offered, impl_->runtime.now());
   contents.account_memory();
   offered.give_verdicts();
+  if (!staged.empty()) impl_->upkeep.note_admitted(count_logged(staged.view()));
   return staged;
 }
 

@@ -318,6 +318,7 @@ Task<> Upkeep::run_merge(Components inputs) {
   while (!job->is_done()) {
     const size_t rows =
         co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); });
+    scheduler_.merge_pace().note_merged(rows);
     // A tree that gets no rows has no acknowledgements to delay, and nothing to set a pace by.
     if (contents_.memory().slices().empty()) continue;
     if (const Duration pause = scheduler_.merge_pace().pause_after(rows, runtime_.now()); pause > 0us)

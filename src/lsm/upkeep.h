@@ -25,7 +25,7 @@ class Upkeep final : public Scheduler::Member {
   void forget_requests() { persist_through_ = 0; }
   // After a commit.
   void check_strays();
-  uint64_t merge_backlog_bytes();
+  void note_admitted(size_t rows) { scheduler_.merge_pace().note_admitted(rows); }
   // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
   Task<> await_room();
 
@@ -35,6 +35,7 @@ class Upkeep final : public Scheduler::Member {
   void flush(Scheduler::Turn turn, bool to_free_memory) override;
   Duration flush_delay() const override { return flushing_ ? runtime_.now() - flush_moved_at_ : 0us; }
   size_t merges_due() override;
+  uint64_t merge_backlog_bytes() override;
   uint64_t next_merge_bytes() override;
   void merge(Scheduler::Turn turn) override;
 

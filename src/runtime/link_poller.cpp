@@ -61,6 +61,7 @@ size_t LinkPoller::serve(const PollSet& set) {
   for (size_t i = 0; i < events.size(); ++i) {
     if ((events[i].events & ~EPOLLOUT) != 0) links[i]->read();
     if ((events[i].events & EPOLLOUT) != 0) links[i]->write();
+    if (&set == &waking_) posts_.pulse_if_due();
   }
   return events.size();
 }

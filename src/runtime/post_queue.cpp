@@ -7,6 +7,7 @@ namespace {
 
 // After this long, sockets and timers get their turn before the next generation.
 constexpr Duration kDrainTimeMax = 200us;
+constexpr Duration kPulseInterval = 100ms;
 
 }  // namespace
 
@@ -21,6 +22,21 @@ void PostQueue::add(Callback callback) {
 void PostQueue::add_last(Callback callback) {
   last_.push_back(std::move(callback));
   if (!note_scheduled()) schedule();
+}
+
+Timer PostQueue::keep_pulse(std::function<bool()> pulse) {
+  auto kept = std::make_shared<std::function<bool()>>(std::move(pulse));
+  pulse_ = kept;
+  return kept;
+}
+
+void PostQueue::pulse_if_due() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < pulse_due_) return;
+  pulse_due_ = now + kPulseInterval;
+  const auto pulse = pulse_.lock();
+  if (!pulse || !(*pulse)()) return;
+  for (Callback& callback : std::exchange(last_, {})) callback();
 }
 
 // Returns whether a drain was under way or to come already.
@@ -46,7 +62,10 @@ void PostQueue::drain() {
 }
 
 void PostQueue::run_taken() {
-  for (Callback& callback : running_) std::exchange(callback, {})();
+  for (Callback& callback : running_) {
+    std::exchange(callback, {})();
+    pulse_if_due();
+  }
   running_.clear();
 }
 

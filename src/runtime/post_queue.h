@@ -20,11 +20,17 @@ class PostQueue {
   // Runs `callback` when the others of this turn have run. Only on the loop.
   void add_last(Callback callback);
 
+  // As Runtime's.
+  Timer keep_pulse(std::function<bool()> pulse);
+  // Only between two callbacks.
+  void pulse_if_due();
+
   // For a handler of Asio's: runs `action`, and then all that it has posted, without a trip through Asio.
   template <class Action>
   void take_turn(Action action) {
     note_scheduled();
     action();
+    pulse_if_due();
     drain();
   }
 
@@ -39,6 +45,8 @@ class PostQueue {
   boost::asio::io_context& io_;
   std::vector<Callback> running_;
   std::vector<Callback> last_;
+  std::weak_ptr<std::function<bool()>> pulse_;
+  std::chrono::steady_clock::time_point pulse_due_;
   std::mutex mutex_;
   std::vector<Callback> waiting_;
   bool scheduled_ = false;

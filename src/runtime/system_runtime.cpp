@@ -105,6 +105,10 @@ Timer SystemRuntime::after(Duration delay, Callback callback) {
   return parts_->timers.add(now() + std::clamp<Duration>(delay, 0s, 1'000'000h), std::move(callback));
 }
 
+Timer SystemRuntime::keep_pulse(std::function<bool()> pulse) {
+  return parts_->posts.keep_pulse(std::move(pulse));
+}
+
 void SystemRuntime::submit(Priority priority, Callback work, Callback done) {
   WorkerPool& pool = priority == Priority::kLog     ? parts_->log
                      : priority == Priority::kFlush ? parts_->flushes

@@ -54,6 +54,7 @@ class SystemRuntime final : public Runtime {
   uint64_t random() override;
   void post(Callback callback) override;
   Timer after(Duration delay, Callback callback) override;
+  Timer keep_pulse(std::function<bool()> pulse) override;
   void submit(Priority priority, Callback work, Callback done) override;
   size_t worker_count() const override;
   [[noreturn]] void halt(std::string_view why) override;

@@ -61,6 +61,7 @@ void TimerQueue::fire() {
     Entry& entry = *entries_.extract(entries_.begin()).mapped();
     entry.queue = nullptr;
     std::exchange(entry.callback, {})();
+    posts_.pulse_if_due();
   }
   arm_soon();
 }

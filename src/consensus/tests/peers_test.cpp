@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "runtime/system_runtime.h"
 #include "sim/world.h"
 
 namespace millrace::consensus {
@@ -74,6 +77,22 @@ TEST_F(PeersTest, ANodeThatStopsWatchingIsNotToldThatItIsUnheard) {
   world.run_for(2s);
   a.watches = false;
   EXPECT_TRUE(world.run(a.call_slowly()));
+}
+
+// On real loops, since a simulated one has no turns. The listener counts only time in which it ran itself.
+TEST(LongTurns, HeartbeatsGoOnBetweenTheirCallbacks) {
+  SystemRuntime busy({.network = {.listen = "127.0.0.1:0"}});
+  SystemRuntime idle({.network = {.listen = "127.0.0.1:0"}});
+  Node speaker(busy, idle.network().self());
+  Node listener(idle, busy.network().self());
+  speaker.watches = listener.watches = true;
+  const std::jthread thread([&] { idle.run(); });
+  busy.run(sleep(busy, 500ms));
+
+  for (int callback = 0; callback < 250; ++callback) busy.post([] { std::this_thread::sleep_for(10ms); });
+  busy.run(sleep(busy, 500ms));
+  idle.stop();
+  EXPECT_EQ(idle.metrics()["raft_peers_lost_total"], 0);
 }
 
 }  // namespace
