@@ -219,3 +219,36 @@ def test_a_survivor_that_awaits_a_snapshot_goes_on_from_its_files(
         node.start()
     cluster.await_health()
     assert_holds_everywhere(cluster, meters, 30)
+
+
+def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    cluster.await_health()
+    with_clock = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    behind, *lost = (node for node in cluster.nodes if (node.address,) in with_clock)
+    meters.node = next(node for node in cluster.nodes if (node.address,) not in with_clock)
+
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        meters.save(reading(METERS, 1))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(20)}')")
+        assert meters.send(*(reading(meter, 1) for meter in range(METERS)), on_error="aside").status == 207
+        cluster.await_health()
+        behind.kill()
+        meters.node.sql(f"CALL restate('{meters.table}', '{at(0)}', '{at(10)}')")
+        told = next_with(messages, window_end=at(10), status="restated")
+        assert len(told["rows"]) == METERS + 1
+        for node in lost:
+            node.wipe()
+        behind.start()
+        cluster.run("recover", "--accept-loss")
+
+        left = meters.count()
+        assert 1 < left <= METERS
+        meters.save(reading(1, 21))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(30)}')")
+        while (message := next_with(messages, type="window"))["window_end"] != at(30):
+            told = message if message["window_end"] == at(10) else told
+        assert len(told["rows"]) == left

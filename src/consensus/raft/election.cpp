@@ -120,7 +120,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
-  if (!may_support(request)) {
+  if (!may_support(request) || would_undo_recovery(from, request.last)) {
     stand_soon();
     return;
   }

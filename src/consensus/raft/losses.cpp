@@ -30,6 +30,12 @@ void Raft::carry_on_alone(bool keep_log) {
   carry_on_with({world_.self()});
 }
 
+// A survivor that falls back on its files has no log, so even an empty replica's would pass for as good.
+bool Raft::would_undo_recovery(const Address& candidate, EntryId last) const {
+  if (forced_members_) return !forced_members_->votes(candidate);
+  return log_.last_index() == 0 && world_.has_state() && last.index < world_.applied();
+}
+
 // Terms never fall along a log, so a later term cannot lie before the base.
 bool Raft::contradicts_committed(EntryId id) const {
   if (id.index > log_.commit()) return false;

@@ -85,6 +85,7 @@ class Raft {
   std::optional<std::vector<Address>> holders_to_ask() const;
   bool may_stand() const;
   bool may_support(const VoteRequest& request) const;
+  bool would_undo_recovery(const Address& candidate, EntryId last) const;
   void stand_soon();
   void stand(Candidacy candidacy);
   void canvass(Candidacy candidacy);

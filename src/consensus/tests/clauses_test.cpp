@@ -16,7 +16,7 @@ class Script final : public Surroundings {
   uint64_t random() override { return 0; }
   bool hears(const Address& /*peer*/) const override { return true; }
   Fitness fitness() const override { return Fitness::kFit; }
-  LogIndex applied() const override { return 0; }
+  LogIndex applied() const override { return stored; }
   bool has_state() const override { return true; }
   bool is_full() const override { return false; }
   bool confirm_wanted_voters(Instant /*since*/) override { return true; }
@@ -35,6 +35,7 @@ class Script final : public Surroundings {
   }
 
   Instant time{1h};
+  LogIndex stored = 0;
 
  private:
   Address self_ = "a";
@@ -101,6 +102,22 @@ class Clauses : public testing::Test {
              .first_members = {.voters = {"a", "b", "c"},
                                .lineages = {{"a", kFirst}, {"b", kFirst}, {"c", kFirst}}}}};
 };
+
+TEST_F(Clauses, ASurvivorThatGoesOnAloneSupportsNoneThatItHasGivenUp) {
+  raft.carry_on_alone(false);
+  receive("b", raft.term(), VoteRequest{.trial = true});
+  receive("b", raft.term() + 1, VoteRequest{});
+  EXPECT_TRUE(world.sent_to<VoteGrant>("b").empty());
+}
+
+// As after a crash between giving up its log and leading.
+TEST_F(Clauses, AReplicaWithFilesAndNoLogSupportsNoneThatLacksWhatTheyHold) {
+  world.stored = 5;
+  receive("b", 1, VoteRequest{.last = {1, 4}});
+  EXPECT_TRUE(world.sent_to<VoteGrant>("b").empty());
+  receive("c", 1, VoteRequest{.last = {1, 5}});
+  EXPECT_EQ(world.sent_to<VoteGrant>("c").size(), 1);
+}
 
 // "b" may have won the term with the first vote, and lost its disk.
 TEST_F(Clauses, AVoteIsNotGivenTwiceEvenToOneNode) {

@@ -350,8 +350,9 @@ void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& momen
 }
 
 void Timekeeper::advance(const Moment& moment) {
+  // It may have lost a restatement, and that may have changed any window.
   if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss)
-    add_loss(kEndOfTime, UINT32_MAX, moment);
+    add_loss(kBeginningOfTime, UINT32_MAX, moment);
   follow_views(moment.views);
   review_dropped_view(moment);
   holds_.expire(moment.now, moment.options.feed_timeout);
