@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,13 +13,15 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from cluster import Cluster, Node, eventually
+from cluster import PROGRAM, Cluster, Node, eventually
+from meters import stream
 
 LIMIT_BYTES = 256 << 20
 SECONDS = 4
 TABLE = """CREATE TABLE t (id bigint, ts timestamptz, sender int, note text, PRIMARY KEY (id, sender, ts))
            WITH (event_time = 'ts', partitions = 8)"""
 HEADER = b"id,ts,sender,note\n"
+WINDOW_END = b'"more":false'
 
 
 @pytest.fixture
@@ -149,3 +152,55 @@ def test_readers_that_stall(small: Cluster, request_line: bytes) -> None:
         open_many(stack, node, 300, request_line)
         time.sleep(SECONDS)
     assert_within_limit(small)
+
+
+def create_wide_view(node: Node) -> None:
+    node.sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, max(note)
+                FROM TUMBLE(t, ts, INTERVAL '1 second') GROUP BY window_end, id""")
+
+
+def close_three_large_windows(node: Node) -> None:
+    node.sql("""INSERT INTO t SELECT i, to_timestamp(1700000000 + s), 0, repeat(md5(i::text), 4)
+                FROM generate_series(1, 40000) i, generate_series(1, 3) s""")
+    node.sql("CALL seal('t', now())")
+
+
+def test_subscribers_that_read_slowly_are_not_taken_for_stalled(small: Cluster) -> None:
+    node, readers = small[0], 8
+    create_wide_view(node)
+    subscribed = threading.Barrier(readers + 1)
+
+    def follow(reader: int) -> int:
+        with stream(node, f"/v1/subscribe?view=v&emit=final&where=id<>-{reader + 1}") as response:
+            subscribed.wait()
+            ends, tail = 0, b""
+            while ends < 2 and (piece := response.read1(1 << 16)):
+                time.sleep(len(piece) / 2e6)
+                ends += (tail + piece).count(WINDOW_END)
+                tail = (tail + piece)[1 - len(WINDOW_END):]
+            return ends
+
+    with ThreadPoolExecutor(readers) as pool:
+        finals = pool.map(follow, range(readers))
+        subscribed.wait()
+        close_three_large_windows(node)
+        assert list(finals) == [2] * readers
+    assert node.metric("millrace_window_subscribers_evicted_total") == 0
+    assert_within_limit(small)
+
+
+def test_watch_resumes_when_it_is_evicted(small: Cluster) -> None:
+    node = small[0]
+    create_wide_view(node)
+    close_three_large_windows(node)
+    with ExitStack() as stack:
+        watches = []
+        for reader in range(6):
+            watches.append(stack.enter_context(subprocess.Popen(
+                [PROGRAM, "watch", "v", "--json", "--finals=3", "--from=2020-01-01",
+                 f"--where=id<>-{reader + 1}", "--cluster", node.address], stdout=subprocess.PIPE)))
+            stack.callback(watches[-1].kill)
+        eventually(lambda: node.metric("millrace_window_subscribers_evicted_total"))
+        pool = stack.enter_context(ThreadPoolExecutor(len(watches)))
+        outputs = pool.map(lambda watch: watch.communicate(timeout=120)[0], watches)
+        assert [output.count(WINDOW_END) for output in outputs] == [3] * len(watches)

@@ -278,6 +278,8 @@ void Session::note_idle() {
     state_->activity.changed_at = state_->engine.runtime().wall_time();
 }
 
+void Session::watch_client(std::function<bool(Duration)> test) { state_->has_read_within = std::move(test); }
+
 void Session::on_interrupt(std::function<void(Interrupt)> handler) { state_->interrupt = std::move(handler); }
 
 Task<Prepared> Session::prepare(Statement statement, ParameterTypes parameter_types, ArrayParameters arrays) {

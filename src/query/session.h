@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/time.h"
 #include "query/execution.h"
 #include "query/portals.h"
 #include "query/statement.h"
@@ -110,6 +111,9 @@ class Session {
   void note_idle();
   // `handler` should end the running statement, or the session, but not from within the call.
   void on_interrupt(std::function<void(Interrupt)> handler);
+  // `test` says whether the client has taken any bytes in that long, so that a slow subscriber is not
+  // evicted.
+  void watch_client(std::function<bool(Duration)> test);
 
   // As SET and SHOW; names ignore case. `as_default` is for a startup packet: RESET returns to that value.
   void set(std::string_view name, std::string_view value, bool as_default = false);

@@ -19,13 +19,17 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
       services_.runtime, services_.catalog, user ? catalog::Login::of(*user) : catalog::Login(),
       catalog::Relations{{request.view, services_.catalog.state()->name_of(request.view).value_or("")}});
   std::unique_ptr<window::Subscription> subscription;
-  if (const auto resting = resting_.extract(key)) {
+  if (const auto resting = resting_.extract(key);
+      resting && !resting.mapped().subscription->evicted().ready()) {
     subscription = std::move(resting.mapped().subscription);
   } else if (request.continues) {
     throw Error(sqlstate::kUnavailable, "the subscription has lapsed");
   } else {
     window::SubscribeRequest wanted{
         {co_await find_view(request.view)}, request.finals_only, request.after, request.from, true};
+    wanted.is_reading = [this, client = caller.address] {
+      return services_.runtime.network().is_transferring(client);
+    };
     if (request.where) co_await services_.queries.add_filter(wanted, *request.where, caller.user);
     subscription = services_.windows.subscribe(std::move(wanted));
   }

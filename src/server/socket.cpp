@@ -57,6 +57,13 @@ class TcpSocket final : public Socket {
     return ::poll(&watch, 1, 0) > 0;
   }
 
+  bool has_sent_within(Duration time) override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    return getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           std::chrono::milliseconds(info.tcpi_last_data_sent) < time;
+  }
+
   void set_idle(bool idle) override { idle_since_ = idle ? std::optional(runtime_.now()) : std::nullopt; }
   std::optional<Instant> idle_since() const override { return idle_since_; }
   void hang_up() override { ::shutdown(descriptor(), SHUT_RDWR); }

@@ -27,6 +27,8 @@ class Socket {
   virtual Channel channel() const = 0;
   // Whether the peer has closed its end. Does not wait.
   virtual bool hung_up() = 0;
+  // Whether any bytes have left for the peer in that long. None do while it reads nothing and is full.
+  virtual bool has_sent_within(Duration time) = 0;
 
   // While a connection has no session and no request, a full port may close it to take another.
   virtual void set_idle(bool idle) = 0;

@@ -17,6 +17,11 @@ namespace millrace::window {
 
 using ViewPtr = std::shared_ptr<const catalog::ViewDef>;
 
+// A subscriber has stalled once it has read nothing for this long.
+inline constexpr Duration kStall = 2s;
+// Whether a client has lately taken some of the events that its subscriber is sitting on.
+using ReadingTest = std::function<bool()>;
+
 struct SubscribeRequest {
   std::vector<ViewPtr> views;
   bool finals_only = false;
@@ -25,6 +30,7 @@ struct SubscribeRequest {
   bool json = false;               // Fill in Event::json.
   // By view, over its columns. A row that stops passing is removed, and a final comes even if no row passes.
   std::map<uint32_t, expr::Expr> filters;
+  ReadingTest is_reading = [] { return false; };
 };
 
 // Destroy it to unsubscribe, but not before a running next() has ended or been cancelled.

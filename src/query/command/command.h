@@ -104,6 +104,7 @@ struct Session::State {
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};
+  std::function<bool(Duration)> has_read_within = [](Duration) { return false; };  // Of the client.
 };
 
 using SessionState = Session::State;

@@ -32,6 +32,21 @@ Option retention_in(const PgQuery__AlterTableStmt& alter) {
   return {"retention", sets ? std::optional(options[0].value.value_or("")) : std::nullopt};
 }
 
+std::optional<std::string> declared_retention(const catalog::ViewDef& view) {
+  if (!absl::AsciiStrToLower(view.sql).contains("retention")) return std::nullopt;
+  try {
+    const Statement create = Statement::parse(view.sql).at(0);
+    for (const Option& option :
+         options_of(MILLRACE_LIST(*create.tree().create_table_as_stmt->into, options))) {
+      if (option.name == "retention") return option.value.value_or("");
+    }
+  } catch (const Error& error) {
+    // An earlier release took texts that this one does not. The view runs by its plan all the same.
+    spdlog::debug("cannot read the text of view {}: {}", view.name, error.message());
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Duration> retention_of(const Option& option) {
@@ -86,20 +101,15 @@ Task<std::string> alter_view(SessionState& session, Binder& binder, const PgQuer
 }
 
 std::optional<Error> lost_retention(const catalog::State& state, const catalog::ViewDef& view) {
-  if (view.retention_was_reset || catalog::saved_windows_of(state, view.id) ||
-      !absl::AsciiStrToLower(view.sql).contains("retention"))
-    return std::nullopt;
-  const Statement create = Statement::parse(view.sql).at(0);
-  for (const Option& option : options_of(MILLRACE_LIST(*create.tree().create_table_as_stmt->into, options))) {
-    if (option.name != "retention") continue;
-    return Error(
-        code::kWarning,
-        "view \"{0}\" was declared with a retention but has none, so its windows go with the table's "
-        "records; "
-        "run ALTER MATERIALIZED VIEW \"{0}\" SET (retention = '{1}'), or RESET (retention) if that is meant",
-        view.name, option.value.value_or(""));
-  }
-  return std::nullopt;
+  if (view.retention_was_reset || catalog::saved_windows_of(state, view.id)) return std::nullopt;
+  const std::optional<std::string> declared = declared_retention(view);
+  if (!declared) return std::nullopt;
+  return Error(
+      code::kWarning,
+      "view \"{0}\" was declared with a retention but has none, so its windows go with the table's "
+      "records; run ALTER MATERIALIZED VIEW \"{0}\" SET (retention = '{1}'), or RESET (retention) if "
+      "that is meant",
+      view.name, *declared);
 }
 
 void warn_of_lost_retentions(SessionState& session, const Environment& environment) {

@@ -115,6 +115,7 @@ Rowset::Rowset(SessionState& session, Plan plan, PlanTraits traits)
            .memory = std::make_shared<QueryMemory>(session.engine.pool, allowance_for(session, traits)),
            .allow_incomplete = session.settings.allows_incomplete(),
            .warn = [&session](Error warning) { session.warn(std::move(warning)); },
+           .has_read_within = session.has_read_within,
            .catalog = [&session] { return latest_catalog(session.draft); }},
       traits_(std::move(traits)),
       types_(plan.types),

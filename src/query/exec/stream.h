@@ -24,6 +24,7 @@ struct Run {
   MemoryPtr memory;
   bool allow_incomplete = false;
   std::function<void(Error)> warn;
+  std::function<bool(Duration)> has_read_within;  // Of the client.
   // The catalog as the session sees it, from this node's copy.
   std::function<Task<std::shared_ptr<const catalog::State>>()> catalog;
   Statistics statistics;

@@ -163,6 +163,7 @@ Schema subscription_columns(const catalog::ViewDef& view) {
 }
 
 std::unique_ptr<Stream> open_subscription(Run& run, window::SubscribeRequest request) {
+  request.is_reading = std::bind_front(run.has_read_within, window::kStall);
   return std::make_unique<SubscriptionStream>(run, std::move(request));
 }
 

@@ -48,6 +48,19 @@ class DefinitionTest : public StatementTest {
   Session& other = cluster[1].session;
 };
 
+TEST_F(DefinitionTest, AStoredViewWhoseTextNoLongerParsesIsStillRead) {
+  run({std::string("CREATE MATERIALIZED VIEW") + kVolts});
+  catalog::ViewDef old = *cluster[0].catalog.state()->views.at("v");
+  old.name = "old";
+  old.sql = "CREATE MATERIALIZED VIEW old AS SELECT retention FROM";
+  or_throw(cluster.world.run(cluster[0].catalog.change(catalog::CreateView{old})));
+  cluster.world.run_for(5s);
+  cluster.machine(2).kill();
+  cluster.restart(2);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(code_of(cluster[2].session, "SELECT * FROM old"), "ok");
+}
+
 TEST_F(DefinitionTest, AViewAndAColumnThatTakesItsFieldNeverBothCommit) {
   for (const std::string kind : {"CREATE MATERIALIZED VIEW", "CREATE VIEW"}) {
     run({"BEGIN", kAddVolts});

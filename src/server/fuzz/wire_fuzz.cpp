@@ -16,6 +16,7 @@ class ScriptedSocket final : public Socket {
 
   Channel channel() const override { return {.from_loopback = true}; }
   bool hung_up() override { return true; }
+  bool has_sent_within(Duration) override { return true; }
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }
   Task<> close_gently() override { co_return; }

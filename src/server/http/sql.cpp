@@ -54,6 +54,7 @@ class SqlCall {
       cancelled_ = true;
       (how == query::Session::Interrupt::kCancel ? wake_ : terminated_).notify();
     });
+    session_.watch_client(std::bind_front(&Socket::has_sent_within, &call_.connection.socket()));
     return unless_stopped(terminated_, respond());
   }
 

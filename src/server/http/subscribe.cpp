@@ -32,9 +32,11 @@ std::map<uint32_t, std::string> by_view(const std::vector<std::string>& cursors)
 Task<window::SubscribeRequest> subscription_of(const Call& call) {
   const Request& request = call.request;
   request.allow_parameters({"view", "emit", "after", "from", "where"});
-  window::SubscribeRequest wanted{.finals_only = request.chooses("emit", "all", "final"),
-                                  .after = request.parameter_list("after"),
-                                  .json = true};
+  window::SubscribeRequest wanted{
+      .finals_only = request.chooses("emit", "all", "final"),
+      .after = request.parameter_list("after"),
+      .json = true,
+      .is_reading = [&call] { return call.connection.socket().has_sent_within(window::kStall); }};
   if (const auto from = request.parameter("from")) wanted.from = timestamp(format::parse_timestamp(*from));
   if (const std::string id(request.header("last-event-id")); !id.empty()) {
     // A browser that reconnects repeats its URL, and adds the last id that it got, which is newer.

@@ -65,6 +65,7 @@ Task<> Conversation::run() {
   using Interrupt = query::Session::Interrupt;
   session_.on_interrupt(
       [this](Interrupt how) { how == Interrupt::kCancel ? cancel() : terminated_.notify(); });
+  session_.watch_client(std::bind_front(&Socket::has_sent_within, &wire_.socket()));
   return unless_stopped(terminated_, converse());
 }
 

@@ -6,21 +6,33 @@ namespace {
 // About what one reader of history holds, if its windows are large.
 constexpr size_t kTurnBytes = size_t{16} << 20;
 constexpr size_t kTurnsMin = 2;
+constexpr size_t kSmallEventsInLimit = 64;
 
-size_t bytes_of(const Event& event) {
-  return sizeof(Event) + event.json.size() + event.rows.memory_bytes() + event.removed.memory_bytes();
+// Calls `visit(address, bytes)` for each thing that an event holds. Those of one window share their strings.
+void for_each_part(const Event& event, auto visit) {
+  size_t own_bytes = sizeof(Event) + event.json.size();
+  for (const Batch* rows : {&event.rows, &event.removed}) {
+    for (const Column& column : rows->columns) {
+      const size_t shared_bytes = column.strings.chars.size();
+      if (shared_bytes > 0) visit(column.strings.chars.data(), shared_bytes);
+      own_bytes += column.memory_bytes() - shared_bytes;
+    }
+  }
+  visit(&event, own_bytes);
 }
 
 }  // namespace
 
-Backlog::Account::Account(Backlog& backlog, std::function<void()> evict)
-    : backlog_(backlog), evict_(std::move(evict)) {}
+Backlog::Account::Account(Backlog& backlog, ReadingTest is_reading, std::function<void()> evict)
+    : backlog_(backlog), is_reading_(std::move(is_reading)), evict_(std::move(evict)) {}
 
 Backlog::Account::~Account() { settle(events_.size()); }
 
 void Backlog::Account::add(EventPtr event) {
   MemoryCharge& charge = backlog_.charge_;
-  if (backlog_.holders_[event.get()]++ == 0) charge.set(charge.bytes() + bytes_of(*event));
+  for_each_part(*event, [&](const void* part, size_t bytes) {
+    if (backlog_.holders_[{part, bytes}]++ == 0) charge.set(charge.bytes() + bytes);
+  });
   events_.push_back(std::move(event));
   if (!place_) {
     owing_since_ = backlog_.runtime_.now();
@@ -35,20 +47,25 @@ void Backlog::Account::settle(size_t count) {
   if (count == 0) return;
   MemoryCharge& charge = backlog_.charge_;
   for (const EventPtr& event : std::span(events_).first(count)) {
-    const auto holders = backlog_.holders_.find(event.get());
-    if (--holders->second > 0) continue;
-    backlog_.holders_.erase(holders);
-    charge.set(charge.bytes() - bytes_of(*event));
+    for_each_part(*event, [&](const void* part, size_t bytes) {
+      const auto holders = backlog_.holders_.find({part, bytes});
+      if (--holders->second > 0) return;
+      backlog_.holders_.erase(holders);
+      charge.set(charge.bytes() - bytes);
+    });
   }
   events_.erase(events_.begin(), events_.begin() + count);
-  std::list<Account*>& debtors = backlog_.debtors_;
   if (events_.empty()) {
-    debtors.erase(*std::exchange(place_, std::nullopt));
+    backlog_.debtors_.erase(*std::exchange(place_, std::nullopt));
   } else {
-    owing_since_ = backlog_.runtime_.now();
-    debtors.splice(debtors.end(), debtors, *place_);
+    renew();
   }
   backlog_.turns_.admit();
+}
+
+void Backlog::Account::renew() {
+  owing_since_ = backlog_.runtime_.now();
+  backlog_.debtors_.splice(backlog_.debtors_.end(), backlog_.debtors_, *place_);
 }
 
 Backlog::Backlog(Runtime& runtime)
@@ -57,6 +74,17 @@ Backlog::Backlog(Runtime& runtime)
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes), [this] { return !is_over_limit(); }),
       charge_(runtime.memory()) {}
 
+bool Backlog::admits(std::span<const EventPtr> events) const {
+  if (!is_over_limit()) return true;
+  size_t new_bytes = 0;
+  for (const EventPtr& event : events) {
+    for_each_part(*event, [&](const void* part, size_t bytes) {
+      if (!holders_.contains({part, bytes})) new_bytes += bytes;
+    });
+  }
+  return new_bytes <= limit_bytes_ / kSmallEventsInLimit;
+}
+
 Task<> Backlog::evict_stalled() {
   // Not from within Account::add().
   co_await sleep(runtime_, 1ms);
@@ -64,6 +92,11 @@ Task<> Backlog::evict_stalled() {
     Account& account = *debtors_.front();
     if (const Duration left = account.owing_since_ + kStall - runtime_.now(); left > 0us) {
       co_await sleep(runtime_, left);
+      continue;
+    }
+    // Slow readers that are all at different windows could otherwise take any amount.
+    if (charge_.bytes() <= 2 * limit_bytes_ && account.is_reading_()) {
+      account.renew();
       continue;
     }
     ++runtime_.metrics()["window_subscribers_evicted_total"];

@@ -1,26 +1,24 @@
 // Bounds what a node holds for all its subscribers together, however many stop reading.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
-#include <unordered_map>
 
 #include "window/context.h"
 #include "window/event.h"
+#include "window/service.h"
 #include "window/turns.h"
 
 namespace millrace::window {
 
 class Backlog {
  public:
-  // A subscriber that has left its events untaken for this long has stalled.
-  static constexpr Duration kStall = 2s;
-
   // The events that one subscriber has yet to be done with. Those that several share count once.
   class Account {
    public:
     // `evict` is called if the node is over its limit and this subscriber has stalled for longest. Its events
     // no longer count from then on, so it must let go of them.
-    Account(Backlog& backlog, std::function<void()> evict);
+    Account(Backlog& backlog, ReadingTest is_reading, std::function<void()> evict);
     Account(const Account&) = delete;
     ~Account();
 
@@ -31,7 +29,10 @@ class Backlog {
    private:
     friend class Backlog;
 
+    void renew();
+
     Backlog& backlog_;
+    ReadingTest is_reading_;
     std::function<void()> evict_;
     std::vector<EventPtr> events_;
     Instant owing_since_;
@@ -43,6 +44,8 @@ class Backlog {
   // Waits until there is room to read history. The turn lasts as long as the result.
   Task<Turns::Turn> take_turn() { return turns_.take(); }
   bool has_queue() const { return turns_.waiting() > 0; }
+  // Whether these may be added without a turn: there is room, or they are small, or held already.
+  bool admits(std::span<const EventPtr> events) const;
 
  private:
   // One subscriber alone may have a window of any size.
@@ -52,8 +55,8 @@ class Backlog {
   Runtime& runtime_;
   size_t limit_bytes_;
   Turns turns_;
-  std::unordered_map<const Event*, uint32_t> holders_;
-  std::list<Account*> debtors_;  // By owing_since_.
+  boost::unordered_flat_map<std::pair<const void*, size_t>, uint32_t> holders_;  // By address and size.
+  std::list<Account*> debtors_;                                                  // By owing_since_.
   MemoryCharge charge_;
   TaskScope tasks_;
 };

@@ -4,7 +4,7 @@ namespace millrace::window {
 
 Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& backlog,
                        const SubscribeRequest& request)
-    : outbox_(context.runtime, backlog) {
+    : outbox_(context.runtime, backlog, request.is_reading) {
   std::map<uint32_t, ViewSubscription::Options> options;
   for (const ViewPtr& view : request.views)
     options[view->id] = {request.finals_only, request.json, {}, request.from};

@@ -31,9 +31,9 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
 
 }  // namespace
 
-Outbox::Outbox(Runtime& runtime, Backlog& backlog)
+Outbox::Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading)
     : backlog_(backlog),
-      account_(backlog, [this] { evict(); }),
+      account_(backlog, std::move(is_reading), [this] { evict(); }),
       evicted_(runtime),
       filled_(runtime),
       emptied_(runtime) {}
@@ -302,8 +302,15 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
       co_await send_pages(delivery);
     } else {
       const bool more_follows = priority == Priority::kPane && channel_->bulletin().final_after(next.through);
-      for (EventPtr& event : co_await renderer_->events_for(delivery, priority))
-        outbox_.add(std::move(event), more_follows);
+      std::vector<EventPtr> events = co_await renderer_->events_for(delivery, priority);
+      Turns::Turn turn;
+      // Each filter has a copy of its own. History has its turn already.
+      if (options_.filter && priority == Priority::kPane && !outbox_.backlog().admits(events)) {
+        events.clear();
+        turn = co_await outbox_.backlog().take_turn();
+        events = co_await renderer_->events_for(delivery, priority);
+      }
+      for (EventPtr& event : events) outbox_.add(std::move(event), more_follows);
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }

@@ -10,7 +10,7 @@ namespace millrace::window {
 // A subscription's events that have yet to be taken.
 class Outbox {
  public:
-  Outbox(Runtime& runtime, Backlog& backlog);
+  Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading);
 
   bool has_room() const;
   // False if the deadline came first.
