@@ -151,6 +151,19 @@ def test_a_subscription_through_copy_runs_until_it_is_cancelled(node: Node) -> N
             source.read_row()
 
 
+def test_asyncpg_prepares_a_statement_again_after_a_new_column(node: Node) -> None:
+    async def run() -> None:
+        connection = await asyncpg.connect(host="127.0.0.1", port=node.sql_port, user="millrace",
+                                           database="millrace")
+        await connection.execute("CREATE TABLE widened (a int); INSERT INTO widened VALUES (1)")
+        assert tuple(await connection.fetchrow("TABLE widened")) == (1,)
+        await connection.execute("ALTER TABLE widened ADD COLUMN b int")
+        assert tuple(await connection.fetchrow("TABLE widened")) == (1, None)
+        await connection.close()
+
+    asyncio.run(run())
+
+
 def test_asyncpg(node: Node) -> None:
     create_typed_table(node, "asyncpg")
     meters = Meters(node)

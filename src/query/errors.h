@@ -57,6 +57,10 @@ inline Error too_many_rows() {
   return {code::kCardinality, "more than one row returned by a subquery used as an expression"};
 }
 
+inline Error changed_result_type() {
+  return {sqlstate::kUnsupported, "cached plan must not change result type"};
+}
+
 inline Error cancelled_by_user() { return {sqlstate::kCancelled, "canceling statement due to user request"}; }
 
 inline Error query_has_ended() { return {sqlstate::kCancelled, "the query has ended"}; }

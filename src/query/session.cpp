@@ -126,8 +126,7 @@ bool same_columns(const Schema& a, const Schema& b) {
 }
 
 void check_columns(const Prepared& prepared, const Schema& columns) {
-  if (prepared.columns && !same_columns(*prepared.columns, columns))
-    throw Error(sqlstate::kUnsupported, "cached plan must not change result type");
+  if (prepared.columns && !same_columns(*prepared.columns, columns)) throw changed_result_type();
 }
 
 std::optional<Schema> columns_of(const SessionState& session, const Prepared& prepared) {

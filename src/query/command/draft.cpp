@@ -36,6 +36,13 @@ Error conflict(const Error& cause) {
           cause.message()};
 }
 
+Error not_separable(std::string_view table, const Error& cause) {
+  return {sqlstate::kUnsupported,
+          "a write to \"{}\" is saved at once, and so is the table, but its definition depends on other "
+          "changes of this transaction ({}); COMMIT them first",
+          table, cause.message()};
+}
+
 Error dropped_meanwhile(std::string_view name) {
   return conflict(Error(sqlstate::kUndefinedTable, "\"{}\" has been dropped", name));
 }
@@ -229,11 +236,7 @@ Task<> Draft::save_part(Draft part, const std::string& table) const {
   if (const auto alone = drafted(*committed, part.change(*committed)); !alone) {
     if (alone.error().is(sqlstate::kChangedMeanwhile) || is_no_conflict(alone.error()))
       throw conflict(alone.error());
-    throw Error(
-        sqlstate::kUnsupported,
-        "a write to \"{}\" is saved at once, and so is the table, but its definition depends on other "
-        "changes of this transaction ({}); COMMIT them first",
-        table, alone.error().message());
+    throw not_separable(table, alone.error());
   }
   co_await std::move(part).save();
 }
@@ -302,6 +305,15 @@ Task<partition::TablePtr> Draft::save_new_table(partition::TablePtr table) {
       others.push_back(edit);
     }
   }
+  // The others must still fit afterwards, but may have made and dropped something of the same name.
+  Part reordered = first;
+  for (const auto& edit : others) move_to(reordered, *edit);
+  for (const auto& edit : others) new_ids.erase(edit->created);
+  reordered.draft.authority_ = authority_;
+  const CatalogPtr base = base_ ? base_ : engine_->catalog.state();
+  if (const auto all = drafted(*base, reordered.draft.change(*base));
+      !all && all.error().is(sqlstate::kDuplicateTable))
+    throw not_separable(table->name, all.error());
   co_await save_part(first.draft, table->name);
 
   const CatalogPtr committed = engine_->catalog.state();

@@ -35,15 +35,44 @@ class InletStream : public Stream {
   std::function<Task<std::optional<Batch>>()> next_;
 };
 
+// The catalog as it was when a subscription's present window arrived.
+using Moment = std::shared_ptr<const catalog::State>;
+
+// Passes a subscription's rows on, and keeps their moment. A window may be many batches.
+class MomentStream : public Stream {
+ public:
+  MomentStream(Run& run, std::unique_ptr<Stream> input, std::shared_ptr<Moment> moment)
+      : run_(run), input_(std::move(input)), moment_(std::move(moment)) {}
+
+  Task<std::optional<Batch>> next() override {
+    std::optional<Batch> rows = co_await input_->next();
+    if (!rows) co_return rows;
+    if (!is_within_window_) {
+      // Old rows would make wrong results, so a window waits for the catalog as it would for a partition.
+      while (!co_await run_.engine.confirm_catalog()) co_await sleep(run_.engine.runtime(), kRetryPause);
+      *moment_ = co_await run_.catalog();
+    }
+    co_await run_.rights->check();
+    is_within_window_ = rows->columns.back().is_null(rows->rows - 1);  // Its last row has the cursor.
+    co_return rows;
+  }
+
+ private:
+  Run& run_;
+  std::unique_ptr<Stream> input_;
+  std::shared_ptr<Moment> moment_;
+  bool is_within_window_ = false;
+};
+
 // Runs `steps`, whose operators keep nothing from one row to the next, over an endless input. They are
 // started anew whenever a reference table that they read has changed.
 class FollowingStream : public Stream {
  public:
-  FollowingStream(Run& run, Plan input, Plan steps)
+  FollowingStream(Run& run, Plan input, Plan steps, std::shared_ptr<const Moment> moment)
       : run_(run),
         input_(open_plan(run, std::move(input))),
         steps_(std::move(steps)),
-        follows_(has_source(steps_, is_reference_table)) {
+        moment_(std::move(moment)) {
     steps_.source =
         Opaque{"", [this](Run&) { return std::make_unique<InletStream>([this] { return feed(); }); }};
   }
@@ -71,12 +100,7 @@ class FollowingStream : public Stream {
   // Returns whether the steps have changed.
   Task<bool> take_input() {
     waiting_ = co_await input_->next();
-    if (!follows_) co_return false;
-    // Old rows would make wrong results, so a window waits for the catalog as it would for a partition.
-    while (!co_await run_.engine.confirm_catalog()) co_await sleep(run_.engine.runtime(), kRetryPause);
-    const std::shared_ptr<const catalog::State> state = co_await run_.catalog();
-    co_await run_.rights->check();
-    if (std::exchange(state_, state) == state) co_return false;
+    if (!waiting_ || std::exchange(state_, *moment_) == *moment_) co_return false;
     bool changed = false;
     for_each_source(steps_, [&](Plan& plan) { changed |= renew_source(plan); });
     if (changed) run_.shared.clear();
@@ -101,7 +125,7 @@ class FollowingStream : public Stream {
   Run& run_;
   std::unique_ptr<Stream> input_;
   Plan steps_;
-  bool follows_;
+  std::shared_ptr<const Moment> moment_;
   std::shared_ptr<const catalog::State> state_;  // Which `steps_` reads.
   std::optional<Batch> waiting_;
   bool outdated_ = false;  // `output_` must end, and leave the waiting rows to its successor.
@@ -117,12 +141,13 @@ Plan continuing(const Plan& input, std::vector<Plan::Scalar> scalars) {
   return next;
 }
 
-Plan followed(Plan input, Plan steps) {
+Plan followed(Plan input, Plan steps, std::shared_ptr<const Moment> moment) {
   refuse_if(has_source(steps, has_records), "joining subscribe() with a stream table or a materialized view");
   Plan output = continuing(steps, steps.scalars);
-  output.source = Opaque{"", [input = std::move(input), steps = std::move(steps)](Run& run) {
-                           return std::make_unique<FollowingStream>(run, input, steps);
-                         }};
+  output.source =
+      Opaque{"", [input = std::move(input), steps = std::move(steps), moment = std::move(moment)](Run& run) {
+               return std::make_unique<FollowingStream>(run, input, steps, moment);
+             }};
   return output;
 }
 
@@ -199,13 +224,19 @@ void follow_reference_tables(Plan& plan) {
   Plan done(plan.source, plan.source_columns);
   const size_t count = count_followed(plan);
   if (count == 0) return;
+  const auto moment = std::make_shared<Moment>();
+  if (has_source(plan, is_reference_table)) {
+    done.source = Opaque{"", [open = source->open, moment](Run& run) {
+                           return std::make_unique<MomentStream>(run, open(run), moment);
+                         }};
+  }
   for (std::span<Op> rest(plan.ops.data(), count); !rest.empty();) {
     Plan steps = continuing(done, plan.scalars);
     for (; !rest.empty() && !remembers(rest.front()); rest = rest.subspan(1)) {
       forget_unmatched_right(rest.front());
       steps.add(std::move(rest.front()));
     }
-    done = followed(std::move(done), std::move(steps));
+    done = followed(std::move(done), std::move(steps), moment);
     for (; !rest.empty() && remembers(rest.front()); rest = rest.subspan(1))
       done.add(std::move(rest.front()));
   }

@@ -31,6 +31,13 @@ class CommitTest : public StatementTest {
   }
 };
 
+TEST_F(CommitTest, AWriteToATableThatWasMadeTwiceIsRefusedBeforeAnythingIsSaved) {
+  run({"BEGIN", kStream, "DROP TABLE t", kStream});
+  EXPECT_EQ(code_of(kWrite), "0A000");
+  run({"ROLLBACK"});
+  EXPECT_EQ(code_of("TABLE t"), "42P01");
+}
+
 TEST_F(CommitTest, AWriteSavesANewTablesRollupsWhole) {
   run({"BEGIN", "CREATE TABLE other (a int)", kStream,
        std::string("CREATE MATERIALIZED VIEW a WITH (retention = '100 days')") + kQuery,

@@ -138,6 +138,25 @@ TEST_F(FollowingTest, AnInsertThatWaitsForAWindowKeepsWhatOthersCommitMeanwhile)
   EXPECT_THAT(cluster.sql("TABLE log ORDER BY 1"), ElementsAre("first", "last", "other"));
 }
 
+TEST_F(FollowingTest, AllOfALargeWindowIsJoinedWithTheSameRows) {
+  run({"CREATE TABLE m (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 1)",
+       "DROP VIEW v",
+       "CREATE MATERIALIZED VIEW v AS SELECT window_end, id FROM TUMBLE(m, ts, '1 minute') GROUP BY 1, 2",
+       "INSERT INTO m SELECT g, '2025-12-31 20:00Z' FROM generate_series(1, 20000) g",
+       "INSERT INTO m VALUES (1, '2025-12-31 20:01Z')", "CALL seal('m', '2025-12-31 20:02Z')",
+       fmt::format("DECLARE c CURSOR WITH HOLD FOR SELECT price FROM {}, tariff", kFinals),
+       "FETCH 1 FROM c"});
+  run(other, {"UPDATE tariff SET price = 1"});
+  std::map<std::string, size_t> counts;
+  while (counts["0"] + counts["1"] < 20000) {
+    for (const std::string& price : cluster.sql("FETCH ALL FROM c")) {
+      ASSERT_THAT(price, testing::AnyOf("0", "1"));
+      ++counts[price];
+    }
+  }
+  EXPECT_EQ(counts["0"], 19999);
+}
+
 TEST_F(FollowingTest, AJoinBehindALimitOrOffsetHasTheRowsOfEachWindowsMoment) {
   std::array<Lines, 4> outcomes;
   std::deque<Session> sessions;

@@ -1,6 +1,7 @@
 #include "server/pg/wire.h"
 
 #include "format/parse.h"
+#include "query/errors.h"
 
 namespace millrace::server::pg {
 namespace {
@@ -84,7 +85,11 @@ Task<Message> Wire::read(Instant deadline, bool typed) {
 void Wire::send_error(const Error& error, std::string_view severity) {
   Reply reply = send(severity == "NOTICE" || severity == "WARNING" ? 'N' : 'E');
   reply.number('S').text(severity).number('V').text(severity);
-  reply.number('C').text(error.code()).number('M').text(error.message()).number('\0');
+  reply.number('C').text(error.code()).number('M').text(error.message());
+  // JDBC and asyncpg prepare a statement again only if the error names this routine of PostgreSQL's.
+  if (error.message() == query::changed_result_type().message())
+    reply.number('R').text("RevalidateCachedQuery");
+  reply.number('\0');
 }
 
 Task<> Wire::flush() {
