@@ -179,7 +179,12 @@ void check_columns_kept(const auto& old, const auto& view, auto same_type) {
   const auto same = [&](const Field& a, const Field& b) {
     return a.name == b.name && same_type(a.type, b.type);
   };
-  if (std::ranges::mismatch(old.columns, view.columns, same).in1 == old.columns.end()) return;
+  const auto [was, is] = std::ranges::mismatch(old.columns, view.columns, same);
+  if (was == old.columns.end()) return;
+  if (is != view.columns.end() && was->name == is->name && was->type.id == is->type.id) {
+    throw Error(sqlstate::kInvalidView, "column \"{}\" of view \"{}\" must keep its type; cast it to {}",
+                was->name, view.name, was->type.name());
+  }
   throw Error(sqlstate::kInvalidView,
               "view \"{}\" must keep the names and types of its columns, and can add others only at the end",
               view.name);

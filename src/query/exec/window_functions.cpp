@@ -6,6 +6,7 @@
 #include "column/flags.h"
 #include "column/kernels.h"
 #include "column/runs.h"
+#include "expr/columns.h"
 #include "query/errors.h"
 
 namespace millrace::query {
@@ -44,6 +45,21 @@ Column offset_of(const Frame& frame, const Frame::Bound& bound, const Batch& row
   return expr::Evaluator(bound.offset).evaluate(by_value ? rows : rows.slice(0, 1));
 }
 
+// A month before 29 March at midnight is earlier than a month before 28 March at noon, and days do the like
+// where clocks change. In PostgreSQL a frame's edge then stays where it was.
+Column without_steps_back(const Column& edges, const WindowBlock& block) {
+  if (edges.type != expr::kTimestamp && edges.type != expr::kLocalTimestamp) return edges;
+  const int back = block.order.front().descending ? 1 : -1;
+  Rows furthest = expr::all_rows(edges.size());
+  for (uint32_t row = 1; row < furthest.size(); ++row) {
+    const uint32_t before = furthest[row - 1];
+    if (block.partition_of[row] == block.partition_of[before] && !edges.is_null(row) &&
+        !edges.is_null(before) && compare_values(edges, row, edges, before) * back > 0)
+      furthest[row] = before;
+  }
+  return edges.take(furthest);
+}
+
 }  // namespace
 
 WindowBlock::WindowBlock(const Window& window, Batch sorted) : rows(std::move(sorted)), order(window.order) {
@@ -67,6 +83,7 @@ WindowFunction::WindowFunction(const WindowCall& call, const WindowBlock& block)
     const Edge edge = (is_end ? call.frame.end : call.frame.start).edge;
     if (call.frame.unit != Frame::Unit::kRange || edge == Edge::kUnbounded || edge == Edge::kCurrent)
       continue;
+    offsets_[is_end] = without_steps_back(offsets_[is_end], block);
     const Expr key = expr::assign(block.order.front().value, offsets_[is_end].type);
     edge_keys_[is_end] = expr::Evaluator(key).evaluate(block.rows);
   }

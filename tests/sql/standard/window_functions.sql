@@ -56,3 +56,10 @@ SELECT rank() OVER w FROM r;
 > ERROR 42704: window "w" does not exist
 SELECT sum(kw) OVER (ROWS -1 PRECEDING) FROM r;
 > ERROR 22013: frame offset must not be negative
+
+-- A frame's edge never steps back, though a month before each of these midnights is 28 February.
+SELECT count(*) OVER (ORDER BY t RANGE '1 month' PRECEDING) FROM generate_series(timestamp '2021-02-28', '2021-03-30', '12 hours') t ORDER BY t OFFSET 57;
+> 57
+> 58
+> 59
+> 60

@@ -52,3 +52,11 @@ CREATE OR REPLACE MATERIALIZED VIEW plain AS SELECT 2 AS n FROM TUMBLE(r, ts, '1
 > ERROR 42809: "plain" is not a materialized view
 CREATE OR REPLACE MATERIALIZED VIEW IF NOT EXISTS w AS SELECT 2 AS n FROM TUMBLE(r, ts, '1 day') GROUP BY window_end;
 > ERROR 42601: OR REPLACE cannot go with IF NOT EXISTS
+
+-- A numeric keeps its precision, since subscribers go on.
+CREATE MATERIALIZED VIEW scaled AS SELECT 2.5 AS n FROM TUMBLE(r, ts, '1 day') GROUP BY window_end;
+> CREATE MATERIALIZED VIEW
+CREATE OR REPLACE MATERIALIZED VIEW scaled AS SELECT 2.5 * 2 AS n FROM TUMBLE(r, ts, '1 day') GROUP BY window_end;
+> ERROR 42P16: column "n" of view "scaled" must keep its type; cast it to numeric(2,1)
+CREATE OR REPLACE MATERIALIZED VIEW scaled AS SELECT (2.5 * 2)::numeric(2,1) AS n FROM TUMBLE(r, ts, '1 day') GROUP BY window_end;
+> CREATE MATERIALIZED VIEW
