@@ -241,3 +241,13 @@ def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..
                                       rank() OVER (PARTITION BY window_end ORDER BY count(*)) AS place
                                FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 1""")
     eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 12)
+
+
+@pytest.mark.xfail(reason="core-25: revise_every is part of the plan",
+                   raises=psycopg.errors.InvalidTableDefinition)
+def test_a_rollup_can_be_revised_more_often(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
+    for seconds in 10, 1:
+        cluster[0].sql(f"""CREATE OR REPLACE MATERIALIZED VIEW v
+                           WITH (retention = 'forever', revise_every = '{seconds} s') AS
+                           SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 day') GROUP BY 1""")

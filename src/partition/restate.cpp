@@ -20,6 +20,7 @@ struct Target {
   TableContext& context;
   PartitionId partition;
   Leader& leader;
+  std::vector<TimeRange>& changed;
 };
 
 Task<> save(Target target, Batch late, Column matchings, std::string feed) {
@@ -47,7 +48,13 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
     const std::vector<Outcome> outcomes = (co_await answer).of_rows;
     Rows unanswered;
     for (size_t i = 0; i < rows.size(); ++i) {
-      if (outcomes[i] == Outcome::kUnacknowledged) unanswered.push_back(rows[i]);
+      const Timestamp time = timestamp(late.columns[table->event_time].as<int64_t>()[rows[i]]);
+      if (outcomes[i] == Outcome::kUnacknowledged) {
+        unanswered.push_back(rows[i]);
+      } else if (outcomes[i] != Outcome::kExpired) {
+        // Also a duplicate, which a try that was interrupted may have moved.
+        target.changed.push_back({time, time + 1us});
+      }
     }
     rows = std::move(unanswered);
     if (!rows.empty()) co_await sleep(runtime, kRetryPause);
@@ -103,11 +110,9 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
     LateRecords late = co_await offload(context.runtime, Priority::kScan, [=] {
       return read_late_records(*table, view, period, from, kChunkBytes);
     });
-    for (const int64_t time : late.records.columns[table->event_time].as<int64_t>())
-      changed.push_back({timestamp(time), timestamp(time + 1)});
-    coalesce(changed);
     from = late.rest_from;
-    co_await save({context, partition, leader}, std::move(late));
+    co_await save({context, partition, leader, changed}, std::move(late));
+    coalesce(changed);
   }
 
   leader.amend([&](Header& header) {

@@ -39,6 +39,17 @@ TimeSample sample_of(std::span<const Timestamp> times) {
 }
 
 // A reader that had followed neither is then sent the windows of both, and some that lie between.
+// The one to fold into the next. A cursor between the two is then taken to have missed both, so they should
+// span few restatements for their age.
+size_t least_missed(std::span<const Restatement> done) {
+  const auto harm = [&](size_t place) {
+    if (done[place].changed.empty() && done[place].cause != Restatement::Cause::kLoss) return 0.0;
+    const double last = done[place + 1].number;
+    return (last - (place == 0 ? 0 : done[place - 1].number)) / (done.back().number - last + 1);
+  };
+  return std::ranges::min(std::views::iota(size_t{0}, done.size() - 1), {}, harm);
+}
+
 void fold_into(Restatement& later, const Restatement& earlier) {
   later.watermark = std::max(later.watermark, earlier.watermark);
   later.changed.insert(later.changed.end(), earlier.changed.begin(), earlier.changed.end());
@@ -79,7 +90,8 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       holds_(record_.holding_senders, now),
       delivered_at_(now),
-      expired_at_(now) {
+      expired_at_(now),
+      restatements_seen_(record_.marks.restatements_done()) {
   // Nothing tells how long the clock had no leader, so a long outage is taken for a leap too.
   if (record_.believed_time) believed_ = {now - record_.doubted_for, *record_.believed_time};
 }
@@ -388,8 +400,9 @@ void Timekeeper::note_restated(const Census& census) {
   running->changed.insert(running->changed.end(), changed->begin(), changed->end());
   coalesce(running->changed);
   for (size_t done = running - restatements.begin() + 1; done > kRestatementsMax; --done) {
-    fold_into(restatements[1], restatements[0]);
-    restatements.erase(restatements.begin());
+    const size_t earlier = least_missed(std::span(restatements).first(done));
+    fold_into(restatements[earlier + 1], restatements[earlier]);
+    restatements.erase(restatements.begin() + earlier);
   }
 }
 
@@ -503,6 +516,17 @@ Timestamp Timekeeper::published_through(const Moment& moment, Duration step) {
   return published;
 }
 
+// The earliest time whose restated windows there has not been time to publish. Call it once a step.
+Timestamp Timekeeper::lately_restated_from(const Moment& moment) {
+  while (restatements_seen_ < record_.marks.restatements_done()) {
+    const Restatement& next = record_.marks.restatement_after(restatements_seen_);
+    restatements_seen_ = next.number;
+    if (!next.changed.empty()) lately_restated_.emplace_back(moment.now, next.changed.front().begin);
+  }
+  std::erase_if(lately_restated_, [&](const auto& one) { return moment.now - one.first >= kPublishingTime; });
+  return lately_restated_.empty() ? kEndOfTime : std::ranges::min(std::views::values(lately_restated_));
+}
+
 void Timekeeper::follow_retention(const Moment& moment) {
   if (!moment.partitions_available) recent_watermarks_.clear();
   const std::optional<Duration> retention = moment.options.deletes_after();
@@ -524,7 +548,8 @@ void Timekeeper::follow_retention(const Moment& moment) {
   expired_at_ = moment.now;
 
   if (record_.window_size_max > Duration::zero())
-    due = std::min(due, published_through(moment, step) - record_.window_size_max);
+    due = std::min(due, std::min(published_through(moment, step), lately_restated_from(moment)) -
+                            record_.window_size_max);
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 

@@ -128,6 +128,7 @@ class Timekeeper {
   Timestamp published_through(const Moment& moment, Duration step);
   void follow_views(const ViewDemands& views);
   void review_dropped_view(const Moment& moment);
+  Timestamp lately_restated_from(const Moment& moment);
   void follow_retention(const Moment& moment);
 
   void add_loss(Timestamp seal, uint32_t restated, const Moment& moment);
@@ -173,6 +174,8 @@ class Timekeeper {
   // The last reading of the cluster's clock that was not doubted, and when it was taken.
   std::optional<std::pair<Instant, Timestamp>> believed_;
   std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;
+  uint32_t restatements_seen_;
+  std::vector<std::pair<Instant, Timestamp>> lately_restated_;
 };
 
 }  // namespace millrace::partition

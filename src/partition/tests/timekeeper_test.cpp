@@ -465,6 +465,43 @@ TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
   EXPECT_THAT(marks().restatement_after(999).changed, ElementsAre(TimeRange{at(2'000), at(2'001)}));
 }
 
+TEST_F(TimekeeperTest, AnOldCursorIsNotTakenToHaveMissedMuchOlderRestatements) {
+  perform(ClockCommand::Seal{at(5'000)});
+  Census census(1, moment_.now);
+  for (uint32_t number = 1; number <= 1'000; ++number) {
+    perform(ClockCommand::Restate{{}, number});
+    census.hear({.leads = {0}, .restated = number, .changed = {{at(2 * number), at(2 * number + 1)}}},
+                moment_.now);
+    keeper_.note_restated(census);
+  }
+  for (const uint32_t age : {5, 40, 150, 400})
+    EXPECT_GT(marks().restatement_after(1'000 - age).changed.front().begin, at(2 * (1'000 - age * 3 / 2)))
+        << age;
+}
+
+TEST_F(TimekeeperTest, SubscribersGetTimeForWindowsThatAreRestatedAsTheyAreAboutToExpire) {
+  moment_.options.retention = 100s;
+  moment_.views = {1, "load", 10s};
+  perform(ClockCommand::Seal{at(9'990)});
+  const auto run_for = [&](Duration time) {
+    for (; time > 0s; time -= 1s) {
+      pass(1s);
+      keeper_.advance(moment_);
+    }
+  };
+  run_for(30s);
+  const Timestamp edge = marks().expiring_before;
+  ASSERT_GT(edge, at(9'900));
+  perform(ClockCommand::Restate{{}, 1});
+  Census census(1, moment_.now);
+  census.hear({.leads = {0}, .restated = 1, .changed = {{edge + 10s, edge + 11s}}}, moment_.now);
+  keeper_.note_restated(census);
+  run_for(15s);
+  EXPECT_EQ(marks().expiring_before, edge);
+  run_for(15s);
+  EXPECT_GT(marks().expiring_before, edge + 11s);
+}
+
 TEST_F(TimekeeperTest, ALossCoversAllThatTheSurvivorsHadNotLogged) {
   perform(ClockCommand::Seal{at(5'000)});
   Census census(1, moment_.now);

@@ -127,11 +127,18 @@ Task<> ViewSubscription::start() {
                marks.restatements_done()};
     retained_from_ = marks.cutoff;
     // A cursor cannot tell that, so it starts behind the windows that it has no claim to.
-    if (marks.rollups.of_view(view_->def->plan_id()) == nullptr && marks.cutoff > kUsableTime.begin)
-      cursor_.through = std::max(cursor_.through, view_->windows.last_starting_by(marks.cutoff - 1us).end);
+    const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
+    const Timestamp whole_from = std::min(marks.cutoff, rollup ? rollup->from : kEndOfTime);
+    if (whole_from > kUsableTime.begin)
+      cursor_.through = std::max(cursor_.through, view_->windows.last_starting_by(whole_from - 1us).end);
   }
-  restated_before_ = marks.restatements_done();
+  note_retention(marks);
   stage_ = Stage::kBetweenWindows;
+}
+
+void ViewSubscription::note_retention(const partition::Marks& marks) {
+  if (marks.restatements_done() <= cursor_.restated)
+    restatable_from_ = std::max(marks.cutoff, marks.expiring_before);
 }
 
 // The provisional rows that the subscriber has are taken back, and it goes on behind its last final.
@@ -209,9 +216,7 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
   const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
-  // One that was here for it has had all that could be computed again.
-  const Timestamp retained_from =
-      !is_loss && restatement.number <= restated_before_ ? retained_from_ : kEndOfTime;
+  const Timestamp retained_from = is_loss ? kEndOfTime : restatable_from_;
   for (const TimeRange changed : restatement.changed) {
     const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
                          std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
@@ -381,6 +386,7 @@ void ViewSubscription::report_progress() {
     const std::shared_ptr<partition::ClockFollower> clock = context_.partitions.clock(view_->table());
     progress.watermark = clock->reading().marks.watermark;
     progress.waiting_for = waiting_for(*clock, channel_.get());
+    if (stage_ != Stage::kStarting) note_retention(clock->reading().marks);
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable)) throw;
   }

@@ -67,6 +67,7 @@ class ViewSubscription {
   };
 
   Task<> start();
+  void note_retention(const partition::Marks& marks);
   Task<> move_to(SharedView successor);
   Task<Timestamp> before_newest_final(Timestamp watermark);
   Task<bool> step();
@@ -97,7 +98,8 @@ class ViewSubscription {
   Cursor cursor_;
   // Windows that start earlier had been cut into before the subscription began.
   Timestamp retained_from_ = kBeginningOfTime;
-  uint32_t restated_before_ = 0;  // The restatements that were done when it began.
+  // Windows that start earlier were going before any restatement that it has yet to send was done.
+  Timestamp restatable_from_ = kBeginningOfTime;
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.

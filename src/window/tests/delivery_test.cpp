@@ -1,6 +1,8 @@
 // A reader gets each final whole and as it will stay, or an error.
 #include "partition/clock/client.h"
 #include "window/cursor.h"
+#include "window/demands.h"
+#include "window/rollup/records.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -98,6 +100,66 @@ TEST_F(Deliveries, ASubscriberThatMissedARestatementIsToldThatItsWindowIsGone) {
   world->run_for(10s);
   subscribe(1, {.views = {view.def}, .after = {cursor}});
   expect_retired();
+}
+
+TEST_F(Deliveries, SoIsOneWhoseNodeWasCutOffMeanwhile) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  subscribe(2, {.views = {view.def}, .from = kBeginningOfTime});
+  world->run_for(5s);
+  world->isolate(nodes[2].machine->address());
+  world->run_for(5s);
+  write(std::vector<Record>{{2, kHour}}, {});
+  world->run(partition::restate(*router, table->id, {kHour, kHour + 1s}));
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  world->heal();
+  expect_retired();
+}
+
+TEST_F(Deliveries, ARestatementOfAWindowThatWasCutBeforeEndsNoSubscription) {
+  form();
+  const TestView& view = create({.window = {1min, 1min}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  subscribe(2, {.views = {view.def}, .from = kBeginningOfTime});
+  write(std::vector<Record>{{2, kHour + 30s}}, {});
+  world->run_for(5s);
+  world->run(partition::expire(*router, table->id, kHour + 10s));
+  world->run_for(5s);
+  world->run(partition::restate(*router, table->id, {kHour, kHour + 1min}));
+  world->run_for(10s);
+  EXPECT_FALSE(subscription_error);
+}
+
+TEST_F(Deliveries, ALateRecordThatHasExpiredEndsNoCursor) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  const std::string cursor = first_cursor(all_views());
+  write(std::vector<Record>{{2, kHour}}, {});
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  world->run(partition::restate(*router, table->id, {kHour, kHour + 1s}));
+  subscribe(1, {.views = {view.def}, .after = {cursor}});
+  world->run_for(10s);
+  EXPECT_FALSE(subscription_error);
+}
+
+TEST_F(Deliveries, ANewRollupsFirstCursorHasNoClaimToTheWindowThatWasCut) {
+  form();
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  const TestView& view = create({.window = {1h, 1h}});
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  or_throw(world->run(catalog->change(
+      catalog::CreateTable{define_saved_windows(*table, view.def->name, {view.def->id, std::nullopt}, 0)})));
+  world->run(announce_views(*router, *catalog->state(), table->id));
+  world->run_for(10s);
+  subscribe(1, {.views = {view.def}, .after = {first_cursor(all_views())}});
+  write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
+  EXPECT_TRUE(world->run_until([&] { return told[view.def->id].closed().contains(kHour + 2h); }, 10s));
+  EXPECT_FALSE(subscription_error);
 }
 
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
