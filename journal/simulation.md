@@ -94,7 +94,7 @@ nothing of time or memory at scale, and nothing in it runs short of memory. Its 
 wall clock, so it does not notice a cluster clock that is a few seconds off. Retention deletes a component in only
 about one seed in 25.
 
-It has at most seven nodes, so the trees of gatherers and joiners stay shallow, and it never runs `recover`.
+It has at most seven nodes, so the trees of gatherers and joiners stay shallow, and it runs `recover` only after its other faults.
 
 **A check that had been loosened.** When partial cuts joined the mild faults, the 2 s bound on writes was switched off for the
 rest of any seed that had one, which also excused later kills and pauses. It now holds throughout, for partial cuts too, and

@@ -1,6 +1,9 @@
 #include "simulation/operator.h"
 
+#include <sstream>
+
 #include "catalog/client.h"
+#include "node/recover.h"
 #include "node/survey.h"
 
 namespace millrace::simulation {
@@ -48,6 +51,15 @@ Task<std::string> Operator::await_health(Duration limit) {
     co_return survey.is_settled() ? "" : troubles_of(survey);
   } catch (const Error& error) {
     co_return "\n  " + error.message();
+  }
+}
+
+Task<std::string> Operator::accept_loss() {
+  std::ostringstream said;
+  try {
+    co_return co_await node::recover(rpc_, draw_seeds(), true, said) == 0 ? "" : said.str();
+  } catch (const Error& error) {
+    co_return said.str() + error.message();
   }
 }
 

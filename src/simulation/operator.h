@@ -1,5 +1,5 @@
-// What an operator does from outside the cluster, by the calls that `millrace drain` and `millrace status`
-// make.
+// What an operator does from outside the cluster, by the calls that `millrace drain`, `status` and
+// `recover` make.
 #pragma once
 
 #include "catalog/protocol.h"
@@ -17,6 +17,8 @@ class Operator {
   Task<bool> administer(catalog::Administer request);
   // As `status --wait`. Empty if the cluster was healthy within `limit`. Otherwise, what was not.
   Task<std::string> await_health(Duration limit);
+  // As `recover --accept-loss`. Empty if it succeeded. Otherwise, what it said.
+  Task<std::string> accept_loss();
 
  private:
   std::vector<Address> draw_seeds();

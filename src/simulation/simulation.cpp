@@ -4,6 +4,7 @@
 
 #include "simulation/column_adder.h"
 #include "simulation/faults.h"
+#include "simulation/loss.h"
 #include "simulation/retention_changer.h"
 #include "simulation/sql_clients.h"
 #include "simulation/subscriber.h"
@@ -16,6 +17,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kPatience = 60s;
 // Past the end of every window that has records.
 constexpr Duration kLongestWindow = 30s;
+constexpr double kLossChance = 0.2;
 
 class Run {
  public:
@@ -36,6 +38,8 @@ class Run {
       faults_->heal();
       finish_work();
       judge();
+      if (!stage_.scenario.retention && stage_.random.chance(kLossChance))
+        suffer_loss(stage_, last_end_ + kLongestWindow);
     });
     Verdict verdict{stage_.failure, stage_.scenario.describe(), stage_.counters, stage_.random.next()};
     verdict.counters.merge(stage_.nodes.counters());

@@ -5,15 +5,6 @@
 namespace millrace::simulation {
 namespace {
 
-std::string literal(Timestamp time) {
-  const std::chrono::hh_mm_ss clock(time - floor_to(time, 24h));
-  const std::chrono::year_month_day date(std::chrono::floor<std::chrono::days>(time));
-  return fmt::format("timestamptz '{}-{:02}-{:02} {:02}:{:02}:{:02}.{:06}+00'", static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                     clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
-                     clock.subseconds().count());
-}
-
 window::Status status_named(std::string_view name) {
   using enum window::Status;
   for (const window::Status status : {kProvisional, kIncomplete, kFinal, kRestated}) {
@@ -23,6 +14,26 @@ window::Status status_named(std::string_view name) {
 }
 
 }  // namespace
+
+std::string literal(Timestamp time) {
+  const std::chrono::hh_mm_ss clock(time - floor_to(time, 24h));
+  const std::chrono::year_month_day date(std::chrono::floor<std::chrono::days>(time));
+  return fmt::format("timestamptz '{}-{:02}-{:02} {:02}:{:02}:{:02}.{:06}+00'", static_cast<int>(date.year()),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
+                     clock.hours().count(), clock.minutes().count(), clock.seconds().count(),
+                     clock.subseconds().count());
+}
+
+std::vector<Reading> readings_in(std::span<const Batch> batches) {
+  std::vector<Reading> rows;
+  for (const Batch& batch : batches) {
+    for (size_t row = 0; row < batch.rows; ++row) {
+      rows.push_back({{timestamp(batch.columns[1].as<int64_t>()[row]), batch.columns[0].as<int32_t>()[row]},
+                      batch.columns[2].as<int32_t>()[row]});
+    }
+  }
+  return rows;
+}
 
 Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql) {
   query::Session session(node.queries, "admin");
@@ -105,14 +116,7 @@ Task<bool> SqlClients::scan(size_t at, Timestamp from) {
   const auto batches =
       co_await attempt_sql(stage_, at, "SELECT meter, ts, load FROM readings WHERE ts >= " + literal(from));
   if (!batches) co_return false;
-  std::vector<Reading> rows;
-  for (const Batch& batch : *batches) {
-    for (size_t row = 0; row < batch.rows; ++row) {
-      rows.push_back({{timestamp(batch.columns[1].as<int64_t>()[row]), batch.columns[0].as<int32_t>()[row]},
-                      batch.columns[2].as<int32_t>()[row]});
-    }
-  }
-  stage_.check([&] { stage_.model.check_scan(rows, from, began); });
+  stage_.check([&] { stage_.model.check_scan(readings_in(*batches), from, began); });
   ++stage_.counters["scans_checked"];
   co_return true;
 }

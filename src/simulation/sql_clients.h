@@ -7,6 +7,10 @@
 
 namespace millrace::simulation {
 
+std::string literal(Timestamp time);
+// From rows of meter, ts and load.
+std::vector<Reading> readings_in(std::span<const Batch> batches);
+
 // Runs one statement on a node, and returns its rows. Throws as it fails.
 Task<std::vector<Batch>> run_sql(node::Node& node, std::string sql);
 // Empty if it failed. That fails the run too, unless faults excuse it.

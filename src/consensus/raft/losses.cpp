@@ -51,9 +51,11 @@ bool Raft::was_given_up_for(const Entry& entry, LogIndex index) const {
   return members.last_loss == entry.term && !members.votes(world_.self());
 }
 
+// What a leader has had since the loss was not lost.
 bool Raft::was_given_up_before(const Base& base) const {
+  const LogIndex kept = agreed_.term >= base.members.last_loss ? agreed_.index : 0;
   return base.members.last_loss > log_.last().term && !base.members.votes(world_.self()) &&
-         log_.last_command_through(log_.last_index()) > 0;
+         log_.last_command_through(log_.last_index()) > kept;
 }
 
 void Raft::diverge() {

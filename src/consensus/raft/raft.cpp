@@ -131,11 +131,16 @@ void Raft::handle(const Address& from, Append& append) {
     reply(false, agreement_hint(append.previous.index));
     return;
   }
-  matched_ = std::max(matched_, append.previous.index + append.entries.size());
+  note_match(append.previous.index + append.entries.size());
   log_.commit_through(std::min(append.commit, matched_));
   replicated_ = append.replicated;
   // New entries are answered when they have been synced.
   reply_due_ |= append.entries.empty();
+}
+
+void Raft::note_match(LogIndex index) {
+  matched_ = std::max(matched_, index);
+  agreed_ = {term(), matched_};
 }
 
 // A new leader answers no read until its first entry is committed, and a group leaves full disks only by
@@ -190,7 +195,7 @@ void Raft::handle(const Address& from, Rebase& rebase) {
     world_.count("raft_rebases_total");
     log_.reset(std::move(rebase.base));
   }
-  matched_ = std::max(matched_, last.index);
+  note_match(last.index);
   reply_due_ = true;
 }
 

@@ -71,6 +71,7 @@ class Raft {
   void handle(const Address& from, Hello& hello);
   void adopt_floor_term();
   void follow(const Address& leader, Stamp stamp);
+  void note_match(LogIndex index);
   bool refuses_entries() const;
   bool accept(Append& append);
   LogIndex agreement_hint(LogIndex mismatch) const;
@@ -124,6 +125,7 @@ class Raft {
   Instant leader_heard_at_;
   Stamp stamp_;
   LogIndex matched_ = 0;  // The log is known to agree with this term's leader through here.
+  EntryId agreed_;        // The last term in which it agreed with a leader, and how far.
   LogIndex acknowledged_ = 0;
   LogIndex replicated_ = 0;
   LogIndex leader_commit_ = 0;

@@ -188,6 +188,22 @@ TEST_F(Clauses, ALeaderCommitsNothingWithAFollowerThatMayHaveForgotten) {
   EXPECT_TRUE(raft.members().recognises("b", kSecond));
 }
 
+// It was given up, and came back empty. The leader's log is cut while it catches up, at first before the
+// loss.
+TEST_F(Clauses, WhatALeaderSentAfterALossIsNotTakenForWhatWasGivenUp) {
+  const Membership after{.voters = {"b"}, .learners = {"a"}, .last_loss = 100};
+  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
+  receive("b", 101, Rebase{.base = {{100, 20}, 20, after}});
+  EXPECT_FALSE(raft.diverged());
+  EXPECT_EQ(log.last_index(), 20);
+}
+
+TEST_F(Clauses, ButWhatAnEarlierLeaderSentIs) {
+  receive("c", 1, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
+  receive("b", 100, Rebase{.base = {{100, 20}, 20, {.voters = {"b"}, .learners = {"a"}, .last_loss = 100}}});
+  EXPECT_TRUE(raft.diverged());
+}
+
 // It may otherwise vote, be dropped, and vote again or help a deposed leader.
 TEST(Dropping, KeepsTheTerm) {
   Cluster cluster({.nodes = 4});

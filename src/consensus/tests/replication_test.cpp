@@ -280,5 +280,23 @@ TEST(Replication, AFailedSyncHaltsTheNode) {
   EXPECT_THAT(cluster.machine(1).halt_reason(), HasSubstr("cannot write the log"));
 }
 
+// It had applied the entry when it found the damage, and then its machine is taken back before that.
+TEST(Replication, AMachineThatIsRebuiltFromBeforeADamagedEntryStillGetsIt) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  for (const size_t node : {0, 1}) cluster.ledger(node).jammed = true;
+  ASSERT_TRUE(cluster.write("fragile"));
+  cluster.world.run_for(100ms);
+  for (const auto& [path, inode] : cluster.machine(0).volume().files()) {
+    if (const size_t at = inode->bytes().find("fragile"); at != std::string::npos) inode->flip_bit(at * 8);
+  }
+  cluster.start(2);
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.metric(0, "log_entries_damaged_total") == 1; }));
+  cluster.group(0).rebuild("a block is bad");
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+  EXPECT_EQ(cluster.ledger(0).commands().size(), 1);
+}
+
 }  // namespace
 }  // namespace millrace::consensus

@@ -7,7 +7,7 @@ namespace millrace::window {
 namespace {
 
 class Restatements : public ClusterTest {
- protected:
+ public:
   // Empty if the node has no answer yet.
   std::optional<Status> status_on(const Address& node, const ViewPtr& view, Timestamp end,
                                   uint32_t restated) {
@@ -17,6 +17,28 @@ class Restatements : public ClusterTest {
     if (!reply || !reply->answer || !reply->answer->rest) return std::nullopt;
     return decoded(*compile(view, *table), *reply->answer->editions.at(0))->result.status;
   }
+
+  // To a reader that has yet to get the window.
+  std::optional<Status> status_published_by(const Address& node, const ViewPtr& view, Timestamp end,
+                                            uint32_t restated) {
+    const Role role{table->id, Shard{0, static_cast<uint32_t>(table->shards.size())}};
+    Follow request{role, {.views = {{ViewId{view->id}, end - 1us, restated}}}};
+    for (int asked = 0; asked < 2; ++asked) {
+      const Result<Follow::Reply> reply = world->run(router->rpc().call(node, request, 500ms));
+      if (!reply || !reply->answer) break;
+      request.interest.missing = reply->answer->missing;
+      for (const News& news : reply->answer->news) {
+        if (news.finals.empty() || news.finals.front()->result.window.end != end) continue;
+        return decoded(*compile(view, *table), *news.finals.front())->result.status;
+      }
+    }
+    return std::nullopt;
+  }
+
+ protected:
+  using Ask = decltype(&Restatements::status_on);
+
+  void expect_no_final_from_a_follower(Ask ask);
 
   // Leaves a node only the shard's replicas.
   void cut_from_clock(const Address& node) {
@@ -29,7 +51,7 @@ class Restatements : public ClusterTest {
 
 // A follower copies the restated panes from the merger, and then takes over. If it called their windows
 // final, a subscriber would get a second, different final.
-TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) {
+void Restatements::expect_no_final_from_a_follower(Ask ask) {
   constexpr uint32_t kRounds = 10;
   form(9);
   const ViewPtr view = create({.window = {10s, 10s}}).def;
@@ -59,7 +81,7 @@ TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) 
     merger.pause();
     world->run_for(3s);
     for (const Address& replica : replicas)
-      EXPECT_NE(status_on(replica, view, window.end, round + 1), Status::kFinal);
+      EXPECT_NE((this->*ask)(replica, view, window.end, round + 1), Status::kFinal);
 
     merger.resume();
     world->heal();
@@ -67,6 +89,14 @@ TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) 
     EXPECT_EQ(status_on(nodes[merger_of(view)].machine->address(), view, window.end, round + 1),
               Status::kRestated);
   }
+}
+
+TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) {
+  expect_no_final_from_a_follower(&Restatements::status_on);
+}
+
+TEST_F(Restatements, NorDoesItPublishThemAsFinal) {
+  expect_no_final_from_a_follower(&Restatements::status_published_by);
 }
 
 }  // namespace

@@ -73,6 +73,30 @@ TEST_F(Rollups, ReadersAndSubscribersGetWindowsWhoseRecordsAreGone) {
   for (const TestView& view : views) expect_finals(view);
 }
 
+TEST_F(Rollups, ASavedWindowThatADiskFailsToReadIsAskedForAgain) {
+  form(3, 1, {.retention = 30s}, size_t{16} << 20);  // So small that saved windows are flushed to files.
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  keep(view);
+  for (int window = 0; window < 40; ++window) {
+    std::vector<Record> many;
+    many.reserve(10'000);
+    for (int64_t meter = 0; meter < 10'000; ++meter)
+      many.push_back(
+          {meter, world->wall_time(), 1, "day", static_cast<int64_t>(world->random().below(1 << 30))});
+    write(many, {});
+    feed_for(10s, 1);
+  }
+  outlive_records();
+  world->run_for(5min);
+  for (const Node& node : nodes) node.machine->disk_faults.read_failure_chance = 1;
+  world->schedule(1s, [&] {
+    for (const Node& node : nodes) node.machine->disk_faults = {};
+  });
+  const Duration began = world->elapsed();
+  expect_all(view);
+  EXPECT_GE(world->elapsed() - began, 1s);
+}
+
 TEST_F(Rollups, NothingIsMissingThoughNodesKeepDying) {
   form(3, 1, {.retention = 20s});
   const TestView& view = create({.window = {6s, 2s}, .keys = {"meter"}});
