@@ -9,4 +9,4 @@
   it would set aside records that are saved today. The third is what the manual has promised, so a change would silently alter the answers of existing
   views, such as daily totals read from another zone.
 - **Cost.** None.
-- **Test.** `test_calendar_corners_agree`, expected to fail.
+- **Test.** `test_calendar_corners_agree`, expected to fail for the first two. `tests/sql/streams/definitions.sql` holds the third as promised.

@@ -194,6 +194,7 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   if (execute.n_params != prepared.parameter_types.size()) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
+  if (prepared.statement.text().empty()) co_return completed("EXECUTE");
   environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
   const auto evaluate = [environment, statement, types = prepared.parameter_types] {
     Binder binder{environment};

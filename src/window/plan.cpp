@@ -4,8 +4,8 @@
 
 #include <ranges>
 
-#include "expr/functions/first_path_rules.h"
 #include "expr/functions/first_regex_rules.h"
+#include "expr/functions/first_rules.h"
 
 namespace millrace::window {
 
@@ -55,6 +55,7 @@ std::set<std::string_view> keep_first_meanings(ViewPlan& plan) {
     });
   };
   keep("patterns", expr::keep_first_regex_rules);
+  keep("width_bucket", expr::keep_first_bucket_rules);
   keep("jsonb paths", expr::keep_first_path_rules);
   return kept;
 }

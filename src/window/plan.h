@@ -83,11 +83,12 @@ void for_each_result(Plan& plan, Visit visit) {
 // Throws if a later release stored it, or if it is nested too deeply.
 ViewPlan parse_plan(const Bytes& stored);
 // The parts of SQL that may mean something else in this view than in a new one, since an earlier release
-// stored it: "jsonb equality", "jsonb order", "jsonb paths", "patterns", "time zones" and "weeks".
+// stored it: "jsonb equality", "jsonb order", "jsonb paths", "patterns", "time zones", "weeks" and
+// "width_bucket".
 std::set<std::string_view> old_meanings(const Bytes& stored);
 // As in plans before format 3, whose finals must not change: sketches and a top's partitions tell jsonb
-// values apart by their text, and patterns and paths go by their first rules. Returns those that the plan
-// has.
+// values apart by their text, and patterns, paths and buckets go by their first rules. Returns those that the
+// plan has.
 std::set<std::string_view> keep_first_meanings(ViewPlan& plan);
 // For work on all views, which one that cannot run must not stop.
 std::optional<ViewPlan> try_parse_plan(const Bytes& stored);

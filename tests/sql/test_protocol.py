@@ -77,6 +77,8 @@ EXCHANGES = {
               "(1, $7) = (2, 3), current_date IN ($8, now()), 1 IN (1, 2, $9), n IN ($10, $11), "
               "$12 IN ($13, $14), 0 < ANY (ARRAY[1, $15]) FROM generate_series(1, 2) n"),
         message("D", "S"), SYNC],
+    "an empty statement can be executed by name": [
+        parse("", "s"), SYNC, query("EXECUTE s"), parse("EXECUTE s"), bind(), DESCRIBE, execute(), SYNC],
     "a simple query ends the unnamed statement and portal": [
         query("BEGIN"), parse(NUMBERS), bind(), SYNC, query("SAVEPOINT s"), execute(), SYNC,
         query("ROLLBACK TO s"), bind(), SYNC],

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "expr/functions/define.h"
-#include "expr/functions/first_path_rules.h"
+#include "expr/functions/first_rules.h"
 #include "expr/json.h"
 #include "expr/resolve.h"
 #include "format/array.h"
@@ -180,7 +180,7 @@ void add_jsonb(Registry& registry) {
     return as_text(subscript(value.text, index));
   }).never_fails();
   add_paths<TextList>(registry, "");
-  add_paths<FirstPath>(registry, kFirstPathRules);
+  add_paths<FirstPath>(registry, kFirstPrefix);
   define(registry, "?", [](Json value, const Key& key) { return has_string(value.text, key); }).never_fails();
   define(registry, "?|", [](Json value, const TextList& keys) { return keys.count_in(value.text) > 0; });
   define(registry, "?&",

@@ -219,6 +219,14 @@ TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPathsUntilIt
   EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | NULL"));
 }
 
+TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsBuckets) {
+  create_new_and_old(R"( AS SELECT window_end, width_bucket(id / 10::float8, 0, 0.9, 3) AS bucket
+                         FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2)");
+  run({"INSERT INTO t VALUES (3, '2020-01-01Z')"});
+  EXPECT_THAT(cluster.sql(other, "SELECT v.bucket, model.bucket FROM v, model"), ElementsAre("1 | 2"));
+  EXPECT_THAT(old_meanings(), ElementsAre("model | NULL", "v | width_bucket"));
+}
+
 TEST_F(DefinitionTest, APathByTheFirstRulesReadsOnlyItsOwnField) {
   create_new_and_old(
       " AS SELECT window_end, max(extra #>> '{a,+1}') FROM TUMBLE(t, ts, '1 hour') GROUP BY 1");

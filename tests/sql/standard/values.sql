@@ -126,3 +126,5 @@ SELECT round(3e-2100, 2100) = 3e-2100, scale(round(1.5, 2500)), scale(trunc(1.5,
 > t | 2500 | 16383 | t
 SELECT gcd(7.5, 5), lcm(1.5, 0.25), quote_literal(5), age(current_date::timestamp);
 > 2.5 | 1.50 | '5' | 00:00:00
+SELECT width_bucket(0.3::float8, 0, 0.9, 3), width_bucket(0.6::float8, 0, 0.9, 3);
+> 2 | 3
