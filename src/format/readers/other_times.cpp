@@ -32,8 +32,12 @@ Result<int64_t> OtherTimes::place(size_t column, int64_t micros, int64_t event_t
     return time - event_time + slack >= track.least && time - event_time - slack <= track.most;
   };
   const int64_t earlier = micros - change.back_by;
+  // No clock shows the hour's end twice. It means the change only as the bound of an interval within the
+  // hour.
+  const bool is_end = micros == change.at + change.back_by;
+  if (is_end && std::abs(event_time - change.at) > change.back_by) return micros;
   if (fits(earlier) != fits(micros)) return fits(earlier) ? earlier : micros;
-  if (micros == change.at + change.back_by) return micros;  // No clock shows it twice.
+  if (is_end) return micros;
   return fail(
       kInvalidDatetime,
       "{} comes twice in {}, and its distance from the event time does not show which is meant: write it "

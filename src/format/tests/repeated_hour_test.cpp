@@ -153,6 +153,14 @@ TEST(RepeatedHour, AnotherTimeIsPlacedByItsDistanceFromTheEventTime) {
   }
 }
 
+TEST(RepeatedHour, ADayThatEndsWithTheHourHasTwentyFiveHours) {
+  const Loaded loaded = load(fmt::format("meter,ts,truth,other\n1,2025-10-24 03:00,{},2025-10-25 03:00\n"
+                                         "1,2025-10-25 03:00,{},2025-10-26 03:00\n",
+                                         kChange - 24 * kHour, kChange + kHour),
+                             200, true);
+  EXPECT_EQ(loaded.right, 2);
+}
+
 TEST(RepeatedHour, AnotherTimeThatKeepsNoDistanceIsRefused) {
   std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
   const Export form{600, 50, true, false};
