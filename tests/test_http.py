@@ -131,6 +131,17 @@ def test_server_sent_events_resume_from_before_the_first_window(node: Node) -> N
         assert next_with(map(json.loads, response), type="window")["window_end"] == at(10)
 
 
+def test_the_id_of_server_sent_events_keeps_up_while_no_window_has_rows(node: Node) -> None:
+    meters = Meters(node)
+    meters.send(feed="north", progress=at(10))
+    path = f"/v1/subscribe?view={meters.view}&emit=final"
+    with stream(node, path, {"Accept": "text/event-stream"}) as response:
+        ids = (line for line in itertools.islice(response, 60) if line.startswith(b"id: "))
+        first_id = next(ids)
+        meters.send(feed="north", progress=at(100))
+        assert any(later_id != first_id for later_id in ids)
+
+
 def test_a_dropped_view_ends_its_subscription_with_an_error(node: Node) -> None:
     meters = Meters(node)
     assert node.http(f"/v1/subscribe?view={meters.view}&after=nonsense").status == 400

@@ -17,6 +17,7 @@ namespace millrace::server::http {
 namespace {
 
 constexpr std::string_view kEventStream = "text/event-stream";
+constexpr Duration kIdPeriod = 10s;
 
 std::string error_line(const Error& error) {
   return fmt::format("{{\"type\":\"error\",\"error\":{}}}\n", to_json(error));
@@ -117,18 +118,22 @@ class Subscriber {
         pieces.push_back(event->json.view());
         continue;
       }
-      // Progress gives a view its first cursor, so that a reconnection skips nothing. Ids are too long for
-      // more.
-      const bool moves = event->type == window::Event::Type::kWindow || !cursors_.contains(event->view->id);
-      if (moves && !event->cursor.empty()) pieces.emplace_back(ids.emplace_back(id_line(*event)));
+      if (!event->cursor.empty() && needs_id(*event)) pieces.emplace_back(ids.emplace_back(id_line()));
       pieces.insert(pieces.end(), {"data: ", event->json.view(), "\n"});
     }
     co_await call_.connection.stream(std::move(pieces));
   }
 
+  // Progress gives a view its first cursor, so that a reconnection skips nothing, and keeps that of a quiet
+  // view ahead of retention. Ids are too long to come with each.
+  bool needs_id(const window::Event& event) {
+    const bool is_first = cursors_.insert_or_assign(event.view->id, event.cursor).second;
+    return is_first || event.type == window::Event::Type::kWindow || call_.services.runtime.now() >= id_due_;
+  }
+
   // An id holds the newest cursor of every view.
-  std::string id_line(const window::Event& event) {
-    cursors_[event.view->id] = event.cursor;
+  std::string id_line() {
+    id_due_ = call_.services.runtime.now() + kIdPeriod;
     return fmt::format("id: {}\n", fmt::join(std::views::values(cursors_), ","));
   }
 
@@ -143,6 +148,7 @@ class Subscriber {
   catalog::ReadRights rights_;
 
   std::map<uint32_t, std::string> cursors_;  // By view.
+  Instant id_due_;
   std::unique_ptr<window::Subscription> subscription_;
 };
 

@@ -126,7 +126,10 @@ Task<> ViewSubscription::start() {
     cursor_ = {view_->def->id, std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
                marks.restatements_done()};
     retained_from_ = marks.cutoff;
-    // A cursor cannot tell that, so it starts behind the windows that it has no claim to.
+  }
+  // A cursor cannot tell that, so it starts behind the windows that it has no claim to. Nor has it any to
+  // those of a replacement that are cut, if it has lost none of the view that was replaced.
+  if (!options_.after || std::exchange(replaced_from_, std::nullopt) >= marks.cutoff) {
     const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
     const Timestamp whole_from = std::min(marks.cutoff, rollup ? rollup->from : kEndOfTime);
     if (whole_from > kUsableTime.begin)
@@ -150,7 +153,11 @@ Task<> ViewSubscription::move_to(SharedView successor) {
     co_await revise(sent, std::make_shared<Edition>(std::move(none)));
     sent.edition = nullptr;
   }
-  if (stage_ != Stage::kStarting) options_.after = cursor_;
+  if (stage_ != Stage::kStarting) {
+    options_.after = cursor_;
+    if (cursor_.through > kUsableTime.begin)
+      replaced_from_ = view_->windows.first_ending_after(cursor_.through).begin;
+  }
   stage_ = Stage::kStarting;
   view_ = std::move(successor);
 }

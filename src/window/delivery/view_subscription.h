@@ -100,6 +100,7 @@ class ViewSubscription {
   Timestamp retained_from_ = kBeginningOfTime;
   // Windows that start earlier were going before any restatement that it has yet to send was done.
   Timestamp restatable_from_ = kBeginningOfTime;
+  std::optional<Timestamp> replaced_from_;  // The start of the next window of the query that it is leaving.
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.

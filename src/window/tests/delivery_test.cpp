@@ -162,6 +162,32 @@ TEST_F(Deliveries, ANewRollupsFirstCursorHasNoClaimToTheWindowThatWasCut) {
   EXPECT_FALSE(subscription_error);
 }
 
+TEST_F(Deliveries, ASubscriberOutlastsAReplacementWhoseFirstWindowIsCut) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  const std::unique_ptr<Subscription> subscription =
+      nodes[1].windows->subscribe({.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  const auto await_final = [&](Timestamp end) {
+    for (int turn = 0; turn < 100; ++turn) {
+      for (const EventPtr& event : world->run(subscription->next())) {
+        if (event->type == Event::Type::kWindow && event->window.end == end) return true;
+      }
+    }
+    return false;
+  };
+  ASSERT_TRUE(await_final(kHour + 20min + 10s));
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  catalog::ViewDef longer = ModelView{.window = {1h, 1h}}.def(view.def->name, table->id);
+  longer.id = view.def->id;
+  or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{longer}}})));
+  world->run(announce_views(*router, *catalog->state(), table->id));
+  world->run_for(10s);
+  write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
+  EXPECT_TRUE(await_final(kHour + 2h));
+}
+
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(, HealedAfterSeconds, testing::Range(8, 28, 2));
 
