@@ -159,3 +159,12 @@ def test_a_rollup_has_its_own_doubt(cluster: Cluster) -> None:
     eventually(lambda: doubts() == 1)
     meters.node.sql(alter)
     eventually(lambda: doubts() == 0)
+
+
+def test_retention_is_in_doubt_too_when_empty_nodes_resume_the_catalog(cluster: Cluster) -> None:
+    meters = Meters(cluster[2], ", retention = '1 day'", view=False)
+    cluster.await_health()
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.restart()
+    eventually(lambda: f"is run on each: table {meters.table}." in cluster.run("recover").stdout, 20)

@@ -252,3 +252,35 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         while (message := next_with(messages, type="window"))["window_end"] != at(30):
             told = message if message["window_end"] == at(10) else told
         assert len(told["rows"]) == left
+
+
+@pytest.mark.parametrize("disks_lost", [2, 3])
+def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Callable[..., Cluster],
+                                                                disks_lost: int) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    holders = [node for node in cluster.nodes if (node.address,) in held]
+    meters.node = next(node for node in cluster.nodes if node not in holders)
+
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        holders[-1].kill()
+        write(meters, range(1))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+        told = next_with(messages, window_end=at(10))
+        assert len(told["rows"]) == METERS
+        for node in holders[:disks_lost]:
+            node.wipe()
+        for node in holders:
+            node.start()
+        cluster.await_health()
+
+        left = meters.count()
+        assert 0 < left < METERS
+        meters.save(reading(1, 21))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(30)}')")
+        while (message := next_with(messages, type="window"))["window_end"] != at(30):
+            told = message if message["window_end"] == at(10) else told
+        assert len(told["rows"]) == left

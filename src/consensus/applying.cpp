@@ -107,6 +107,14 @@ void Replica::discard_if_diverged() {
   if (raft_.discard_if_diverged()) rebuild("the loss of what it alone held has been accepted");
 }
 
+bool Replica::prepare_for_loss() {
+  if (!machine_.prepare_for_loss()) return false;
+  count("raft_losses_unaccepted_total");
+  spdlog::error("group {}.{} goes on though most of its replicas are empty, so saved writes may be lost",
+                id_.table, id_.index);
+  return true;
+}
+
 void Replica::carry_on_alone() {
   if (leading() || machine_.damaged()) return;
   spdlog::warn("group {}.{} gives up all replicas but this one", id_.table, id_.index);

@@ -101,6 +101,7 @@ class Replica final : public Group, private Surroundings {
   LogIndex awaited() const override { return machine_.awaited_index(); }
   bool has_state() const override { return !restoring_ && !needs_snapshot() && !outruns_disk(); }
   bool is_full() const override;
+  bool prepare_for_loss() override;
   bool confirm_wanted_voters(Instant since) override;
   void send(const Address& to, Message::Body body) override;
   void load_for(const Address& follower, LogIndex first, LogIndex last) override;

@@ -108,6 +108,7 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
 struct Findings {
   std::vector<Stuck> stuck;
   std::vector<std::string> unreachable;                     // The groups of which no replica answers.
+  catalog::State state;
   std::map<Address, std::vector<std::string>> lost_tables;  // By the node that keeps them.
 };
 
@@ -116,7 +117,7 @@ Task<Findings> investigate(Client& client, Duration patience) {
   const Instant deadline = client.runtime.now() + patience;
   for (;; co_await sleep(client.runtime, kPollInterval)) {
     const node::Survey survey = co_await node::survey(client.rpc, client.seeds);
-    Findings found;
+    Findings found{.state = survey.state};
     for (const auto& [node, report] : survey.nodes) {
       if (!report.lost_tables.empty()) found.lost_tables[node] = report.lost_tables;
     }
@@ -291,12 +292,13 @@ void name_retentions_in_doubt(const catalog::State& state, std::ostream& out) {
 
 Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::ostream& out) {
   Client client{rpc, std::move(seeds), out};
-  const auto [stuck, unreachable, lost_tables] = co_await investigate(client, kElectionWait);
+  const auto [stuck, unreachable, first_state, lost_tables] = co_await investigate(client, kElectionWait);
   for (const std::string& group : unreachable)
     fmt::print(out, "No replica of {} answers, so it cannot carry on.\n", group);
   if (stuck.empty() && lost_tables.empty()) {
     if (!unreachable.empty()) co_return 1;
     fmt::print(out, "No group is waiting for a replica that is gone.\n");
+    name_retentions_in_doubt(first_state, out);
     co_return 0;
   }
   for (const Stuck& group : stuck) describe(group, out);
@@ -329,6 +331,8 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
   for (const Stuck& group : left) fmt::print(out, "{} is still waiting.\n", group.name);
   if (!lost_tables.empty()) fmt::print(out, "The records of the lost tables have been deleted.\n");
   if (left.empty() && !stuck.empty()) fmt::print(out, "All {} groups have resumed.\n", stuck.size());
+  if (!unreachable.empty())
+    fmt::print(out, "{} other groups still have no replica that answers.\n", unreachable.size());
   name_retentions_in_doubt(state, out);
   co_return left.empty() && all_told ? 0 : 1;
 }

@@ -78,6 +78,7 @@ void HostedTable::update(TablePtr table) {
 
 void HostedTable::follow_views(ViewDemands views) {
   context_.window_ends = std::exchange(views.window_ends, {});
+  context_.saves_windows_of = views.saves_windows_of;
   views_ = std::move(views);
   // A few nodes with wrong clocks may be most of a small table's, so all tell it the time.
   if (views_.nodes > 0 && views_.nodes <= Census::kFewNodes) clock();

@@ -26,6 +26,7 @@ struct TableContext {
   // Slices before this have been offered for flushing, so records there are likely to need a search.
   Timestamp settled_before = kBeginningOfTime;
   WindowEnds window_ends;
+  TableId saves_windows_of = 0;  // As in ViewDemands.
 };
 
 // Destroying it answers every waiting row as unacknowledged, and takes back the rows that it staged.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "partition/clock/client.h"
 #include "partition/restate.h"
 
 namespace millrace::partition {
@@ -31,6 +32,7 @@ Replica::~Replica() {
 }
 
 void Replica::close() {
+  announcing_.cancel();
   on_leading(false);
   groups_.close(id_);
   group_ = nullptr;
@@ -118,6 +120,26 @@ void Replica::on_leading(bool leading) {
   leader_.reset();
   if (leading) taking_over_.spawn(take_over());
   changed_.notify();
+}
+
+bool Replica::prepare_for_loss() {
+  if (context_.runtime.now() < loss_announced_until_) return true;
+  if (announcing_.size() == 0) announcing_.spawn(announce_own_loss());
+  return false;
+}
+
+// As `recover` would have. For saved windows, all that still have their records are saved again.
+Task<> Replica::announce_own_loss() {
+  constexpr Duration kElectionTimeMax = 10s;
+  const bool holds_records = !context_.table->rollup;
+  try {
+    co_await announce_loss(context_.router, holds_records ? context_.table->id : context_.saves_windows_of,
+                           holds_records ? store_.header() : Header{});
+    loss_announced_until_ = context_.runtime.now() + kElectionTimeMax;
+  } catch (const Error& error) {
+    spdlog::warn("partition {} of {} waits to announce a loss: {}", partition_, context_.table->name,
+                 error.message());
+  }
 }
 
 Task<> Replica::take_over() {

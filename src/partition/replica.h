@@ -38,6 +38,7 @@ class Replica : private consensus::StateMachine {
   consensus::LogIndex awaited_index() const override { return store_.seen_through(); }
   bool short_of_memory() const override { return context_.scheduler.overflows(); }
   bool cannot_persist() const override { return context_.scheduler.is_stuck(); }
+  bool prepare_for_loss() override;
   bool damaged() const override { return store_.damaged(); }
   consensus::Snapshot snapshot() override { return store_.snapshot(); }
   bool holds(const std::string& file) const override { return store_.holds(file); }
@@ -45,6 +46,7 @@ class Replica : private consensus::StateMachine {
 
   bool is_heir() const;
   Task<std::vector<std::pair<lsm::Position, Bytes>>> reread(lsm::Position first, lsm::Position last);
+  Task<> announce_own_loss();
   Task<> take_over();
   Task<> catch_up_with_epoch();
   Task<> restate(uint32_t number, TimeRange period);
@@ -58,6 +60,8 @@ class Replica : private consensus::StateMachine {
   bool installing_ = false;  // The store takes no other change meanwhile.
   Signal changed_;           // On every entry applied, and every change of leadership.
   std::unique_ptr<Leader> leader_;
+  Instant loss_announced_until_ = Instant::min();
+  TaskScope announcing_;
   TaskScope taking_over_;
   TaskScope restatement_;
 };

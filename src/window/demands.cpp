@@ -41,6 +41,7 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);
+    demands[table->id].saves_windows_of = view->table;
     add_window_ends(demands[view->table].window_ends, *view);
     demands[view->table].rollups.push_back({view->plan_id(), view->name, table->id, window_size_of(*view),
                                             table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});

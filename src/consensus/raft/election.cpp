@@ -90,7 +90,8 @@ void Raft::stand(Candidacy candidacy) {
   if (!has_majority()) return;
   if (candidacy == Candidacy::kReal) {
     world_.count("raft_elections_total");
-    adopt_term(term() + (forced_members_ ? kTermsSkippedAtLoss + world_.random() % kTermsSkippedAtLoss : 1));
+    const bool after_loss = forced_members_ || stands_after_loss_;
+    adopt_term(term() + (after_loss ? kTermsSkippedAtLoss + world_.random() % kTermsSkippedAtLoss : 1));
     log_.set_vote(world_.self());
     wait_until_ = world_.now() + election_patience();
     bid_.emplace();
@@ -101,6 +102,7 @@ void Raft::stand(Candidacy candidacy) {
 void Raft::canvass(Candidacy candidacy) {
   candidacy_ = candidacy;
   supporters_.clear();
+  empty_supporters_.clear();
   stood_at_ = world_.now();
   const bool trial = candidacy == Candidacy::kTrial;
   const VoteRequest request{log_.last(), trial, holders_to_ask(), trial ? 0 : bid_->round};
@@ -133,7 +135,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (at_once && request.last == log_.last() && world_.self() < from) return;
     if (candidacy_ == Candidacy::kTrial) candidacy_ = Candidacy::kNone;
     stand_at_ = world_.now() + kTrialInterval + up_to(kTrialInterval, world_.random());
-    world_.send(from, VoteGrant{term() + 1, true, lineage()});
+    world_.send(from, VoteGrant{term() + 1, true, lineage(), 0, log_.last_index() == 0});
     return;
   }
   if (request.round > 0) {
@@ -151,8 +153,9 @@ void Raft::handle(const Address& from, VoteRequest& request) {
 
 void Raft::handle(const Address& from, VoteGrant& grant) {
   if (grant.trial) {
-    if (candidacy_ == Candidacy::kTrial && grant.for_term == term() + 1) tally(from, grant.lineage);
-    return;
+    if (candidacy_ != Candidacy::kTrial || grant.for_term != term() + 1) return;
+    if (grant.is_empty) empty_supporters_.insert(from);
+    return tally(from, grant.lineage);
   }
   if (!bid_ || grant.for_term != term()) return;
   if (grant.round == 0) bid_->votes.try_emplace(from, grant.lineage);
@@ -180,7 +183,9 @@ void Raft::tally(const Address& voter, Lineage lineage) {
   }
   const auto has_voted = [&](const Address& node) { return supporters_.contains(node); };
   if (quorum.value() == 0 || !std::ranges::all_of(awaited_holders_, has_voted)) return;
-  candidacy_ == Candidacy::kTrial ? stand(Candidacy::kReal) : win();
+  if (candidacy_ != Candidacy::kTrial) return win();
+  stands_after_loss_ = has_lost_most_logs();
+  if (!stands_after_loss_ || world_.prepare_for_loss()) stand(Candidacy::kReal);
 }
 
 void Raft::win() {
@@ -197,7 +202,9 @@ void Raft::win() {
   // The machine would take a new command at the index of a lost one for one that it has stored.
   while (forced_members_ && log_.last_index() < world_.awaited())
     log_.append({term(), Entry::Kind::kMembership, to_stored(members())});
-  leadership_.emplace(world_, log_, Membership(members()), lineage());
+  Membership first = members();
+  if (std::exchange(stands_after_loss_, false)) first.last_loss = term();
+  leadership_.emplace(world_, log_, first, lineage());
   leader_ = world_.self();
   elected_at_ = majority_at_ = world_.now();
   withdraw();

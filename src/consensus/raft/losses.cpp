@@ -30,6 +30,19 @@ void Raft::carry_on_alone(bool keep_log) {
   carry_on_with({world_.self()});
 }
 
+// All the voters are a quorum whatever their disks, so the group goes on when empty nodes replace most of it.
+// Waiting for `recover` instead would also stop a group that is merely new, and whose founders have rebooted.
+bool Raft::has_lost_most_logs() const {
+  const Membership& members = this->members();
+  const auto has_lost_its_log = [&](const Address& voter) {
+    const bool is_empty = voter == world_.self() ? log_.last_index() == 0 : empty_supporters_.contains(voter);
+    return is_empty && !members.recognises(voter, supporters_.at(voter)) &&
+           (log_.last_index() > 0 || members.lineages.contains(voter));
+  };
+  return !forced_members_ &&
+         std::cmp_greater(2 * std::ranges::count_if(members.voters, has_lost_its_log), members.voters.size());
+}
+
 // A survivor that falls back on its files has no log, so even an empty replica's would pass for as good.
 bool Raft::would_undo_recovery(const Address& candidate, EntryId last) const {
   if (forced_members_) return !forced_members_->votes(candidate);

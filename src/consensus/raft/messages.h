@@ -22,7 +22,8 @@ struct VoteGrant {
   Term for_term = 0;
   bool trial = false;
   Lineage lineage = kNoLineage;
-  uint32_t round = 0;  // The request's.
+  uint32_t round = 0;     // The request's.
+  bool is_empty = false;  // Its log. Only in a trial.
 };
 
 // Echoed by the follower, to say which of the leader's messages it has seen.

@@ -2,6 +2,8 @@
 // no I/O. After a batch of events, call flush().
 #pragma once
 
+#include <set>
+
 #include "consensus/raft/leadership.h"
 
 namespace millrace::consensus {
@@ -108,6 +110,7 @@ class Raft {
 
   // losses.cpp
   void take_new_lineage();
+  bool has_lost_most_logs() const;
   bool contradicts_committed(EntryId id) const;
   bool was_given_up_for(const Entry& entry, LogIndex index) const;
   bool was_given_up_before(const Base& base) const;
@@ -135,6 +138,8 @@ class Raft {
   Candidacy candidacy_ = Candidacy::kNone;
   std::optional<Bid> bid_;
   Lineages supporters_;
+  std::set<Address> empty_supporters_;  // In the last trial.
+  bool stands_after_loss_ = false;      // One that no operator has accepted.
   std::vector<Address> awaited_holders_;
   Instant stood_at_;
   Instant stand_at_;

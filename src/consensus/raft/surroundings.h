@@ -37,6 +37,9 @@ class Surroundings {
   // checked.
   virtual bool confirm_wanted_voters(Instant since) = 0;
 
+  // See StateMachine.
+  virtual bool prepare_for_loss() { return true; }
+
   // Queues a message, with the current term, until GroupLog::state_synced().
   virtual void send(const Address& to, Message::Body body) = 0;
   // Asks for Raft::on_loaded() with entries that have left memory.

@@ -114,6 +114,10 @@ Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replic
   co_await command(router, table, lose);
 }
 
+Task<> announce_loss(Router& router, TableId table, Header kept) {
+  co_await command(router, table, ClockCommand::Lose{kept.seal, kept.restated, router.runtime().random()});
+}
+
 void check_feed_name(std::string_view feed) {
   constexpr size_t kBytesMax = 200;
   const auto is_control = [](char c) { return static_cast<unsigned char>(c) < ' '; };

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "partition/clock/reading.h"
-#include "partition/router.h"
+#include "partition/view.h"
 
 namespace millrace::partition {
 
@@ -49,5 +49,7 @@ Task<> restate(Router& router, TableId table, TimeRange period);
 // window becomes final until they have resumed; then those that may have lost records are restated. With no
 // survivors to say how far a partition had come, that is every window.
 Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors);
+// The same for one partition that goes on from `kept`.
+Task<> announce_loss(Router& router, TableId table, Header kept);
 
 }  // namespace millrace::partition

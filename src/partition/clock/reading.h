@@ -49,6 +49,7 @@ struct ViewDemands {
   std::vector<RollupMark> rollups;
   size_t nodes = 0;  // Of the cluster, without those that are lost.
   WindowEnds window_ends;
+  TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.
