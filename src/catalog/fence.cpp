@@ -79,7 +79,8 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
   if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
     throw unfinished(*table, std::array{partition::kClock});
   const bool is_older_than_0_3 = table->first_lineages.empty();
-  if (is_older_than_0_3) co_await partition::forget_dropped_views(router, table->id);
+  if (is_older_than_0_3 && old->options.retention != table->options.retention)
+    co_await partition::forget_dropped_views(router, table->id);
 }
 
 // A replica that knows of the removal is gone, and one replica alone commits nothing.

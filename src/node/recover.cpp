@@ -107,7 +107,7 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
 
 struct Findings {
   std::vector<Stuck> stuck;
-  std::vector<std::string> unreachable;                     // The groups of which no replica answers.
+  std::vector<std::string> unreachable;  // The groups of which no replica answers.
   catalog::State state;
   std::map<Address, std::vector<std::string>> lost_tables;  // By the node that keeps them.
 };

@@ -477,7 +477,7 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
   if (moment.time_may_be_ahead) return "too few nodes to tell the time";
   if (doubts_time(moment)) return "a leap of the cluster's clock";
-  if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is set again";
+  if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is changed";
   if (record_.longest_view.empty()) return {};
   const Timestamp due = moment.cluster_time - *moment.options.retention;
   const std::optional<Timestamp> watermark = record_.marks.watermark;

@@ -361,12 +361,12 @@ class UpgradedTimekeeperTest : public TimekeeperTest {
   }
 };
 
-TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIsSetAgain) {
+TEST_F(UpgradedTimekeeperTest, ItKeepsWhatADroppedViewHadKeptUntilTheRetentionIsChanged) {
   EXPECT_EQ(kept_later(), 1h + 20s);
   fail_over();
   moment_.views = {2};
   EXPECT_EQ(kept_later(), 1h + 20s);
-  EXPECT_THAT(keeper_.retention_held_by(moment_), testing::HasSubstr("until it is set again"));
+  EXPECT_THAT(keeper_.retention_held_by(moment_), testing::HasSubstr("until it is changed"));
   perform(ClockCommand::ForgetDroppedViews{});
   EXPECT_EQ(kept_later(), 1min);
 }
