@@ -27,14 +27,17 @@ def test_a_backup_goes_on(full: Cluster, tmp_path: Path) -> None:
     full.run("backup", tmp_path / "backup")
 
 
-def test_a_backup_goes_on_while_the_watermark_runs_ahead_of_full_partitions(
-        make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+@pytest.fixture
+def outrun(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """The table's clock has room, and has moved the watermark past what the full partitions have logged."""
     cluster = make_cluster(6)
     form_with_shims(cluster)
     node = cluster[0]
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
                 WITH (event_time = 'ts', partitions = 4, lateness = '1 second', idle_advance = '1 second')""")
     node.sql("INSERT INTO t SELECT generate_series(1, 100), now(); CALL seal('t', now())")
+    node.sql("""CREATE MATERIALIZED VIEW v AS
+                SELECT window_end, count(*) FROM HOP(t, ts, '1 second', '10 minutes') GROUP BY 1""")
     cluster.await_health()
     with_clock = node.sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
     others = [each for each in cluster.nodes if (each.address,) not in with_clock]
@@ -42,7 +45,20 @@ def test_a_backup_goes_on_while_the_watermark_runs_ahead_of_full_partitions(
     eventually(lambda: all(each.metric("millrace_log_full") for each in others))
     [(filled,)] = node.sql("SELECT now()")
     eventually(lambda: node.sql(f"SELECT 1 FROM millrace.tables WHERE watermark > '{filled}'"))
-    assert "100 records" in cluster.run("backup", tmp_path / "backup").stdout
+    return cluster
+
+
+def test_a_backup_goes_on_while_the_watermark_runs_ahead_of_full_partitions(outrun: Cluster,
+                                                                            tmp_path: Path) -> None:
+    assert "100 records" in outrun.run("backup", tmp_path / "backup").stdout
+
+
+def test_a_view_is_read_while_the_watermark_runs_ahead_of_full_partitions(outrun: Cluster) -> None:
+    [(now,)] = outrun[0].sql("SELECT now()")
+    eventually(lambda: outrun[0].sql(f"SELECT 1 FROM millrace.tables WHERE watermark > '{now}'"))
+    newest = f"""SELECT count, window_status FROM v WHERE window_end <= '{now}'
+                 ORDER BY window_end DESC LIMIT 1"""
+    assert outrun[0].sql(newest, options="-c statement_timeout=20s") == [(100, "provisional")]
 
 
 @pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none", strict=False)

@@ -124,9 +124,20 @@ def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
     assert within_memory(cluster.nodes[1:], lambda: eventually(count)) == [(2000000, 200000)]
 
 
-@pytest.mark.xfail(reason="record-3: panes are charged only once they are unpacked", strict=False)
+def test_a_window_of_millions_of_meters(small: Cluster) -> None:
+    create_table(small[0], "kw int", partitions=6)
+    for first in range(0, 5000000, 500000):
+        small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp({first / 500000}), (g % 1000000 = 0)::int
+                         FROM generate_series({first}, {first + 499999}) g""")
+    small[0].sql("CALL seal('t', to_timestamp(10))")
+    small[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw)
+                    FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2 HAVING sum(kw) > 0""")
+    assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(5,)]
+
+
+@pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set", strict=False)
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
-    load = "bench grid --seed 1 --meters 3000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
+    load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as bench:
         try:
@@ -149,7 +160,6 @@ def test_a_long_list_is_not_copied_into_the_pane_sets_of_later_views(small: Clus
     eventually(lambda: small[0].sql(sharers) == [(1,), (1,), (2,)])
 
 
-@pytest.mark.xfail(reason="views-14: the constants of views and pane sets are not charged", strict=False)
 def test_views_with_long_lists(small: Cluster) -> None:
     create_table(small[0], "kw int", partitions=3)
 
@@ -162,7 +172,9 @@ def test_views_with_long_lists(small: Cluster) -> None:
             small[0].sql(f"CALL seal('t', to_timestamp({number * 10 + 10}))")
             time.sleep(0.5)  # As an operator's script would.
 
-    assert_fits(small.nodes, create_views)
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="--memory"):
+        within_memory(small.nodes, create_views)
+    assert small[0].sql("SELECT count(*) >= 12 FROM millrace.views") == [(True,)]
 
 
 def test_a_view_with_long_computed_keys(small: Cluster) -> None:

@@ -21,6 +21,11 @@ struct Ledger {
   // Whether what is kept only in case it is wanted should go.
   bool is_short() const { return used_bytes > room_bytes() / 4 * 3; }
 
+  // For a step that needs so much more while it runs. A small one never has to do without.
+  bool has_room_for(size_t bytes) const {
+    return bytes <= room_bytes() / 8 || used_bytes + bytes <= room_bytes();
+  }
+
   const MemoryBudget& node;
   size_t limit_bytes = node.windows_bytes_max();
   size_t used_bytes = 0;

@@ -15,6 +15,7 @@ constexpr Duration kIncompleteMergerPatience = 2s;
 constexpr Duration kMergerPatience = 6s;
 constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kWatchPatience = 4s;
+constexpr Duration kSealPatience = 2s;
 constexpr Duration kRestatementPatience = 8s;
 
 // The answers of shards that may have come differently far.
@@ -112,6 +113,7 @@ Task<> WindowReader::read_marks() {
   if (marks.seal() < watermark_min_ || marks.restatements_done() < restated_min_) {
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
   }
+  if (stuck_seal_) clock_.marks.watermark = std::min(*stuck_seal_, marks.seal());
   TimeRange& ends = request_.ends;
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
   find_sources();
@@ -153,7 +155,8 @@ Task<> WindowReader::begin() {
 // The table is scanned only for windows that the mergers say they do not hold, or for a reader that will do
 // without some partitions. It never is because a merger is slow.
 Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
-  if (view_->depends_on_window || !recomputation_.missing().empty() || !context_.views.exists(view_->id()))
+  if (view_->depends_on_window || stuck_seal_ || !recomputation_.missing().empty() ||
+      !context_.views.exists(view_->id()))
     co_return {};
   const partition::Marks& marks = clock_.marks;
   const ReadWindows request{{view_->table()},
@@ -170,6 +173,56 @@ Task<ReadWindows::Answer> WindowReader::ask_mergers(TimeRange ends) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
   }
   co_return {};
+}
+
+// A partition whose log is full answers reads, but takes no watermark, so whoever needs that waits for room.
+// Throws kClockMoved if so. The windows that it has not closed are then read as provisional, from the table.
+Task<> WindowReader::check_seal() {
+  const Timestamp seal = clock_.marks.seal();
+  if (seal <= checked_seal_ || stuck_seal_ || watermark_min_ > kBeginningOfTime ||
+      !recomputation_.missing().empty())
+    co_return;
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const SurveyRecords request{
+      table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}};
+  for (const Instant deadline = context_.runtime.now() + kSealPatience;;
+       co_await sleep(context_.runtime, 50ms)) {
+    const Survey found = co_await survey(context_, request, kWatchInterval);
+    if (!found.missing.empty()) co_return;
+    if (found.seal >= seal) break;
+    if (context_.runtime.now() < deadline) continue;
+    stuck_seal_ = found.seal;
+    throw Error(kClockMoved, "a partition has not logged the watermark");
+  }
+  checked_seal_ = seal;
+}
+
+Task<ReadWindows::Answer> WindowReader::ask_mergers_while_sealing(TimeRange ends) {
+  ReadWindows::Answer answer;
+  const Future<Result<>> ended(context_.runtime);
+  const auto ask = [&]() -> Task<> {
+    try {
+      answer = co_await ask_mergers(ends);
+      ended.set({});
+    } catch (const Error& error) {
+      ended.set(std::unexpected(error));
+    }
+  };
+  const auto watch = [&]() -> Task<> {
+    try {
+      while (true) {
+        co_await sleep(context_.runtime, 2 * kWatchInterval);
+        co_await check_seal();
+      }
+    } catch (const Error& error) {
+      ended.set(std::unexpected(error));
+    }
+  };
+  TaskScope tasks;
+  tasks.spawn(ask());
+  tasks.spawn(watch());
+  or_throw(co_await ended);
+  co_return answer;
 }
 
 Task<WindowReader::Stretch> WindowReader::take() {
@@ -205,7 +258,7 @@ Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
   const bool descending = request_.descending;
   const Timestamp first = descending ? ends.end - 1us : ends.begin;
   if (!unheld_.contains(first)) {
-    ReadWindows::Answer answer = co_await ask_mergers(ends);
+    ReadWindows::Answer answer = co_await ask_mergers_while_sealing(ends);
     if (answer.rest) {
       windows_wanted_ = std::min(4 * windows_wanted_, kWindowsWantedMax);
       co_return {co_await offload_stoppable(context_.runtime, Priority::kScan,
@@ -229,6 +282,7 @@ Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
     co_return stretch;
   }
   if (!is_empty(saved_) && descending && first >= saved_.end) some.begin = std::max(some.begin, saved_.end);
+  co_await check_seal();
   ++context_.runtime.metrics()["window_recomputations_total"];
   Chunk chunk = co_await recomputation_.take(some, clock_.marks);
   Stretch stretch{.rest = left_of(ends, some, chunk.rest, descending)};

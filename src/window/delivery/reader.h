@@ -52,6 +52,8 @@ class WindowReader final : public Reading {
   Task<Stretch> take_whole(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
+  Task<> check_seal();
+  Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
   void add_empty(Stretch& stretch) const;
 
   const Context& context_;
@@ -63,6 +65,8 @@ class WindowReader final : public Reading {
   std::optional<TimeRange> last_retired_;
 
   bool has_begun_ = false;
+  Timestamp checked_seal_ = kBeginningOfTime;
+  std::optional<Timestamp> stuck_seal_;  // It stands in for the watermark, which a partition does not log.
   partition::ClockReading clock_;
   Recomputation recomputation_;
   SavedReader saved_reader_;

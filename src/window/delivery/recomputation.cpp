@@ -291,7 +291,9 @@ Task<> Recomputation::load(TimeRange needed, const partition::Marks& marks) {
             ? TimeRange{held_.end, held_.end + std::min(pull_span_, needed.end - held_.end)}
             : TimeRange{held_.begin - std::min(pull_span_, held_.begin - needed.begin), held_.begin};
     std::optional<std::vector<PackedPane>> pulled = co_await pull_part(set_, part, marks);
-    if (!pulled) {
+    if (pulled) charge_.set(panes_->memory_bytes + bytes_to_unpack(*panes_, *pulled));
+    if (!pulled || charge_.is_excessive()) {
+      charge_.set(2 * panes_->memory_bytes);
       if (part.end - part.begin < kPullSpanMin) throw too_large(*view_);
       pull_span_ = (part.end - part.begin) / 4;
       continue;

@@ -19,6 +19,9 @@ constexpr size_t kEditionBytesMax = size_t{64} << 20;
 // shards.
 constexpr size_t kShardGroupsMax = 4'000'000;
 constexpr size_t kReadCellsMax = 1 << 20;
+// What a group takes while a window is assembled, beside its sums: if it gives a row, and if it seldom does.
+constexpr size_t kRowBytes = 88;
+constexpr size_t kTestedRowBytes = 16;
 constexpr Duration kReadWaitMax = 30s;
 constexpr Duration kPagesKeptFor = 30s;
 constexpr Duration kConfirmationPause = 500ms;
@@ -256,8 +259,23 @@ Task<Result<Pulled>> Tenure::pull_for(const Merger::Round& round) {
   co_return co_await outcome;
 }
 
+// A set is shed once it has more than half the room. An answer that would take it far past that is not
+// unpacked.
+void Tenure::refuse_excess(const Merger::Round& round, Pulled& pulled) const {
+  for (size_t i = 0; i < pulled.sets.size(); ++i) {
+    const auto set = sets_.find(round.pull.sets[i].set->id);
+    if (set == sets_.end() || pulled.sets[i].panes.empty()) continue;
+    const Panes& held = *set->second->holding.panes;
+    if (held.memory_bytes + bytes_to_unpack(held, pulled.sets[i].panes) >
+        context_.memory->room_bytes() / 8 * 5)
+      pulled.sets[i] = {.is_too_much = true};
+  }
+}
+
 Task<> Tenure::run_round(Merger::Round round) {
-  std::vector<Edit> edits = merger_.absorb(round, co_await pull_for(round), moment());
+  Result<Pulled> pulled = co_await pull_for(round);
+  if (pulled) refuse_excess(round, *pulled);
+  std::vector<Edit> edits = merger_.absorb(round, std::move(pulled), moment());
   board_.set_missing(merger_.missing());
   const bool is_seal = round.pull.terms.purpose == PullTerms::Purpose::kSeal;
   const bool is_idle = std::ranges::all_of(edits, [](const Edit& edit) { return edit.added.empty(); });
@@ -283,6 +301,8 @@ Task<> Tenure::apply_in_turn(Set& set, Edit edit) {
   const Timestamp changed_from = kind == Edit::Kind::kSeal ? set.holding.sealed.end : edit.sealed.end;
   const Ledger& memory = *context_.memory;
   const size_t spare_bytes = memory.used_bytes < memory.limit_bytes / 2 ? memory.limit_bytes / 16 : 0;
+  set.charge.set(set.holding.panes->memory_bytes + set.publisher.memory_bytes() +
+                 bytes_to_unpack(*set.holding.panes, edit.added));
   try {
     set.holding = co_await offload(
         context_.runtime, set.holding.priority(Priority::kPane),
@@ -335,11 +355,29 @@ void Tenure::give_up(Set& set, const Error& error) {
   shed(set, Edit::Kind::kSeal);
 }
 
+// False if there is no room to assemble a window of these views.
+bool Tenure::reserve_assembly(Charge& charge, const Panes& panes, std::span<const Served> views) const {
+  if (views.empty()) return true;
+  const bool gives_all =
+      std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
+  const size_t bytes = panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
+  if (!context_.memory->has_room_for(bytes)) return false;
+  charge.set(bytes);
+  return true;
+}
+
 Task<> Tenure::publish_finals(Set& set) {
   // Its windows would lack their label if only a peer knew what a restatement changed.
   if (!is_in_step(set.holding.restated, marks()) || !is_current(set) ||
       merger_.phase(set.set->id) == Merger::Phase::kRestoring)
     co_return;
+  std::vector<Served> due = followed(set);
+  std::erase_if(due, [&](const Served& view) {
+    return view.outlet->bulletin.through() >=
+           closed_through(view.binding->view->windows, set.holding.sealed.end);
+  });
+  Charge assembly(context_);
+  if (!reserve_assembly(assembly, *set.holding.panes, due)) co_return shed(set, Edit::Kind::kSeal);
   co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
   note_demand(set);
 }
@@ -370,6 +408,12 @@ Task<> Tenure::refresh(SharedSet set, Edit edit, const Merger::Round& round, boo
   if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
   const Holding holding = set->holding;
+  Charge assembly(context_);
+  if (!reserve_assembly(assembly, *holding.panes, due)) {
+    ++context_.runtime.metrics()["window_revisions_paused_total"];
+    for (const Served& view : due) view.outlet->revise_at = context_.runtime.now() + kLivePaneMax;
+    co_return note_demand(*set);
+  }
   std::set<ViewId> changed;
   try {
     std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
@@ -459,6 +503,9 @@ Task<ReadWindows::Answer> Tenure::sweep(ReadWindows request, Readiness ready) {
                                       ready == Readiness::kAllPanes ? kEndOfTime : sealed + 1us}};
   if (!answer.held.contains(window_asked_first(windows, request).end)) co_return answer;
 
+  Charge assembly(context_);
+  if (!reserve_assembly(assembly, *holding.panes, std::array{Served{binding}}))
+    co_return ReadWindows::Answer();
   const size_t fitting = kReadCellsMax / (holding.panes->keys.rows * shard_.count + 1);
   const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
                            static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};

@@ -1,5 +1,7 @@
 #include "window/panes/pane_set.h"
 
+#include "expr/accumulator.h"
+
 #include <xxhash.h>
 #include "format/zone_rules.h"
 
@@ -31,6 +33,12 @@ PaneSet::PaneSet(PaneSetDef def_in)
       windows(def.windows.begin(), def.windows.end()) {
   if (def.zone_rules != 0 && def.zone_rules != format::zone_rules_id())
     throw Error(sqlstate::kUnavailable, "the nodes' programs were built with different rules for time zones");
+  for (const expr::State& state : def.states) {
+    constexpr size_t kCells = 64;
+    expr::Accumulator sample(state);
+    sample.grow(kCells);
+    cell_bytes += sample.memory_bytes() / kCells;
+  }
 }
 
 uint64_t zone_rules_of(std::span<const SharedView> views) {

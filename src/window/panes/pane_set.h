@@ -49,6 +49,7 @@ struct PaneSet {
   Bytes encoded;
   PaneSetId id;
   std::vector<Windows> windows;
+  size_t cell_bytes = sizeof(uint32_t);  // At least, on a merger.
 };
 
 using SharedPaneSet = std::shared_ptr<const PaneSet>;

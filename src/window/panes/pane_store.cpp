@@ -14,6 +14,7 @@ using expr::Accumulator;
 
 constexpr uint32_t kNoGroup = expr::GroupTable::kNoGroup;
 constexpr size_t kPaneOverheadBytes = 512;
+constexpr size_t kGroupBytes = 48;
 
 Timestamp start_of(const SharedPane& pane) { return pane->range.begin; }
 
@@ -102,6 +103,16 @@ std::vector<PackedPane> Panes::packed(std::span<const SharedPane> some) const {
                       : pack(pane->range, pane->records, keys.take(pane->groups), *pane->sparse_states()));
   }
   return all;
+}
+
+size_t bytes_to_unpack(const Panes& panes, std::span<const PackedPane> packed) {
+  size_t cells = 0;
+  size_t bytes = 0;
+  for (const PackedPane& pane : packed) {
+    cells += pane.cell_count;
+    bytes += pane.cells.size();
+  }
+  return bytes + cells * panes.set->cell_bytes + (cells - std::min(cells, panes.keys.rows)) * kGroupBytes;
 }
 
 PaneStore::PaneStore(SharedPaneSet set)

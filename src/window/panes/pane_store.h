@@ -64,6 +64,10 @@ struct Panes {
 
 using SharedPanes = std::shared_ptr<const Panes>;
 
+// About what a store with these contents would grow by at first, if it were given `packed`. That is many
+// times what travels, so ask before unpacking.
+size_t bytes_to_unpack(const Panes& panes, std::span<const PackedPane> packed);
+
 // Use it on one thread at a time, and not on the event loop.
 class PaneStore {
  public:

@@ -84,7 +84,9 @@ class Job {
       pass->is_too_much |= filler->pane_count() > kPanesMax || filler->has_failed() || filler->is_slow();
     }
     charge_.set(bytes);
-    if (charge_.is_excessive() && largest.second != nullptr) largest.second->is_too_much = true;
+    // A filler takes as much again when its tables double, and when its panes are packed.
+    const bool is_over = charge_.is_excessive() || !context_.memory->has_room_for(largest.first);
+    if (is_over && largest.second != nullptr) largest.second->is_too_much = true;
     std::erase_if(fillers_, [&](const Target& target) {
       if (target.pass->is_too_much) scan.leave_out(*target.filler);
       return target.pass->is_too_much;

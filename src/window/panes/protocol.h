@@ -104,6 +104,7 @@ struct SurveyRecords {
     partition::Redirects redirects;
     std::optional<TimeRange> extent;
     Timestamp cutoff = kBeginningOfTime;  // See PullPanes.
+    Timestamp seal = kEndOfTime;          // The least that these partitions have logged.
   };
 
   partition::TableId table;

@@ -19,6 +19,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   if (!reply) co_return std::unexpected(reply.error());
   widen(found.extent, reply->extent);
   found.cutoff = std::max(found.cutoff, reply->cutoff);
+  found.seal = std::min(found.seal, reply->seal);
   co_return std::move(reply->redirects);
 }
 

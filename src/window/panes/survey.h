@@ -9,6 +9,7 @@ struct Survey {
   std::optional<TimeRange> extent;  // Covers every record in the range. Nothing if there is none.
   std::vector<partition::PartitionId> missing;
   Timestamp cutoff = kBeginningOfTime;  // Of the time before this it can tell nothing.
+  Timestamp seal = kEndOfTime;          // The least that a partition has logged.
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
