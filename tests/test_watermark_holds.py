@@ -187,3 +187,15 @@ def test_pipes_whose_names_never_return_do_not_hold_finals(shared_cluster: Clust
     for second in (10, 500):
         shared_cluster.run("feed", meters.table, "--name", f"job-{second}", input=readings(second).decode())
     assert meters.watermark() == at(495)
+
+
+def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
+    (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
+    command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", shared_cluster.addresses]
+    slow = os.environ | {"LD_PRELOAD": str(shared_cluster.compile_library("slow_line.c"))}
+    with subprocess.Popen(list(map(str, command)), env=slow) as load:
+        eventually(meters.count)
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
+    assert (load.returncode, meters.count()) == (0, 3000)

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "column/builder.h"
+#include "format/printable.h"
 #include "format/scan.h"
 
 namespace millrace::kafka {
@@ -53,23 +54,38 @@ class Decoder {
         throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");
       read(Bytes::copy_of(text), format::Syntax::kJson);
     } catch (const Error& error) {
-      // Its offset will be committed, so all of it is kept.
-      for (size_t at = 0; at < payload.size(); at += format::kRecordBytesMax)
-        reject(std::string(payload.substr(at, format::kRecordBytesMax)), error);
+      reject_whole(payload, error);
     }
   }
 
   // Adds nothing if it throws.
-  void read(Bytes text, format::Syntax syntax) {
+  void read(const Bytes& text, format::Syntax syntax) {
     options_.syntax = syntax;
     format::RecordReader reader(options_);
-    reader.push(std::move(text));
+    reader.push(text);
     reader.finish();
     std::vector<format::Records> runs;
     while (std::optional<format::Records> run = reader.next()) runs.push_back(std::move(*run));
+    std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
     for (format::Records& run : runs) {
       if (run.batch.rows > 0) records_.append(run.batch);
-      for (format::InvalidRecord& record : run.invalid) reject(std::move(record.raw), record.cause);
+      for (format::InvalidRecord& record : run.invalid) {
+        if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {
+          of_a_long_one = record.cause;
+        } else {
+          reject(std::move(record.raw), record.cause);
+        }
+      }
+    }
+    if (of_a_long_one) reject_whole(text.view(), *of_a_long_one);
+  }
+
+  // The message's offset will be committed, so all of it is kept.
+  void reject_whole(std::string_view message, const Error& cause) {
+    while (!message.empty()) {
+      const std::string_view piece = format::whole_characters(message, format::kRecordBytesMax);
+      reject(std::string(piece), cause);
+      message.remove_prefix(piece.size());
     }
   }
 

@@ -40,6 +40,15 @@ TEST(Decode, ABadMessageSpoilsNoOther) {
   }
 }
 
+TEST(Decode, ARecordThatIsTooLongIsSetAsideWhole) {
+  for (const std::string_view letter : {"x", "€"}) {
+    std::string message = R"({"s": ")";
+    while (message.size() < 1'500'000) message += letter;
+    message += R"("})";
+    EXPECT_TRUE(absl::StrJoin(decode_numbers({message}).invalid, "") == message) << letter;
+  }
+}
+
 TEST(Decode, NoRecordOfALongMessageIsLost) {
   for (const std::string_view between : {"", "\n"}) {
     std::string message;
