@@ -57,9 +57,9 @@ class Source::Reading {
 Source::Source(partition::Router& router, partition::Host& partitions)
     : router_(router),
       partitions_(partitions),
-      serving_(router.rpc().serve<ReadChunk>([this](Caller, ReadChunk request) { return read(request); })) {}
+      serving_(router.rpc().serve<ReadChunk>(std::bind_front(&Source::read, this))) {}
 
-Task<ReadChunk::Reply> Source::read(ReadChunk request) {
+Task<ReadChunk::Reply> Source::read(Caller caller, ReadChunk request) {
   std::shared_ptr<Reading> reading;
   if (request.step == 0) {
     const partition::Views views =
@@ -80,7 +80,7 @@ Task<ReadChunk::Reply> Source::read(ReadChunk request) {
   if (!chunk.last) {
     resting_[request.reading] = {
         reading, request.step + 1,
-        runtime.after(kRestMax, [this, id = request.reading] { resting_.erase(id); })};
+        lapse_after(runtime, caller.address, kRestMax, [this, id = request.reading] { resting_.erase(id); })};
   }
   co_return chunk;
 }

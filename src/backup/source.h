@@ -41,7 +41,7 @@ class Source {
     Timer expiry;
   };
 
-  Task<ReadChunk::Reply> read(ReadChunk request);
+  Task<ReadChunk::Reply> read(Caller caller, ReadChunk request);
 
   partition::Router& router_;
   partition::Host& partitions_;

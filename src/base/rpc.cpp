@@ -542,6 +542,27 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   std::vector<AnswerKey> sent_;  // A handler cannot destroy itself.
 };
 
+Timer lapse_after(Runtime& runtime, Address caller, Duration rest, Callback lapse) {
+  constexpr int kLooks = 4;
+  struct Watch {
+    Runtime& runtime;
+    Address caller;
+    Duration step;
+    Callback lapse;
+    Timer timer;
+
+    void look_later(int looks_left) {
+      timer = runtime.after(step, [this, looks_left] {
+        if (runtime.network().queued_bytes(caller) > 0) return look_later(kLooks);
+        looks_left > 1 ? look_later(looks_left - 1) : std::exchange(lapse, {})();
+      });
+    }
+  };
+  const auto watch = std::make_shared<Watch>(runtime, std::move(caller), rest / kLooks, std::move(lapse));
+  watch->look_later(kLooks);
+  return watch;
+}
+
 Rpc::Rpc(Runtime& runtime) : runtime_(runtime), impl_(std::make_shared<Impl>(runtime)) {}
 Rpc::~Rpc() = default;
 

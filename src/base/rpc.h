@@ -19,6 +19,10 @@ struct Caller {
   std::string user;  // Empty for a node, and where no users are defined.
 };
 
+// Calls `lapse` once `caller` has had `rest` to ask for more. On a slow line that starts when its last reply
+// has left.
+[[nodiscard]] Timer lapse_after(Runtime& runtime, Address caller, Duration rest, Callback lapse);
+
 class Rpc {
  public:
   // A peer that owes a reply is pinged. After this much silence its calls fail, however long their timeout.

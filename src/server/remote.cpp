@@ -28,7 +28,7 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     window::SubscribeRequest wanted{
         {co_await find_view(request.view)}, request.finals_only, request.after, request.from, true};
     wanted.is_reading = [this, client = caller.address] {
-      return services_.runtime.network().is_transferring(client);
+      return services_.runtime.network().queued_bytes(client) > 0;
     };
     if (request.where) co_await services_.queries.add_filter(wanted, *request.where, caller.user);
     subscription = services_.windows.subscribe(std::move(wanted));
@@ -36,19 +36,9 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
   WatchRequest::Reply events = co_await subscription->next();
   // Whoever has the secret is no user.
   if (user) co_await rights.check();
-  resting_[key] = {std::move(subscription), lapse_later(key)};
+  resting_[key] = {std::move(subscription),
+                   lapse_after(services_.runtime, caller.address, 30s, [this, key] { resting_.erase(key); })};
   co_return events;
-}
-
-// On a slow line, the caller may still be getting the last reply.
-Timer RemoteViews::lapse_later(const Key& key) {
-  return services_.runtime.after(30s, [this, key] {
-    if (services_.runtime.network().is_transferring(std::get<Address>(key))) {
-      resting_.at(key).expiry = lapse_later(key);
-    } else {
-      resting_.erase(key);
-    }
-  });
 }
 
 Task<window::Verification> RemoteViews::verify(VerifyRequest request) {

@@ -50,7 +50,6 @@ class RemoteViews {
   };
 
   Task<WatchRequest::Reply> watch(Caller caller, WatchRequest request);
-  Timer lapse_later(const Key& key);
   Task<window::Verification> verify(VerifyRequest request);
   Task<window::ViewPtr> find_view(uint32_t id);
 

@@ -1,6 +1,7 @@
 #include "partition/clock/timekeeper.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace millrace::partition {
 namespace {
@@ -39,15 +40,22 @@ TimeSample sample_of(std::span<const Timestamp> times) {
 }
 
 // A reader that had followed neither is then sent the windows of both, and some that lie between.
-// The one to fold into the next. A cursor between the two is then taken to have missed both, so they should
-// span few restatements for their age.
+// The one to fold into the next, which is none of the newest. A cursor between the two is then taken to have
+// missed both, so they should span few restatements for their age, and expire at about the same time.
 size_t least_missed(std::span<const Restatement> done) {
   const auto harm = [&](size_t place) {
-    if (done[place].changed.empty() && done[place].cause != Restatement::Cause::kLoss) return 0.0;
-    const double last = done[place + 1].number;
-    return (last - (place == 0 ? 0 : done[place - 1].number)) / (done.back().number - last + 1);
+    const Restatement& earlier = done[place];
+    const Restatement& later = done[place + 1];
+    if (earlier.changed.empty() && earlier.cause != Restatement::Cause::kLoss) return 0.0;
+    const double span = later.number - (place == 0 ? 0 : done[place - 1].number);
+    const auto first_second = [](const Restatement& one) {
+      return micros(one.changed.empty() ? kEndOfTime : one.changed.front().begin) / 1e6;
+    };
+    const double seconds_apart = std::max(first_second(later) - first_second(earlier), 0.0);
+    return span / (done.back().number - later.number + 1) * std::log2(2 + seconds_apart);
   };
-  return std::ranges::min(std::views::iota(size_t{0}, done.size() - 1), {}, harm);
+  return std::ranges::min(std::views::iota(size_t{0}, done.size() - Timekeeper::kRestatementsMax - 1), {},
+                          harm);
 }
 
 void fold_into(Restatement& later, const Restatement& earlier) {
@@ -399,7 +407,7 @@ void Timekeeper::note_restated(const Census& census) {
   running->done = true;
   running->changed.insert(running->changed.end(), changed->begin(), changed->end());
   coalesce(running->changed);
-  for (size_t done = running - restatements.begin() + 1; done > kRestatementsMax; --done) {
+  for (size_t done = running - restatements.begin() + 1; done > 2 * kRestatementsMax; --done) {
     const size_t earlier = least_missed(std::span(restatements).first(done));
     fold_into(restatements[earlier + 1], restatements[earlier]);
     restatements.erase(restatements.begin() + earlier);

@@ -456,7 +456,7 @@ TEST_F(TimekeeperTest, OldRestatementsAreFoldedIntoOne) {
     keeper_.note_restated(census);
   }
   EXPECT_EQ(marks().restatements_done(), 1'000);
-  EXPECT_EQ(marks().recent_restatements.size(), Timekeeper::kRestatementsMax);
+  EXPECT_EQ(marks().recent_restatements.size(), 2 * Timekeeper::kRestatementsMax);
   for (uint32_t number = 1; number <= 1'000; ++number) {
     EXPECT_THAT(
         marks().restatement_after(number - 1).changed,
@@ -474,7 +474,9 @@ TEST_F(TimekeeperTest, AnOldCursorIsNotTakenToHaveMissedMuchOlderRestatements) {
                 moment_.now);
     keeper_.note_restated(census);
   }
-  for (const uint32_t age : {5, 40, 150, 400})
+  for (uint32_t had = 1'000 - Timekeeper::kRestatementsMax; had < 1'000; ++had)
+    EXPECT_EQ(marks().restatement_after(had).changed.front().begin, at(2 * (had + 1)));
+  for (const uint32_t age : {40, 150, 400})
     EXPECT_GT(marks().restatement_after(1'000 - age).changed.front().begin, at(2 * (1'000 - age * 3 / 2)))
         << age;
 }

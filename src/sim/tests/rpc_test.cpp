@@ -51,6 +51,19 @@ class RpcTest : public testing::Test {
   Rpc& server = b.emplace<Rpc>(b.runtime());
 };
 
+TEST_F(RpcTest, ACallersTimeToAskForMoreStartsWhenItsReplyHasLeft) {
+  ASSERT_TRUE(echo({"hello"}));
+  world.cut("b:1", "a:1");
+  server.send("a:1", Note{});
+  bool has_lapsed = false;
+  const Timer timer = lapse_after(b.runtime(), "a:1", 1s, [&] { has_lapsed = true; });
+  world.run_for(2s);
+  world.heal();
+  world.run_for(500ms);
+  EXPECT_FALSE(has_lapsed);
+  EXPECT_TRUE(world.run_until([&] { return has_lapsed; }, 3s));
+}
+
 TEST_F(RpcTest, ReturnsTheReplyOrTheError) {
   EXPECT_EQ(echo({"hello"}).value(), "hello");
   EXPECT_EQ(world.run(server.call("b:1", Echo{"myself"}, 1s)).value(), "myself");

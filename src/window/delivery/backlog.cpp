@@ -61,6 +61,7 @@ void Backlog::Account::settle(size_t count) {
     renew();
   }
   backlog_.turns_.admit();
+  backlog_.turns_with_room_.admit();
 }
 
 void Backlog::Account::renew() {
@@ -71,7 +72,9 @@ void Backlog::Account::renew() {
 Backlog::Backlog(Runtime& runtime)
     : runtime_(runtime),
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
-      turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes), [this] { return !is_over_limit(); }),
+      turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes),
+             [this] { return !is_far_over_limit(); }),
+      turns_with_room_(runtime, kTurnsMin, [this] { return !is_over_limit(); }),
       charge_(runtime.memory()) {}
 
 bool Backlog::admits(std::span<const EventPtr> events) const {
@@ -95,7 +98,7 @@ Task<> Backlog::evict_stalled() {
       continue;
     }
     // Slow readers that are all at different windows could otherwise take any amount.
-    if (charge_.bytes() <= 2 * limit_bytes_ && account.is_reading_()) {
+    if (!is_far_over_limit() && account.is_reading_()) {
       account.renew();
       continue;
     }

@@ -41,20 +41,24 @@ class Backlog {
 
   explicit Backlog(Runtime& runtime);
 
-  // Waits until there is room to read history. The turn lasts as long as the result.
+  // A turn to read history, which lasts as long as the result.
   Task<Turns::Turn> take_turn() { return turns_.take(); }
-  bool has_queue() const { return turns_.waiting() > 0; }
-  // Whether these may be added without a turn: there is room, or they are small, or held already.
+  // One in which events of any size may be added. Slow subscribers can make that a long wait.
+  Task<Turns::Turn> take_turn_with_room() { return turns_with_room_.take(); }
+  bool has_queue() const { return turns_.waiting() > 0 || turns_with_room_.waiting() > 0; }
+  // Whether these may be added without such a turn: there is room, or they are small, or held already.
   bool admits(std::span<const EventPtr> events) const;
 
  private:
   // One subscriber alone may have a window of any size.
   bool is_over_limit() const { return charge_.bytes() > limit_bytes_ && debtors_.size() > 1; }
+  bool is_far_over_limit() const { return charge_.bytes() > 2 * limit_bytes_ && debtors_.size() > 1; }
   Task<> evict_stalled();
 
   Runtime& runtime_;
   size_t limit_bytes_;
   Turns turns_;
+  Turns turns_with_room_;
   boost::unordered_flat_map<std::pair<const void*, size_t>, uint32_t> holders_;  // By address and size.
   std::list<Account*> debtors_;                                                  // By owing_since_.
   MemoryCharge charge_;

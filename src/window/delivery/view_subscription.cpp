@@ -204,7 +204,11 @@ Task<bool> ViewSubscription::step() {
 Task<> ViewSubscription::send_live(SharedEdition final) {
   const Timestamp end = final->result.window.end;
   try {
-    co_await send_closed(final, {cursor_.view, end, cursor_.restated}, Priority::kPane);
+    const Cursor next{cursor_.view, end, cursor_.restated};
+    // Without a filter, all subscribers share one copy.
+    if (co_await send_closed(final, next, Priority::kPane, !options_.filter)) co_return;
+    const Turns::Turn turn = co_await outbox_.backlog().take_turn_with_room();
+    co_await send_closed(final, next, Priority::kPane, true);
   } catch (const Error&) {
     unpaged_through_ = end;
     throw;
@@ -253,7 +257,7 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
        window = windows.next(window)) {
     co_await outbox_.wait_for_room();
     co_await send_closed(std::make_shared<Edition>(WindowResult{window, Status::kRestated}), cursor_,
-                         Priority::kScan);
+                         Priority::kScan, true);
   }
   cursor_.through = closed_through_ = std::max(watermark, options_.from.value_or(watermark));
 }
@@ -263,7 +267,9 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
 Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
                                       Timestamp retained_from,
                                       std::function<Cursor(Timestamp end)> cursor_after) {
-  Turns::Turn turn = co_await outbox_.backlog().take_turn();
+  bool has_room = std::exchange(needs_room_, false);
+  Turns::Turn turn =
+      co_await (has_room ? outbox_.backlog().take_turn_with_room() : outbox_.backlog().take_turn());
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
   for (std::shared_ptr<History> history; after < through;) {
@@ -286,11 +292,13 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
     // Pages wait for the subscriber, which must not keep others from their turns.
     if (edition->is_paged()) turn = nullptr;
     try {
-      co_await send_closed(edition, cursor_after(after), Priority::kScan);
+      needs_room_ = !co_await send_closed(edition, cursor_after(after), Priority::kScan,
+                                          std::exchange(has_room, false));
     } catch (const Error&) {
       history->abandon();
       throw;
     }
+    if (needs_room_) co_return false;
     if (!turn) turn = co_await outbox_.backlog().take_turn();
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
@@ -300,7 +308,9 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
   co_return true;
 }
 
-Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority) {
+// False if it has sent nothing, for want of room.
+Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority,
+                                         bool has_room) {
   const WindowResult& result = edition->result;
   const auto sent = provisional_.find(result.window.end);
   const bool is_restated = result.window.end <= cursor_.through;
@@ -315,13 +325,7 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
     } else {
       const bool more_follows = priority == Priority::kPane && channel_->bulletin().final_after(next.through);
       std::vector<EventPtr> events = co_await renderer_->events_for(delivery, priority);
-      Turns::Turn turn;
-      // Each filter has a copy of its own. History has its turn already.
-      if (options_.filter && priority == Priority::kPane && !outbox_.backlog().admits(events)) {
-        events.clear();
-        turn = co_await outbox_.backlog().take_turn();
-        events = co_await renderer_->events_for(delivery, priority);
-      }
+      if (!has_room && !outbox_.backlog().admits(events)) co_return false;
       for (EventPtr& event : events) outbox_.add(std::move(event), more_follows);
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
@@ -329,6 +333,7 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
   retained_from_ = std::min(retained_from_, result.window.begin);
   cursor_ = next;
   advance(next.through);
+  co_return true;
 }
 
 Task<> ViewSubscription::send_pages(Delivery delivery) {

@@ -79,7 +79,7 @@ class ViewSubscription {
   Task<> withdraw_after(Timestamp watermark);
   Task<bool> send_all(Timestamp after, Timestamp through, History::Terms terms, Timestamp retained_from,
                       std::function<Cursor(Timestamp end)> cursor_after);
-  Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
+  Task<bool> send_closed(SharedEdition edition, Cursor next, Priority priority, bool has_room);
   Task<> send_pages(Delivery delivery);
   Task<bool> send_revision();
   Task<> revise(Sent& sent, SharedEdition edition);
@@ -104,6 +104,7 @@ class ViewSubscription {
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
+  bool needs_room_ = false;                // For the next window of history.
   uint32_t revision_max_ = 0;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.
   Timestamp reported_through_ = kBeginningOfTime;

@@ -212,6 +212,26 @@ TEST_F(Results, SubscribersThatStallOnHistoryAreEvictedWhenMemoryIsShortAndOther
   EXPECT_THROW(world->run(stalled.front()->next()), Error);
 }
 
+TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory) {
+  form(3, 1, {}, size_t{32} << 20);
+  const TestView& large = create({.window = {1s, 1s}, .keys = {"meter"}});
+  const TestView& small = create({.window = {1s, 1s}});
+  std::vector<Record> some(40'000);
+  for (size_t i = 0; i < some.size(); ++i) some[i] = {static_cast<int64_t>(i), kStart - 1min + i / 2000 * 1s};
+  write(some, kStart - 10s);
+  std::vector<std::unique_ptr<Subscription>> slow(12);
+  for (std::unique_ptr<Subscription>& subscription : slow) {
+    subscription = nodes[0].windows->subscribe(
+        {.views = {large.def}, .from = kStart - 1h, .json = true, .is_reading = [] { return true; }});
+  }
+  world->run_for(10s);
+  subscribe(0, {.views = {small.def}, .from = kStart - 1h});
+  world->run_for(5s);
+
+  EXPECT_EQ(told[small.def->id].closed().size(), 20);
+  EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
+}
+
 TEST_F(Results, WhileTheWatermarkIsHeldTheNewestWindowsAreRevisedAndAllCanBeRead) {
   form();
   const TestView& view = create({.window = {2s, 1s}, .keys = {"district"}});
