@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -143,7 +144,8 @@ def test_the_catalog_keeps_what_any_running_node_knows(make_cluster: Callable[..
     assert survivor.sql("SELECT n FROM known") == [(7,)]
 
 
-def test_a_rollup_has_its_own_doubt(cluster: Cluster) -> None:
+def test_a_rollup_has_its_own_doubt_which_a_restore_keeps(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     meters = Meters(cluster[2])
     alter = f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = '1 day')"
     meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '1 day'); {alter}")
@@ -151,10 +153,16 @@ def test_a_rollup_has_its_own_doubt(cluster: Cluster) -> None:
     cluster[2].kill()
     carry_on_without_two(cluster)
 
-    def doubts() -> int:
-        return cluster.run("status", check=False).stdout.count("held back by an accepted loss")
+    def doubts(where: Cluster = cluster) -> int:
+        return where.run("status", check=False).stdout.count("held back by an accepted loss")
 
     eventually(lambda: doubts() == 2)
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    eventually(lambda: doubts(target) == 2, 20)
+
     meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '2 days')")
     eventually(lambda: doubts() == 1)
     meters.node.sql(alter)

@@ -1,12 +1,8 @@
 """Restatements that have ended leave no cost behind."""
 
-import pytest
-
 from cluster import Cluster
 
 
-@pytest.mark.xfail(reason="K26: a partition's header keeps each restated period", raises=AssertionError,
-                   strict=False)
 def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
     node = cluster[0]
     node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -32,3 +28,27 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
     for second in range(2, 202, 2):
         node.sql(f"CALL restate('t', to_timestamp({second}), to_timestamp({second + 1}))")
     assert bytes_per_seal(2000) < at_first + 2000
+
+
+def test_late_records_beside_restated_periods_stay_aside(cluster: Cluster) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 1)""")
+    node.sql("CALL seal('t', to_timestamp(100))")
+
+    def send(*seconds: int) -> None:
+        values = ", ".join(f"({second}, to_timestamp({second}))" for second in seconds)
+        node.sql(f"INSERT INTO t VALUES {values}", options="-c millrace.on_error=aside")
+
+    def left_after_restating(second: int) -> list[int]:
+        node.sql(f"CALL restate('t', to_timestamp({second}), to_timestamp({second + 1}))")
+        return [number for number, in node.sql("SELECT id FROM t_aside ORDER BY 1")]
+
+    send(1, 2, 3, 4, 5)
+    assert left_after_restating(2) == [1, 3, 4, 5]
+    assert left_after_restating(4) == [1, 3, 5]
+    assert left_after_restating(5) == [1, 3]
+    send(9)
+    assert left_after_restating(3) == [1, 9]
+    assert left_after_restating(9) == [1]
+    assert node.sql("SELECT id FROM t ORDER BY 1") == [(2,), (3,), (4,), (5,), (9,)]

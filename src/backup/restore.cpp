@@ -108,8 +108,9 @@ class TableRestorer {
     const window::Windows windows(window::window_of(view.plan));
     kept_.end = window::first_whole_end(windows, records.cutoff);
     const partition::Rollup rollup{view.id, original_.rollup->retention, true};
-    co_await target_.change(
-        {catalog::CreateTable{window::define_saved_windows(source, view.name, rollup, view.id)}});
+    TableDef saved_in = window::define_saved_windows(source, view.name, rollup, view.id);
+    saved_in.options.retention_in_doubt = original_.options.retention_in_doubt;
+    co_await target_.change({catalog::CreateTable{std::move(saved_in)}});
     co_await refresh();
     feed::Request request = feeds_.begin(table_, "", {.is_restored = true});
     co_await each_batch(false, [&](const Batch& batch) { return send_records(request, batch); });

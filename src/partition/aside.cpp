@@ -246,6 +246,23 @@ LateRecords read_late_records(const TableDef& table, const View& view, TimeRange
   return {records_in(late), late.columns[kFeed], late.columns[kRaw], until};
 }
 
+TimeRange widened_to_late_records(const TableDef& table, const View& view, TimeRange period) {
+  lsm::ScanSpec spec = all_columns_from(view.header.aside_cutoff(), table);
+  spec.columns.resize(1 + kFirstOfTable + table.event_time);
+  TimeRange wide;
+  for (const auto& cursor : view.aside.scan(spec)) {
+    while (const std::optional<Batch> stored = cursor->next()) {
+      for (size_t row = 0; row < stored->rows; ++row) {
+        if (!is_late(*stored, row) || was_moved(view.header, *stored, table.event_time, row)) continue;
+        const Timestamp time = time_at(*stored, kFirstOfTable + table.event_time, row);
+        if (time < period.begin) wide.begin = std::max(wide.begin, time + 1us);
+        if (time >= period.end) wide.end = std::min(wide.end, time);
+      }
+    }
+  }
+  return wide;
+}
+
 Batch with_fields_moved(const TableDef& table, const Batch& records, const Column& matchings) {
   if (!table.options.open_column || *table.options.open_column >= records.columns.size()) return records;
   return move_fields({table.schema, *table.options.open_column}, records, matchings).records;

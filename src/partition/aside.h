@@ -77,4 +77,7 @@ Batch with_fields_moved(const TableDef& table, const Batch& records, const Colum
 LateRecords read_late_records(const TableDef& table, const View& view, TimeRange period, Timestamp from,
                               size_t bytes_max);
 
+// The longest period around `period` that has no other late records than that has.
+TimeRange widened_to_late_records(const TableDef& table, const View& view, TimeRange period);
+
 }  // namespace millrace::partition

@@ -115,13 +115,19 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
     coalesce(changed);
   }
 
+  // So that it takes the place of the earlier ones, or the header would grow with each.
+  TimeRange emptied = period;
+  if (!changed.empty() && !view.header.moved.empty()) {
+    emptied = co_await offload(context.runtime, Priority::kScan,
+                               [=] { return widened_to_late_records(*table, view, period); });
+  }
   leader.amend([&](Header& header) {
     header.restating.reset();
     header.restated = number;
     header.changed = changed;
     if (changed.empty()) return;
-    std::erase_if(header.moved, [&](const Moved& moved) { return lsm::covers(period, moved.period); });
-    header.moved.push_back({period, view.header.last_aside_at});
+    std::erase_if(header.moved, [&](const Moved& moved) { return lsm::covers(emptied, moved.period); });
+    header.moved.push_back({emptied, view.header.last_aside_at});
   });
   while (store.header().restated != number) co_await applied.wait();
 }
