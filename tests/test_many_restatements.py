@@ -22,11 +22,18 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
             sent.append(bytes_sent() - before)
         return min(sent)
 
+    def restate(first: int, end: int) -> None:
+        """A microsecond each, so that the clock's bounded list of what changed is full after 32."""
+        time = "to_timestamp(1) + {} * interval '1 microsecond'"
+        node.sql(f"INSERT INTO t SELECT 1, {time.format('g')} FROM generate_series({first}, {end - 1}) g",
+                 options="-c millrace.on_error=aside")
+        for micros in range(first, end):
+            node.sql(f"CALL restate('t', {time.format(micros)}, {time.format(micros + 1)})")
+
+    node.sql("CALL seal('t', to_timestamp(900))")
+    restate(0, 40)
     at_first = bytes_per_seal(1000)
-    node.sql("INSERT INTO t SELECT 1, to_timestamp(2 * g) FROM generate_series(1, 100) g",
-             options="-c millrace.on_error=aside")
-    for second in range(2, 202, 2):
-        node.sql(f"CALL restate('t', to_timestamp({second}), to_timestamp({second + 1}))")
+    restate(40, 140)
     assert bytes_per_seal(2000) < at_first + 2000
 
 

@@ -95,6 +95,7 @@ void Keeper::on_leading(bool leading) {
 
 bool Keeper::has_resumed() const {
   const consensus::Term loss = group().members().last_loss;
+  if (Resumption::is_due_after_upgrade(*stored_.state)) return false;
   return loss == 0 || (!stored_.state->losses.empty() && stored_.state->losses.back().term == loss);
 }
 

@@ -59,6 +59,7 @@ State resumed(State state, const Resumption& resumption) {
   state.losses.push_back({resumption.term, state.next_id, state.next_id + skipped, state.version});
   state.version = resumption.version;
   state.next_id += skipped;
+  if (resumption.term == 0) return state;
   edit_all(state.tables, [&](TableDef& table) {
     table.version += skipped;
     table.epoch += skipped;

@@ -15,6 +15,12 @@ struct Resumption {
   // For the leader that is elected after the loss in `term`.
   static Resumption after(const State& state, consensus::Term term, Timestamp now, uint64_t random);
 
+  // Whether one with no term is due. Up to 0.2.0 a loss left no record, so the nodes' copies may differ at
+  // one version, and nothing else would ever compare them.
+  static bool is_due_after_upgrade(const State& state) {
+    return state.first_lineages.empty() && state.losses.empty();
+  }
+
   consensus::Term term = 0;
   uint64_t version = 0;
   uint32_t skipped = 0;  // Ids, and each table's versions and epochs.

@@ -34,6 +34,19 @@ TEST(Losses, ATableThatWasKeptOrDroppedIsNoLeftover) {
   EXPECT_TRUE(carried_over({}, with_table("t"), after_loss(state), kNode).empty());
 }
 
+TEST(Losses, AnUpgradeComparesTheCopiesOnceAndDoubtsNoRetention) {
+  State kept = with_table("newer");
+  const auto table = std::make_shared<partition::TableDef>(*kept.tables.at("newer"));
+  table->options.retention = 20s;
+  kept.tables["newer"] = table;
+  ASSERT_TRUE(Resumption::is_due_after_upgrade(kept));
+  const State state = resumed(kept, Resumption::after(kept, 0, Timestamp(), 0));
+  EXPECT_FALSE(Resumption::is_due_after_upgrade(state));
+  EXPECT_EQ(state.tables, kept.tables);
+  EXPECT_TRUE(carried_over({}, kept, state, kNode).empty());
+  EXPECT_EQ(carried_over({}, with_table("older"), state, kNode).at(1).fate_in(state), Fate::kSharesId);
+}
+
 TEST(Losses, OnlyANodeThatWasAheadBringsBackALongerRetention) {
   State kept = with_table("t");
   const auto brief = std::make_shared<partition::TableDef>(*kept.tables.at("t"));
