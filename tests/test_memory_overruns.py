@@ -135,7 +135,8 @@ def test_a_window_of_millions_of_meters(small: Cluster) -> None:
     assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(5,)]
 
 
-@pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set", strict=False)
+@pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set",
+                   raises=AssertionError, strict=False)
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"
     with subprocess.Popen([PROGRAM, *load.split(), "--cluster", small.addresses],

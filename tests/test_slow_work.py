@@ -47,7 +47,7 @@ def insert(node: Node, rows: int, second: int) -> None:
 @pytest.fixture
 def in_background() -> Iterator[Background]:
     """Runs statements, which end with their nodes at the latest."""
-    pool = ThreadPoolExecutor()
+    pool = ThreadPoolExecutor(16)
     yield lambda node, statement: pool.submit(node.sql, statement)
     pool.shutdown(wait=False)
 
@@ -95,7 +95,8 @@ def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster
 
 
 @pytest.mark.parametrize("minutes", [60, pytest.param(15, marks=pytest.mark.xfail(
-    reason="load-4: windows of up to 15 minutes share whatever that costs", strict=False))])
+    reason="load-4: windows of up to 15 minutes share whatever that costs", raises=AssertionError,
+    strict=False))])
 def test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long(cluster: Cluster, minutes: int) -> None:
     create_table(cluster[0])
     cluster[0].sql("ALTER TABLE t ADD COLUMN feeder int")
@@ -117,6 +118,13 @@ SLOW_VIEWS = {
 }
 
 
+def thread_names(node: Node) -> list[str]:
+    assert node.process
+    with suppress(OSError):  # One has ended meanwhile.
+        return [path.read_text().strip() for path in Path(f"/proc/{node.process.pid}/task").glob("*/comm")]
+    return []
+
+
 def is_idle(cluster: Cluster) -> bool:
     before = sum(map(cpu_seconds, cluster.nodes))
     time.sleep(1)
@@ -134,6 +142,27 @@ def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Bac
         await_final(cluster[2], second + 10)
     cluster[0].sql("DROP MATERIALIZED VIEW slow")
     eventually(lambda: is_idle(cluster))
+
+
+def test_the_finals_of_a_slow_view_do_not_wait_behind_queries(make_cluster: MakeCluster,
+                                                              in_background: Background) -> None:
+    """Of the threads that run queries, 256 MiB have eight to spare, so ten queries take them all."""
+    cluster = make_cluster(arguments=["--memory", "256MiB", "--threads", "1"])
+    cluster.form()
+    create_table(cluster[0], partitions=1)
+    create_costly_view(cluster[0])
+    insert(cluster[0], 20, 20)
+    await_final(cluster[0], 30, seconds=60, view="costly")
+    (address,), = cluster[0].sql("SELECT node FROM millrace.replicas WHERE role = 'leader'")
+    leader, = (node for node in cluster.nodes if node.address == address)
+    for _ in range(10):
+        in_background(leader, f"SELECT {ENDLESS.format('g')} FROM generate_series(1, 2) g")
+    eventually(lambda: thread_names(leader).count("background") >= 9)
+    insert(cluster[0], 20, 30)
+    cluster[0].sql("CALL seal('t', to_timestamp(40))")
+    other = next(node for node in cluster.nodes if node is not leader)
+    through = "SELECT final_through >= to_timestamp(40) FROM millrace.views WHERE view_name = 'costly'"
+    eventually(lambda: other.sql(through) == [(True,)], 30)
 
 
 @pytest.mark.xfail(reason="K38: a new view reads its window's stored records before its first final",

@@ -7,6 +7,7 @@
 #include "partition/host.h"
 #include "window/compiled_views.h"
 #include "window/shared_calls.h"
+#include "window/slow_work.h"
 
 namespace millrace::window {
 
@@ -50,6 +51,7 @@ struct Context {
         partitions(partitions),
         router(router),
         memory(std::make_shared<Ledger>(runtime.memory())),
+        slow_work(std::make_shared<SlowWork>(runtime)),
         clock_reads(std::make_unique<ClockReads>(
             runtime, [&router](partition::TableId table) { return partition::read_clock(router, table); })) {}
 
@@ -60,6 +62,7 @@ struct Context {
   partition::Host& partitions;
   partition::Router& router;
   std::shared_ptr<Ledger> memory;
+  std::shared_ptr<SlowWork> slow_work;
   std::unique_ptr<ClockReads> clock_reads;
 };
 

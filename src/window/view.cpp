@@ -55,7 +55,7 @@ bool can_fail(const ViewPlan& plan) {
   return can_fail;
 }
 
-// Whatever else takes long for one record can also fail.
+// A call that cannot fail takes about as long as reading its arguments, so only many add up to much.
 bool is_elaborate(const ViewPlan& plan) {
   size_t calls = 0;
   for_each_input(plan, [&](const Expr& input) {

@@ -1,6 +1,6 @@
 #include "window/delivery/joiner.h"
 
-#include "base/stoppable.h"
+#include "base/exertion.h"
 #include "window/allowance.h"
 namespace millrace::window {
 namespace {
@@ -233,8 +233,8 @@ Task<> Joiner::join_changed() {
 }
 
 Task<> Joiner::decode_alone(SharedView view, News news) {
-  apply(co_await offload_stoppable(context_.runtime, Priority::kScan,
-                                   [view, news = std::move(news)] { return with_rows(*view, news); }));
+  apply(co_await context_.slow_work->run(Priority::kPane,
+                                         [view, news = std::move(news)] { return with_rows(*view, news); }));
   changed_.insert(view->id());
   wake();
 }

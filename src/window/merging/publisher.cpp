@@ -49,8 +49,8 @@ bool pass_over(Bulletin& bulletin, const Windows& windows, const partition::Mark
   return true;
 }
 
-Publisher::Publisher(Runtime& runtime, Board& board, size_t piece_bytes_max, For audience)
-    : runtime_(runtime), board_(board), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
+Publisher::Publisher(const Context& context, Board& board, size_t piece_bytes_max, For audience)
+    : context_(context), board_(board), piece_bytes_max_(piece_bytes_max), audience_(audience) {}
 
 Publisher::~Publisher() = default;
 
@@ -59,13 +59,15 @@ void Publisher::clear() {
   slow_.clear();
 }
 
-Priority Publisher::priority_for(const Holding& holding, Priority usual) const {
-  return audience_ == For::kSet ? holding.priority(usual) : Priority::kScan;
+template <class Work>
+auto Publisher::compute(Priority priority, Work work) const {
+  return audience_ == For::kSet ? offload_stoppable(context_.runtime, priority, std::move(work))
+                                : context_.slow_work->run(priority, std::move(work));
 }
 
 SlowView& Publisher::set_aside(const Served& view) {
   std::unique_ptr<SlowView>& slow = slow_[view_of(view).id()];
-  if (!slow) slow = std::make_unique<SlowView>(runtime_, board_, piece_bytes_max_);
+  if (!slow) slow = std::make_unique<SlowView>(context_, board_, piece_bytes_max_);
   return *slow;
 }
 
@@ -95,7 +97,7 @@ Task<> Publisher::publish_finals(Holding holding, partition::Marks marks, std::v
   std::vector<Task<>> tasks;
   tasks.reserve(alike.size());
   for (const auto& [spec, some] : alike) tasks.push_back(publish_finals(holding, marks, std::span(some)));
-  co_await when_all(runtime_, std::move(tasks));
+  co_await when_all(context_.runtime, std::move(tasks));
 }
 
 Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks& marks,
@@ -156,15 +158,14 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
       return std::pair(std::move(editions), ends.begin - 1us);
     };
-    const auto [editions, reached] =
-        co_await offload_stoppable(runtime_, priority_for(holding, Priority::kPane), assemble);
+    const auto [editions, reached] = co_await compute(holding.priority(Priority::kPane), assemble);
     for (size_t i = 0; i < editions.size(); ++i) {
       const Served& view = *waiting[i % waiting.size()];
       if (!editions[i]) {
         left_out.insert(&view);
         set_aside(view).publish_finals(view, holding, marks);
       } else if (view.outlet->bulletin.restated() == holding.restated) {
-        view.outlet->bulletin.add_final(editions[i], runtime_.now());
+        view.outlet->bulletin.add_final(editions[i], context_.runtime.now());
       }
     }
     through = reached;
@@ -188,7 +189,7 @@ Task<std::vector<Publisher::Revision>> Publisher::prepare(const PaneSet& set, st
     for (const auto& track : tracks) copies.push_back(std::make_shared<Slider>(track->slider));
     return copies;
   };
-  for (size_t i = 0; auto& ahead : co_await offload(runtime_, Priority::kPane, copy))
+  for (size_t i = 0; auto& ahead : co_await offload(context_.runtime, Priority::kPane, copy))
     revisions[i++].ahead = std::move(ahead);
   co_return revisions;
 }
@@ -245,8 +246,8 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
     std::erase_if(
         stale, [&](const Served* view) { return too_large.contains(view) || is_slow(view_of(*view).id()); });
     if (stale.empty()) continue;
-    std::vector<SharedEdition> made = co_await offload_stoppable(
-        runtime_, priority_for(holding, Priority::kRevision),
+    std::vector<SharedEdition> made = co_await compute(
+        holding.priority(Priority::kRevision),
         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
          bindings = bindings_of(stale), bytes_max = piece_bytes_max_, is_shared = audience_ == For::kSet] {
           ahead->move_to(*panes, window);

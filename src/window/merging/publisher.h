@@ -36,7 +36,7 @@ class Publisher {
   // One that is for a set hands each view that exceeds its allowance to a SlowView, and does not wait for it.
   enum class For : uint8_t { kSet, kOneSlowView };
 
-  Publisher(Runtime& runtime, Board& board, size_t piece_bytes_max, For audience = For::kSet);
+  Publisher(const Context& context, Board& board, size_t piece_bytes_max, For audience = For::kSet);
   ~Publisher();
 
   // `views` are all that are followed.
@@ -66,13 +66,14 @@ class Publisher {
   };
 
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
-  Priority priority_for(const Holding& holding, Priority usual) const;
+  template <class Work>
+  auto compute(Priority priority, Work work) const;
   SlowView& set_aside(const Served& view);
   Task<> publish_finals(const Holding& holding, const partition::Marks& marks, std::span<const Served> all);
   Task<> revise(const Holding& holding, Timestamp event_time, bool is_whole, const Revision& revision,
                 std::vector<std::pair<const Served*, SharedEdition>>& editions);
 
-  Runtime& runtime_;
+  const Context& context_;
   Board& board_;
   size_t piece_bytes_max_;
   For audience_;

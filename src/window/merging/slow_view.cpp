@@ -4,10 +4,10 @@
 
 namespace millrace::window {
 
-SlowView::SlowView(Runtime& runtime, Board& board, size_t piece_bytes_max)
+SlowView::SlowView(const Context& context, Board& board, size_t piece_bytes_max)
     : board_(board),
-      finals_{Publisher(runtime, board, piece_bytes_max, Publisher::For::kOneSlowView)},
-      revisions_{Publisher(runtime, board, piece_bytes_max, Publisher::For::kOneSlowView)} {}
+      finals_{Publisher(context, board, piece_bytes_max, Publisher::For::kOneSlowView)},
+      revisions_{Publisher(context, board, piece_bytes_max, Publisher::For::kOneSlowView)} {}
 
 void SlowView::publish_finals(Served view, Holding holding, partition::Marks marks) {
   enqueue(finals_, try_finals(std::move(view), std::move(holding), std::move(marks)));

@@ -1,4 +1,4 @@
-// Publishes one view whose results take long to compute, at its own pace and in the background.
+// Publishes one view whose results take long to compute, at its own pace.
 #pragma once
 
 #include "window/merging/publisher.h"
@@ -8,7 +8,7 @@ namespace millrace::window {
 // Each call returns at once, and replaces any of its kind that has yet to begin. Destroy it to stop the work.
 class SlowView {
  public:
-  SlowView(Runtime& runtime, Board& board, size_t piece_bytes_max);
+  SlowView(const Context& context, Board& board, size_t piece_bytes_max);
 
   void publish_finals(Served view, Holding holding, partition::Marks marks);
   void revise(Served view, Holding holding, Timestamp event_time, bool is_whole);

@@ -40,7 +40,7 @@ Tenure::Set::Set(const Context& context, SharedPaneSet set_in, Board& board, siz
     : set(std::move(set_in)),
       panes(std::make_shared<MergedPanes>(set)),
       holding(panes->holding()),
-      publisher(context.runtime, board, piece_bytes_max),
+      publisher(context, board, piece_bytes_max),
       edits(context.runtime, 1),
       revisions(context.runtime, 1),
       charge(context) {}

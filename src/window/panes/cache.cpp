@@ -118,7 +118,7 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
   co_return {asked_at, std::move(views.served)};
 }
 
-// Slow sets have turns of their own, run in the background, and share the workers there.
+// Slow sets have turns of their own, and share the workers.
 Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
                        std::span<const partition::View> views, Priority priority, bool is_apart) {
   Turns::Turn turn;
@@ -126,8 +126,7 @@ Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
   scans_apart_ += is_apart ? 1 : 0;
   const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
   const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
-  co_await run_passes(context_, table, std::move(passes), views,
-                      {is_apart ? Priority::kScan : priority, workers, is_apart});
+  co_await run_passes(context_, table, std::move(passes), views, {priority, workers, is_apart});
 }
 
 // It runs in the caller's task, and so ends if the caller gives up.

@@ -51,7 +51,9 @@ class Job {
           return opened;
         });
     for (bool has_more = true; has_more;) {
-      has_more = co_await offload_stoppable(context_.runtime, priority_, [scan] { return scan->step(); });
+      const auto step = [scan] { return scan->step(); };
+      has_more = co_await (allowance ? offload_stoppable(context_.runtime, priority_, step)
+                                     : context_.slow_work->run(priority_, step));
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
     context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
