@@ -74,7 +74,8 @@ Backlog::Backlog(Runtime& runtime)
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes),
              [this] { return !is_far_over_limit(); }),
-      turns_with_room_(runtime, kTurnsMin, [this] { return !is_over_limit(); }),
+      // Each may pass the limit by a window, and several together would pass twice the limit.
+      turns_with_room_(runtime, 1, [this] { return !is_over_limit(); }),
       charge_(runtime.memory()) {}
 
 bool Backlog::admits(std::span<const EventPtr> events) const {
