@@ -106,6 +106,28 @@ def test_a_merge_of_repeated_documents(small: Cluster) -> None:
     assert small[0].sql("SELECT count(*), count(DISTINCT document) FROM t") == [(225000, 100)]
 
 
+def test_a_merge_of_long_texts_takes_a_small_part_of_the_smallest_node(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    node = cluster[0]
+    node.environment["MALLOC_CONF"] = "dirty_decay_ms:0"  # So that what is resident is in use.
+    cluster.form()
+    create_table(node, "note text")
+    node.sql("CALL pause_merges('10 minutes')")
+    note = " || ".join(f"md5((g * 20 + {part})::text)" for part in range(19))
+    for second in range(0, 100, 10):
+        flushed = node.metric("millrace_lsm_flushed_bytes_total")
+        insert(node, 12000, note, second)
+        node.sql(f"CALL seal('t', to_timestamp({second + 10}))")
+    eventually(lambda: node.metric("millrace_lsm_flushed_bytes_total") > flushed
+               and node.metric("millrace_lsm_memory_bytes") < 8 << 20)
+    assert node.process
+    Path(f"/proc/{node.process.pid}/clear_refs").write_text("5")
+    before = peak_mib(node)
+    node.sql("CALL pause_merges('0')")
+    eventually(lambda: node.metric("millrace_lsm_merges_total"))
+    assert peak_mib(node) - before <= 128 // 6  # Its share is a seventh.
+
+
 def test_a_takeover_from_a_larger_node(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
     cluster[0].arguments[cluster[0].arguments.index("--memory") + 1] = "2GiB"

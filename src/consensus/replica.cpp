@@ -224,7 +224,10 @@ void Replica::send_queued() {
 void Replica::evict() {
   const Leadership* leadership = raft_.leadership();
   log_.evict_through(leadership != nullptr ? std::min(applied_, leadership->sent_through()) : applied_);
-  const uint64_t cached_bytes_max = restoring_ ? 0 : kCachedBytesMax;
+  // After a restart every group replays at once, and it will be long before any needs its newest entries.
+  const bool replays =
+      leadership == nullptr && log_.bytes_between(applied_, log_.first_in_memory() - 1) > kReplayBytesWhenFit;
+  const uint64_t cached_bytes_max = restoring_ || replays ? 0 : kCachedBytesMax;
   while (log_.bytes_between(log_.first_in_memory() - 1, log_.synced()) > cached_bytes_max) {
     log_.evict_through(log_.first_in_memory());
   }

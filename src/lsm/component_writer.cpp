@@ -98,6 +98,7 @@ std::vector<RowSpan> ComponentWriter::cut_blocks(std::span<const std::optional<N
 }
 
 void ComponentWriter::add(const RowSource& source) {
+  const size_t buffered_bytes_max = component_->folder->storage().affordable(kBufferedBytesMax);
   if (source.pieces.empty()) return;
   file_.write_some();
   const auto pieces_of = [&](uint32_t i) { return source.column(i, shape_.types[i]); };
@@ -126,7 +127,7 @@ void ComponentWriter::add(const RowSource& source) {
     const NarrowColumn column = made[i] ? *std::exchange(made[i], {}) : NarrowColumn(pieces_of(i));
     // Each block has a dictionary of its own, so together they may take far more than the column does.
     const size_t chars = column.strings().chars.size();
-    if (chars * blocks.size() > kBufferedBytesMax / made.size()) made[i] = column;
+    if (chars * blocks.size() > buffered_bytes_max / made.size()) made[i] = column;
     columns.push_back(made[i] ? EncodedBlocks()
                               : encode_blocks(column, shape_.types[i], blocks, i == order_[0]));
     edges.columns.push_back(column.take(edge_rows));
@@ -137,7 +138,7 @@ void ComponentWriter::add(const RowSource& source) {
   for (const EncodedBlocks& column : columns)
     bytes += column.bytes.size() + (blocks.size() + 16) * kIndexEntryBytes;
   const Tuning& tuning = component_->folder->storage().tuning;
-  file_.reserve(std::min(bytes, kBufferedBytesMax));
+  file_.reserve(std::min(bytes, buffered_bytes_max));
   for (size_t block = 0; block < blocks.size(); ++block) {
     page_.rows.push_back(blocks[block].size());
     page_.first_keys.append(edges, block, block + 1);
@@ -149,7 +150,7 @@ void ComponentWriter::add(const RowSource& source) {
     }
     if (stripe_bytes_ >= kStripeBytes) end_stripe();
     if (page_.rows.size() == tuning.page_blocks) end_page();
-    if (file_.size() > kBufferedBytesMax) file_.write_some();
+    if (file_.size() > buffered_bytes_max) file_.write_some();
   }
   last_key_ = edges.slice(blocks.size(), edges.rows);
   component_->info.rows += rows.size();

@@ -24,6 +24,9 @@ class Storage {
         search_aids(runtime.memory(), runtime.memory().limit_bytes() / 16),
         fresh_files(runtime.memory(), runtime.memory().limit_bytes() / 32) {}
 
+  // The size of a buffer that only saves time. A small node has less than it would like.
+  size_t affordable(size_t bytes) const { return std::min(bytes, runtime.memory().limit_bytes() / 64); }
+
   // Deleting can block, so it is left to the scheduler.
   void discard(std::string path);
   std::vector<std::string> take_discarded();

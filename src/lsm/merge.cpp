@@ -65,16 +65,21 @@ void Merge::Input::take_through(std::optional<Key> limit, std::vector<Piece>& pi
 }
 
 Merge::Merge(const Components& inputs, std::shared_ptr<Component> output, Shape shape, Timestamp cutoff)
-    : shape_(std::move(shape)), order_(shape_.order()), kept_{cutoff}, writer_(std::move(output), shape_) {
+    : shape_(std::move(shape)),
+      order_(shape_.order()),
+      kept_{cutoff},
+      step_blocks_(output->folder->storage().affordable(kStepBlocks * kBlockBytesMax) / kBlockBytesMax),
+      writer_(std::move(output), shape_) {
   for (Timestamp end = kBeginningOfTime; const ComponentPtr& input : inputs) {
-    inputs_.emplace_back(input, std::clamp(kReadBytesInAll / inputs.size(), kReadBytesMin, kReadBytesMax));
+    const size_t share = input->folder->storage().affordable(kReadBytesInAll) / inputs.size();
+    inputs_.emplace_back(input, std::clamp(share, kReadBytesMin, kReadBytesMax));
     trims_ |= input->info.extent.begin < cutoff;
     in_time_order_ &= std::exchange(end, input->info.extent.end) <= input->info.extent.begin;
   }
 }
 
 // Long rows make short blocks, so the number of blocks that a step holds is bounded too.
-size_t Merge::blocks_ahead_max() const { return kStepBlocks / inputs_.size() + 2; }
+size_t Merge::blocks_ahead_max() const { return step_blocks_ / inputs_.size() + 2; }
 
 // No input has more than its share of rows up to the limit, and none has any before it that is yet to be
 // read.
@@ -95,7 +100,7 @@ size_t Merge::step() {
   // Inputs whose keys do not interleave take turns, each with no more than its share.
   std::vector<Piece> pieces;
   size_t rows = 0;
-  for (const size_t until = blocks_read_ + inputs_.size() + kStepBlocks;
+  for (const size_t until = blocks_read_ + inputs_.size() + step_blocks_;
        !inputs_.empty() && rows < kStepBlocks / 2 * writer_.block_rows() && blocks_read_ < until;) {
     for (Piece& piece : take_pieces()) rows += pieces.emplace_back(std::move(piece)).size();
   }

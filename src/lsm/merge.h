@@ -73,6 +73,7 @@ class Merge {
   Shape shape_;
   std::vector<uint32_t> order_;
   TimeRange kept_;
+  size_t step_blocks_;  // Beyond those that each input needs.
   bool trims_ = false;
   bool in_time_order_ = true;  // Each input ends before the next begins.
   std::vector<Input> inputs_;

@@ -78,15 +78,15 @@ size_t Scheduler::merge_inputs_max(const Shape& shape) const {
       std::ranges::any_of(shape.types, [](Type type) { return type.layout() == Layout::kString; });
   const size_t row_bytes = slot_bytes(shape.types) + (has_strings ? kLongStringBytes : 0);
   const size_t block_bytes = std::min(kBlockBytesMax, 2 * tuning.block_rows * row_bytes);
-  // The block, and its copy in what is being written.
-  const size_t input_bytes = 2 * block_bytes + shape.types.size() * tuning.page_blocks * kIndexEntryBytes;
+  // Two blocks, decoded and as they were read.
+  const size_t input_bytes = 3 * block_bytes + shape.types.size() * tuning.page_blocks * kIndexEntryBytes;
   const size_t affordable = runtime_.memory().limit_bytes() / 7 / input_bytes;
   return std::min(std::max(affordable, kMergeInputsMin), tuning.merge_inputs_max);
 }
 
 // Leaders stop taking writes sooner, so they alone do not hold up a replay.
 bool Scheduler::is_too_full_to_replay() const {
-  return slices_memory_.bytes() > runtime_.memory().slices_bytes_max() / 16 * 17 && !is_stuck();
+  return slices_memory_.bytes() > slices_bytes_max_ / 16 * 17 && !is_stuck();
 }
 
 void Scheduler::pause_merges(Duration time) {
