@@ -228,7 +228,6 @@ def test_a_paged_window_that_fails_is_saved_as_failed(make_cluster: Callable[...
     eventually(is_read_as_saved)
 
 
-@pytest.mark.xfail(reason="K24: a top is ranked on one node, so tied rows must fit there", strict=False)
 def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--memory", "256MiB"])
     cluster.form()
@@ -240,7 +239,8 @@ def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..
                 SELECT * FROM (SELECT window_end, k, count(*) AS n,
                                       rank() OVER (PARTITION BY window_end ORDER BY count(*)) AS place
                                FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 1""")
-    eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 12)
+    eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 120)
+    assert node.sql("SELECT count(*), sum(k), max(place) FROM r") == [(1_500_000, 750_000 * 1_500_001, 1)]
 
 
 @pytest.mark.xfail(reason="core-25: revise_every is part of the plan",
@@ -251,3 +251,35 @@ def test_a_rollup_can_be_revised_more_often(cluster: Cluster) -> None:
         cluster[0].sql(f"""CREATE OR REPLACE MATERIALIZED VIEW v
                            WITH (retention = 'forever', revise_every = '{seconds} s') AS
                            SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 day') GROUP BY 1""")
+
+
+def test_a_large_window_of_one_instant_is_saved(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    node.sql("""CREATE TABLE t (id bigint, ts timestamptz, site text, f float8, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 6)""")
+    node.sql("""INSERT INTO t SELECT i, '2026-01-05 10:00Z', 'site' || i % 1000, -i
+                FROM generate_series(1, 1500000) i""")
+    node.sql("CALL seal('t', '2026-01-05 13:00Z')")
+    node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
+                SELECT window_end, site, f, id, count(*), sum(id), avg(id)
+                FROM TUMBLE(t, ts, '1 hour') GROUP BY 1, 2, 3, 4""")
+    eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 180)
+    assert node.sql("SELECT count(*), sum(id) FROM r") == [(1_500_000, 750_000 * 1_500_001)]
+
+
+def test_ranks_run_on_across_the_parts_of_a_large_top(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    node.sql("CREATE TABLE w (k bigint, ts timestamptz, PRIMARY KEY (k, ts)) WITH (event_time = 'ts')")
+    node.sql("INSERT INTO w SELECT generate_series(1, 1500000), '2026-01-05 10:00:30Z'")
+    node.sql("CALL seal('w', '2026-01-05 13:00Z')")
+    node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
+                SELECT * FROM (SELECT window_end, k,
+                                      rank() OVER (PARTITION BY window_end, k % 3 ORDER BY k % 5 DESC) AS place
+                               FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 350000""")
+    eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 120)
+    assert node.sql("SELECT k % 3, place, k % 5, count(*) FROM r GROUP BY 1, 2, 3 ORDER BY 1, 2") == [
+        (part, 1 + 100_000 * before, 4 - before, 100_000) for part in range(3) for before in range(4)]

@@ -5,6 +5,7 @@
 #include "column/builder.h"
 #include "expr/columns.h"
 #include "expr/group_table.h"
+#include "lsm/keys.h"
 
 namespace millrace::window {
 namespace {
@@ -23,6 +24,15 @@ bool comes_before(const Batch& values, std::span<const SortKey> keys, uint32_t a
 Batch some_columns(const Batch& batch, size_t first, size_t count) {
   const auto columns = std::span(batch.columns).subspan(first, count);
   return {{columns.begin(), columns.end()}, batch.rows};
+}
+
+// A copy, so it keeps no text alive but its own. The last has its columns.
+Batch joined(const std::vector<Batch>& batches) {
+  BatchBuilder all(types_of(batches.back()));
+  for (const Batch& batch : batches) {
+    if (batch.rows > 0) all.append(batch);
+  }
+  return all.view();
 }
 
 }  // namespace
@@ -75,23 +85,20 @@ Rows Ranking::contenders(const Batch& values) const {
   return seen;
 }
 
-// The top groups in order, with their ranks as one more column.
-Batch Ranking::ranked(const Batch& groups) const {
-  const Batch values = values_.evaluate(groups);
-  const Rows some = contenders(values);
-  const Rows rows = expr::gather(some, sorted_rows(values.take(some), by_all_));
-
+// The groups at `rows`, which are in order, with their ranks as one more column. The first is left out if it
+// is the last of `progress`.
+Batch Ranking::ranked(const Batch& groups, const Batch& values, RowSpan rows, Progress& progress) const {
   const auto differs = [&](size_t place, size_t value_count) {
     return place == 0 ||
            comes_before(values, std::span(by_all_).first(value_count), rows[place - 1], rows[place]);
   };
   ColumnBuilder ranks(expr::kBigint);
-  for (size_t place = 0, first = 0, first_tied = 0; place < rows.size(); ++place) {
-    if (differs(place, partition_count_)) first = place;
-    if (differs(place, deciding_count_)) first_tied = place;
-    ranks.add(static_cast<int64_t>(first_tied - first + 1));
+  for (size_t place = progress.last.rows; place < rows.size(); ++place) {
+    progress.in_partition = differs(place, partition_count_) ? 1 : progress.in_partition + 1;
+    if (differs(place, deciding_count_)) progress.rank = progress.in_partition;
+    ranks.add(progress.rank);
   }
-  Batch top = groups.take(rows);
+  Batch top = groups.take(rows.subspan(progress.last.rows));
   top.columns.push_back(ranks.view());
   return top;
 }
@@ -110,18 +117,47 @@ void Ranking::nominate(const Batch& groups, WindowResult& result) const {
 WindowResult Ranking::decide(WindowResult nominees) const {
   if (nominees.rows.rows == 0) return nominees;
   const Batch groups = std::exchange(nominees.rows, {});
-  WindowResult result = std::move(nominees);
-  result.keys = {};
+  return with_rows(std::move(nominees), [&] {
+    const Batch values = values_.evaluate(groups);
+    const Rows some = contenders(values);
+    Progress progress;
+    return ranked(groups, values, expr::gather(some, sorted_rows(values.take(some), by_all_)), progress);
+  });
+}
+
+Batch Ranking::next_of(const Batch& some, const Batch& more, const Progress& progress,
+                       size_t rows_max) const {
+  const Batch groups = joined({progress.last, some, more});
+  const Batch values = values_.evaluate(groups);
+  Rows rows = sorted_rows(values, by_all_);
+  if (progress.last.rows > 0)
+    std::erase_if(rows, [&](uint32_t row) { return !comes_before(values, by_all_, 0, row); });
+  rows.resize(std::min(rows.size(), rows_max));
+  return joined({groups.take(rows)});
+}
+
+WindowResult Ranking::decide_next(WindowResult nominees, Progress& progress) const {
+  if (nominees.rows.rows == 0) return nominees;
+  const Batch groups = joined({progress.last, std::exchange(nominees.rows, {})});
+  return with_rows(std::move(nominees), [&] {
+    Batch top = ranked(groups, values_.evaluate(groups), lsm::consecutive(groups.rows), progress);
+    progress.last = joined({groups.slice(groups.rows - 1, groups.rows)});
+    return top;
+  });
+}
+
+WindowResult Ranking::with_rows(WindowResult window, const std::function<Batch()>& rank) const {
+  window.keys = {};
   try {
-    Batch top = ranked(groups);
+    Batch top = rank();
     top = top.take(filter_.filter(top));
-    result.rows = outputs_.evaluate(top);
-    result.keys = keys_of(top);
+    window.rows = outputs_.evaluate(top);
+    window.keys = keys_of(top);
   } catch (const Error& error) {
-    result.error = error;
-    if (is_closed(result.status)) result.status = Status::kFailed;
+    window.error = error;
+    if (is_closed(window.status)) window.status = Status::kFailed;
   }
-  return result;
+  return window;
 }
 
 }  // namespace millrace::window

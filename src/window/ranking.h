@@ -23,9 +23,21 @@ class Ranking {
   // Its rows come by partition, and then by rank. An error of the view's expressions makes it fail.
   WindowResult decide(WindowResult nominees) const;
 
+  // For nominees that are too many to decide at once, and are taken in the order of the view's rows.
+  struct Progress {
+    Batch last;  // The last group that has been decided, if any.
+    int64_t in_partition = 0;
+    int64_t rank = 0;
+  };
+  // The first of `some` and `more` that come after those decided, in order. `more` has a row.
+  Batch next_of(const Batch& some, const Batch& more, const Progress& progress, size_t rows_max) const;
+  // `nominees` has the next groups, in order.
+  WindowResult decide_next(WindowResult nominees, Progress& progress) const;
+
  private:
   Rows contenders(const Batch& values) const;
-  Batch ranked(const Batch& groups) const;
+  Batch ranked(const Batch& groups, const Batch& values, RowSpan rows, Progress& progress) const;
+  WindowResult with_rows(WindowResult window, const std::function<Batch()>& rank) const;
   Batch keys_of(const Batch& groups) const;
 
   uint64_t count_;

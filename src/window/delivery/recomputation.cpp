@@ -234,7 +234,7 @@ Task<Chunk> Recomputation::sweep_in_slices(TimeRange some, const partition::Mark
 Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::Marks marks) {
   for (slice_.count = std::max(slice_.count, 4U);; slice_.count *= 4) {
     try {
-      Part part = co_await sweep_part(window, marks);
+      Part part = co_await (view_->ranking ? sweep_part_of_top(window, marks) : sweep_part(window, marks));
       const Batch& keys = part.result.keys;
       if (keys.rows > 0) last_key_ = keys.take(Rows{static_cast<uint32_t>(keys.rows - 1)});
       annotate(part.result, marks);
@@ -278,6 +278,34 @@ Task<Recomputation::Part> Recomputation::sweep_part(TimeRange window, const part
     }
   }
   part.is_last = bound.rows == 0;
+  co_return part;
+}
+
+// The same, in the order of ranks. The nominees that are kept only ever get fewer, so none is passed over.
+Task<Recomputation::Part> Recomputation::sweep_part_of_top(TimeRange window, const partition::Marks& marks) {
+  const size_t bytes_max = context_.memory->room_bytes() / 6;
+  Charge charge(context_);
+  Batch next;
+  size_t rows_max = SIZE_MAX;
+  for (slice_.index = 0; slice_.index < slice_.count; ++slice_.index) {
+    for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results) {
+      if (slice.error) co_return Part{std::move(slice)};
+      if (slice.rows.rows == 0) continue;
+      rows_max = std::min(rows_max, 1 + bytes_max / (1 + slice.rows.memory_bytes() / slice.rows.rows));
+      next = co_await offload(context_.runtime, Priority::kScan,
+                              [view = view_, next, more = std::move(slice.rows), ranked = ranked_, rows_max] {
+                                return view->ranking->next_of(next, more, ranked, rows_max);
+                              });
+      charge.set(2 * next.memory_bytes());
+    }
+  }
+  Part part{{.window = window, .status = Status::kFinal}, next.rows < rows_max};
+  part.result.rows = std::move(next);
+  std::tie(part.result, ranked_) = co_await offload(
+      context_.runtime, Priority::kScan, [view = view_, nominees = part.result, ranked = ranked_]() mutable {
+        WindowResult result = view->ranking->decide_next(std::move(nominees), ranked);
+        return std::pair(std::move(result), std::move(ranked));
+      });
   co_return part;
 }
 

@@ -35,7 +35,7 @@ class Recomputation {
     WindowResult result;
     bool is_last = true;
   };
-  // Instead, for a closed window of a view without a top whose rows do not fit in memory: as many as do, of
+  // Instead, for a closed window whose rows do not fit in memory: as many as do, of
   // those after the last that it gave. Each call scans all the window's records.
   Task<Part> take_part(TimeRange window, partition::Marks marks);
 
@@ -59,6 +59,7 @@ class Recomputation {
   Task<Chunk> sweep(TimeRange some, const partition::Marks& marks);
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::Marks& marks);
   Task<Part> sweep_part(TimeRange window, const partition::Marks& marks);
+  Task<Part> sweep_part_of_top(TimeRange window, const partition::Marks& marks);
   // Nothing if it must be done the other way.
   Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::Marks& marks);
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::Marks& marks) const;
@@ -82,7 +83,8 @@ class Recomputation {
 
   // The groups that the store is for. A window with too many for this node is computed a part at a time.
   Shard slice_;
-  Batch last_key_;  // That take_part() has given.
+  Batch last_key_;            // That take_part() has given.
+  Ranking::Progress ranked_;  // The same for a top.
   bool should_skip_ = true;
   bool is_slow_ = false;
   Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.

@@ -18,8 +18,9 @@ constexpr size_t kPaneOverheadBytes = 2048;
 
 }  // namespace
 
-Recipe::Recipe(PaneSetDef def_in)
+Recipe::Recipe(PaneSetDef def_in, Shard only_in)
     : def(std::move(def_in)),
+      only(only_in),
       selector(def.filter, def.classes),
       keys(def.keys.begin(), def.keys.end()),
       key_types(def.key_types()),
@@ -134,6 +135,14 @@ void Filler::add_to(Filling& pane, expr::Worksheet& records, expr::Selection row
   Batch keys = records.evaluate(recipe_->keys, rows);
   if (recipe_->def.has_class_key()) keys.columns.push_back(classes);
   work_ += count * (2 * keys.columns.size() + recipe_->def.states.size());
+  Rows own;
+  if (const Shard only = recipe_->only; only.count > 1) {
+    own = std::move(by_shard(recipe_->def, keys, only.count)[only.index]);
+    if (own.empty()) return;
+    keys = keys.take(own);
+    if (rows) own = expr::gather(*rows, own);
+    rows = own;
+  }
   const size_t groups_before = pane.groups.size();
   const std::optional<Runs> runs = pane.groups.assign_by_runs(keys, cells_);
   pane.states.grow(pane.groups.size());

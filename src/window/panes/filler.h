@@ -6,14 +6,16 @@
 #include "expr/tally.h"
 #include "window/panes/pane_store.h"
 #include "window/panes/selector.h"
+#include "window/shard.h"
 
 namespace millrace::window {
 
 // How to aggregate for one pane set. Immutable, and safe on any thread.
 struct Recipe {
-  explicit Recipe(PaneSetDef def);
+  explicit Recipe(PaneSetDef def, Shard only = {});
 
   PaneSetDef def;
+  Shard only;  // The groups of any other are left out.
   std::set<uint32_t> columns;
   bool is_light = true;  // Its states grow only as groups are added.
   Selector selector;

@@ -44,17 +44,20 @@ PackedPane pack(TimeRange range, uint64_t records, const Batch& keys, std::span<
 
 }  // namespace
 
-SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
-                std::span<const Accumulator> states, uint32_t shard_count) {
-  invariant(std::has_single_bit(shard_count), "shards come in powers of two");
-  if (shard_count == 1) return {pack(range, records, keys, states)};
+std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count) {
   std::vector<uint64_t> hashes(keys.rows);
   for (size_t key = 0; key < def.keys.size(); ++key) expr::mix_value_hashes(keys.columns[key], hashes);
   std::vector<Rows> cells(shard_count);
   for (uint32_t cell = 0; cell < keys.rows; ++cell) cells[hashes[cell] & (shard_count - 1)].push_back(cell);
+  return cells;
+}
 
+SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
+                std::span<const Accumulator> states, uint32_t shard_count) {
+  invariant(std::has_single_bit(shard_count), "shards come in powers of two");
+  if (shard_count == 1) return {pack(range, records, keys, states)};
   SplitPane parts;
-  for (const Rows& some : cells) {
+  for (const Rows& some : by_shard(def, keys, shard_count)) {
     std::vector<Accumulator> theirs;
     for (const Accumulator& state : some.empty() ? states.first(0) : states)
       theirs.push_back(state.take(some));

@@ -24,6 +24,9 @@ using SplitPane = std::vector<PackedPane>;
 SplitPane split(const PaneSetDef& def, TimeRange range, uint64_t records, const Batch& keys,
                 std::span<const expr::Accumulator> states, uint32_t shard_count);
 
+// The rows of `keys` that each shard has.
+std::vector<Rows> by_shard(const PaneSetDef& def, const Batch& keys, uint32_t shard_count);
+
 // The same in a store, which numbers the groups. Several may cover the same stretch, each with other records.
 struct Pane {
   // `sum` is by group.

@@ -76,6 +76,15 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
     runnable.push_back(*known);
     request.sets.push_back(std::move(wanted));
   }
+  // A window is read in slices when all its groups would not fit.
+  if (const Shard slice = request.terms.shard;
+      request.terms.purpose == PullTerms::Purpose::kOnce && slice.count > 1) {
+    runnable = co_await offload(context_.runtime, request.terms.priority, [runnable, slice]() mutable {
+      for (PaneCache::Known& known : runnable)
+        known.recipe = std::make_shared<Recipe>(known.recipe->def, slice);
+      return runnable;
+    });
+  }
   PullPanes::Reply reply = co_await find(std::move(request), runnable);
   reply.sets.resize(runnable.size());
   for (size_t i = 0; i < sets->size(); ++i) {

@@ -37,8 +37,7 @@ Task<> WindowWriter::add(SharedEdition edition, const partition::Marks& marks) {
   };
   SavedPages pages = no_pages();
   WindowResult head = co_await copy_pages(edition, pages);
-  if (wants_memory(head) && !view_->ranking)
-    head = co_await compute_pages(head.window, marks, pages = no_pages());
+  if (wants_memory(head)) head = co_await compute_pages(head.window, marks, pages = no_pages());
   // With more memory it would have had rows, so its records must stay.
   if (wants_memory(head)) throw Error(*head.error);
   if (head.error || pages.count == 0) pages = {};
