@@ -8,5 +8,8 @@
   same messages in both. Promise 3 has them elect in the first, so they do in the second. Having peers remember each other's last write fails for that reason, as C
   heard nothing. Taking a leap of the wall clock for a rollback fails too: the clock is rolled back with the rest, and is put right only later. It takes a counter
   outside the machine, such as the hypervisor's generation id.
+  Two more ways were weighed. Linux tells programs of a new generation id only by an event after the machine runs again, so a node could vote first. Having every
+  other node remember each node's last write helps only where one of them heard it, and three nodes have no other. What would close the gap is to await all three
+  replicas for each write or each election, and the promises rule out both.
 - **Cost.** None.
 - **Test.** test_a_machine_that_is_rolled_back_with_its_witness_loses_nothing, which is expected to fail.

@@ -61,7 +61,8 @@ def test_a_view_is_read_while_the_watermark_runs_ahead_of_full_partitions(outrun
     assert outrun[0].sql(newest, options="-c statement_timeout=20s") == [(100, "provisional")]
 
 
-@pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none", strict=False)
+@pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none",
+                   raises=AssertionError, strict=True)
 def test_retention_goes_on(full: Cluster) -> None:
     eventually(lambda: full[0].sql("SELECT count(*) FROM t") == [(0,)], 15)
 

@@ -278,8 +278,8 @@ def test_ranks_run_on_across_the_parts_of_a_large_top(make_cluster: Callable[...
     node.sql("CALL seal('w', '2026-01-05 13:00Z')")
     node.sql("""CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS
                 SELECT * FROM (SELECT window_end, k,
-                                      rank() OVER (PARTITION BY window_end, k % 3 ORDER BY k % 5 DESC) AS place
-                               FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE place <= 350000""")
+                                      rank() OVER (PARTITION BY window_end, k % 3 ORDER BY k % 5 DESC) AS p
+                               FROM TUMBLE(w, ts, '1 minute') GROUP BY 1, 2) ranked WHERE p <= 350000""")
     eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 120)
-    assert node.sql("SELECT k % 3, place, k % 5, count(*) FROM r GROUP BY 1, 2, 3 ORDER BY 1, 2") == [
+    assert node.sql("SELECT k % 3, p, k % 5, count(*) FROM r GROUP BY 1, 2, 3 ORDER BY 1, 2") == [
         (part, 1 + 100_000 * before, 4 - before, 100_000) for part in range(3) for before in range(4)]
