@@ -8,6 +8,6 @@
   `SlowView` on the merger, by a task of its own on the joiner, and in lanes of its own with pulls that are apart. That work ends with the view or its last reader, as do
   sweeps, recomputations and subscribers' filters. A wait for history gives up its turn after 4 s. Computing such views where they are read was
   considered, and would have cost them their revisions.
-- **Cost.** Two flags in the protocol. A slow set has its own scans and messages, and stays apart until its merger changes. A leader goes on with a dropped one for
-  15 s. Work that never ends still takes a thread, of which a node has one to spare for each 32 MiB of `--memory`.
+- **Cost.** Two flags in the protocol. A slow set has its own scans and messages, and stays apart until its merger changes.
+  Work that never ends still takes a thread, of which a node has one to spare for each 32 MiB of `--memory`.
 - **Test.** `test_a_slow_view_stops_no_others_finals`, for an output, `HAVING`, a top and an argument; `SlowViews`; and `Decisions.NoSealWaitsForThatOfASlowSet`.

@@ -141,7 +141,7 @@ def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Bac
         insert(cluster[0], 1, second)
         await_final(cluster[2], second + 10)
     cluster[0].sql("DROP MATERIALIZED VIEW slow")
-    eventually(lambda: is_idle(cluster))
+    eventually(lambda: is_idle(cluster), 14)
 
 
 def test_the_finals_of_a_slow_view_do_not_wait_behind_queries(make_cluster: MakeCluster,

@@ -9,12 +9,13 @@ namespace millrace::window {
 
 inline constexpr size_t kUnitsGranted = size_t{4} << 20;
 
-// For one window.
-constexpr size_t allowance_for_groups(size_t groups) { return kUnitsGranted + 512 * groups; }
+// These are generous, since a search by a pattern is charged its worst case, and since hundreds of views that
+// were each computed alone would cost far more than they do together.
+inline constexpr size_t kUnitsPerRecord = size_t{64} << 10;
 
-// For each record, beyond what is granted. It is less where so many sets would take up a node's workers.
-constexpr size_t allowance_per_record(size_t sets, size_t workers) {
-  return std::clamp<size_t>((size_t{32} << 10) * workers / sets, 256, 2048);
+// For one window.
+constexpr size_t allowance_for_groups(size_t groups) {
+  return kUnitsGranted + std::min(groups << 13, (size_t{1} << 30) + (groups << 9));
 }
 
 }  // namespace millrace::window

@@ -457,7 +457,13 @@ void PaneCache::trim() {
   for (auto& [key, entries] : entries_) {
     std::erase_if(entries, [&](const SharedEntry& entry) {
       const Duration kept_for = entry->state == Entry::State::kResting ? sealed_kept_for : kOpenKeptFor;
-      if (now - entry->used_at <= kept_for || entry->waiters > 0) return false;
+      const Duration unused = now - entry->used_at;
+      const auto is_served = [&](const SharedView& view) {
+        return window::bind(view, entry->panes.set()) != nullptr;
+      };
+      const bool works_in_vain = entry->is_slow && entry->is_updating && unused > kFillEvery &&
+                                 std::ranges::none_of(context_.views.of_table(key.table), is_served);
+      if ((unused <= kept_for && !works_in_vain) || entry->waiters > 0) return false;
       return slow_tasks_.erase(entry) > 0 || !entry->is_updating;
     });
     for (const SharedEntry& entry : entries) {

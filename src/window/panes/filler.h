@@ -42,8 +42,8 @@ class Filler {
   const Cuts& cuts() const { return cuts_; }
 
   // `extent` covers the records' times, which are needed only if it reaches beyond one pane.
-  // It turns slow if its expressions have taken more than an `allowance` for each record.
-  void add(expr::Worksheet& records, TimeRange extent, uint32_t event_time, std::optional<size_t> allowance);
+  // If it `is_limited`, it turns slow once its expressions exceed their allowance.
+  void add(expr::Worksheet& records, TimeRange extent, uint32_t event_time, bool is_limited);
 
   // Takes out the panes that end by `through`. `shard_count` is a power of two.
   std::vector<SplitPane> take_panes(uint32_t shard_count, Timestamp through = kEndOfTime);

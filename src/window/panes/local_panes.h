@@ -40,6 +40,7 @@ class LocalPanes {
              std::span<const partition::PartitionId> partitions, Timestamp begin, uint64_t series);
 
   const std::vector<partition::PartitionId>& partitions() const { return partitions_; }
+  const PaneSet& set() const { return *set_; }
   uint32_t shard_count() const { return shard_count_; }
   Timestamp sealed_through() const { return sealed_through_; }
   bool knows_all() const { return known_until_ == kEndOfTime; }

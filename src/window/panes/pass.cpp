@@ -1,7 +1,6 @@
 #include "window/panes/pass.h"
 
 #include "base/stoppable.h"
-#include "window/allowance.h"
 #include "window/panes/scan.h"
 
 namespace millrace::window {
@@ -37,23 +36,24 @@ class Job {
                                       : std::make_shared<Filler>(pass->recipe, pass->range, pass->cuts));
   }
 
-  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time,
-             std::optional<size_t> allowance) {
-    const size_t reserved = std::min(kScanBytesReserved, context_.memory->limit_bytes / 32);
+  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time, bool is_limited) {
+    // That of a slow set has no pool, and there may be hundreds.
+    const size_t reserved =
+        std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited ? 1 : 32);
     charge_.set(reserved);
     std::vector<std::shared_ptr<Filler>> fillers;
     fillers.reserve(fillers_.size());
     for (const auto& [pass, filler] : fillers_) fillers.push_back(filler);
     const auto scan = co_await offload(
-        context_.runtime, priority_, [fillers = std::move(fillers), sources, time, event_time, allowance] {
-          auto opened = std::make_shared<Scan>(fillers, time, event_time, allowance);
+        context_.runtime, priority_, [fillers = std::move(fillers), sources, time, event_time, is_limited] {
+          auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited);
           for (const Source& source : sources) opened->read(source.records, source.after);
           return opened;
         });
     for (bool has_more = true; has_more;) {
       const auto step = [scan] { return scan->step(); };
-      has_more = co_await (allowance ? offload_stoppable(context_.runtime, priority_, step)
-                                     : context_.slow_work->run(priority_, step));
+      has_more = co_await (is_limited ? offload_stoppable(context_.runtime, priority_, step)
+                                      : context_.slow_work->run(priority_, step));
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
     context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
@@ -129,8 +129,6 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     if (after < view.position && view.records.extent(time)) sources.push_back({view.records, after});
   }
   if (sources.empty()) co_return;
-  const std::optional<size_t> allowance =
-      pace.is_apart ? std::nullopt : std::optional(allowance_per_record(passes.size(), pace.workers));
   // The workers divide the partitions of history, which is long. Otherwise they first divide the passes.
   const bool is_history = pace.priority == Priority::kScan;
   const std::vector<Team> teams =
@@ -145,7 +143,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
     for (size_t i = 0; i < shares.size(); ++i) {
       Job& job = jobs.emplace_back(context, team.passes, pace.priority, i == 0);
-      running.push_back(job.run(std::move(shares[i]), time, event_time, allowance));
+      running.push_back(job.run(std::move(shares[i]), time, event_time, !pace.is_apart));
     }
   }
   co_await when_all(context.runtime, std::move(running));

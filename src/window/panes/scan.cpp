@@ -64,11 +64,10 @@ std::vector<expr::Expr> computed_strings(std::span<const std::shared_ptr<Filler>
 
 }  // namespace
 
-Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time,
-           std::optional<size_t> allowance)
+Scan::Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time, bool is_limited)
     : fillers_(std::move(fillers)),
       event_time_(event_time),
-      allowance_(allowance),
+      is_limited_(is_limited),
       spec_{time},
       cutter_(computed_strings(fillers_)) {
   std::set<uint32_t> columns;
@@ -127,7 +126,7 @@ void Scan::add_some_waiting() {
     sheet_.turn_to(placed(first.batch.slice(0, first.rows_at_once), spec_.columns));
     first.batch = first.batch.slice(first.rows_at_once, first.batch.rows);
   }
-  for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_, allowance_);
+  for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_, is_limited_);
 }
 
 bool Scan::add_batch() {

@@ -13,9 +13,8 @@ namespace millrace::window {
 // One pass over some records. Use it, and its fillers, on one thread at a time.
 class Scan {
  public:
-  // Adds the records within `time` to `fillers`, which may have others already. See Filler for `allowance`.
-  Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time,
-       std::optional<size_t> allowance);
+  // Adds the records within `time` to `fillers`, which may have others already. See Filler for `is_limited`.
+  Scan(std::vector<std::shared_ptr<Filler>> fillers, TimeRange time, uint32_t event_time, bool is_limited);
 
   // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, uint64_t position);
@@ -45,7 +44,7 @@ class Scan {
 
   std::vector<std::shared_ptr<Filler>> fillers_;
   uint32_t event_time_;
-  std::optional<size_t> allowance_;
+  bool is_limited_;
   lsm::ScanSpec spec_;
   std::vector<std::unique_ptr<lsm::Cursor>> cursors_;
   std::optional<Pool> pool_;  // Only for several fillers.

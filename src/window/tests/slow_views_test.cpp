@@ -73,6 +73,36 @@ TEST_F(SlowViews, ThoseWithSlowInputsAreRight) {
   expect_all_right();
 }
 
+TEST_F(SlowViews, AHundredViewsWithPatternsShareTheirScans) {
+  form();
+  for (int n = 0; n < 100; ++n) {
+    const Expr matches = compare("tariff", "~", fmt::format("^feeder {} (warning|error) [0-9]+", n));
+    create({.window = {10s, 10s}, .terms = {{matches, [](auto&&...) { return false; }}}});
+  }
+  feed_for(20s);
+  const int64_t before = metric("window_records_scanned_total");
+  std::vector<Record> lines;
+  lines.reserve(9000);
+  for (int meter = 0; meter < 9000; ++meter)
+    lines.push_back({meter, world->wall_time(), 1, fmt::format("{:>150}", meter)});
+  write(lines, {});
+  feed_for(25s);
+  EXPECT_LT(metric("window_records_scanned_total") - before, 10 * std::ssize(lines));
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+}
+
+TEST_F(SlowViews, AHundredSlowSetsAreNotSuspended) {
+  form();
+  for (int n = 0; n < 100; ++n) create({.window = {10s, 10s}, .terms = {laborious_term((5 << 20) + n)}});
+  write({}, kStart - 20s);
+  world->run_for(5s);
+  subscribe(0, all_views());
+  write(std::vector<Record>{{1, kStart - 15s}}, kStart - 10s);
+  world->run_for(5s);
+  for (const TestView& view : views) expect_finals(view);
+  EXPECT_EQ(metric("window_pane_sets_suspended_total"), 0);
+}
+
 TEST_F(SlowViews, ALeaderGivesASlowSetOnlyApart) {
   form(1);
   const ModelView model{.window = {10s, 10s}, .terms = {laborious_term(8 << 20)}};
