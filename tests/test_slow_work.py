@@ -94,6 +94,15 @@ def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster
     await_final(cluster[0], 120)
 
 
+@pytest.mark.xfail(reason="load-3: live feeds are never slowed for a view that has no processor left",
+                   raises=psycopg.errors.QueryCanceled)
+def test_no_more_is_taken_than_a_costly_view_can_finish(cluster: Cluster) -> None:
+    create_table(cluster[0], partitions=1)
+    create_costly_view(cluster[0])
+    insert(cluster[0], 50000, 20)
+    await_final(cluster[0], 30, view="costly")
+
+
 @pytest.mark.parametrize("minutes", [60, pytest.param(15, marks=pytest.mark.xfail(
     reason="load-4: windows of up to 15 minutes share whatever that costs", raises=AssertionError,
     strict=False))])
