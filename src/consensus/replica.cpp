@@ -115,7 +115,8 @@ Fitness Replica::fitness() const {
   if (!has_state() || services_.log.write_delay() > kWriteDelayWhenFit || room() != Room::kEnough ||
       machine_.cannot_persist())
     return Fitness::kUnfit;
-  return log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit ? Fitness::kBehind : Fitness::kFit;
+  if (log_.bytes_between(applied_, log_.commit()) > kReplayBytesWhenFit) return Fitness::kBehind;
+  return services_.log.last_write_delay() > kWriteDelayWhenFit ? Fitness::kSlow : Fitness::kFit;
 }
 
 // Each pass finds its addresses in what the last one asked for.

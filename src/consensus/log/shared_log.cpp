@@ -8,6 +8,7 @@ namespace {
 // Overwriting a file costs about 40% less than growing one, so released segments are kept this long for
 // reuse.
 constexpr Duration kSpareLifetime = 2min;
+constexpr Duration kWriteRemembered = 30s;
 
 // A frame stops taking entries at this size.
 constexpr size_t kFrameBytes = 8 << 20;
@@ -123,6 +124,10 @@ uint64_t SharedLog::bytes() const {
   return total;
 }
 
+Duration SharedLog::last_write_delay() const {
+  return runtime_.now() - write_ended_at_ < kWriteRemembered ? write_took_ : Duration::zero();
+}
+
 void SharedLog::trim_spares(bool short_of_room) {
   if (spares_.empty() || (!short_of_room && runtime_.now() - spares_.front().released_at < kSpareLifetime))
     return;
@@ -177,6 +182,8 @@ Task<> SharedLog::run_write() {
     co_return;
   }
   writing_ = false;
+  write_ended_at_ = runtime_.now();
+  write_took_ = write_ended_at_ - write_started_at_;
   for (const GroupId id : in_frame_) on_synced_(id);
   written_.notify();
   write();

@@ -30,6 +30,8 @@ class SharedLog {
   void write();
   // How long the write in flight has taken so far.
   Duration write_delay() const { return writing_ ? runtime_.now() - write_started_at_ : Duration::zero(); }
+  // How long the last write took. Zero once that is no longer news.
+  Duration last_write_delay() const;
 
   struct Loaded {
     std::vector<Entry> entries;  // From the first that was asked for. Fewer if the log changed meanwhile.
@@ -103,6 +105,8 @@ class SharedLog {
   bool writing_ = false;
   bool releasing_ = false;
   Instant write_started_at_;
+  Instant write_ended_at_;
+  Duration write_took_{};
   SyncPacer pacer_;
   int64_t copy_credit_bytes_ = 0;
   Timer hold_;

@@ -67,6 +67,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   follower.asked_at = reply.stamp.sent_at;
   follower.has_state = reply.has_state;
   follower.full = reply.full;
+  follower.slow = reply.slow;
   follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
   if (!reply.accepted) {
     world_.count("raft_appends_rejected_total");

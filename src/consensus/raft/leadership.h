@@ -54,6 +54,7 @@ class Leadership {
 
   // Since when the follower has been fit and keeping up, and recognised if it votes.
   std::optional<Instant> ready_since(const Address& follower) const;
+  bool is_slow(const Address& follower) const { return followers_.at(follower).slow; }
   // Whether it is ready and has been sent the whole log.
   bool can_succeed(const Address& follower) const;
   LogIndex replicated() const;
@@ -67,6 +68,7 @@ class Leadership {
     bool probing = false;  // Looking for where the logs agree, and sending no entries until then.
     bool loading = false;
     bool full = false;
+    bool slow = false;
     bool due = true;
     bool votes = false;
     bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.

@@ -59,6 +59,7 @@ struct AppendReply {
   bool has_state = false;  // False while it awaits a snapshot.
   bool ready = false;      // It could lead at once.
   bool full = false;       // It has no room, and drops the entries that it is sent.
+  bool slow = false;       // Its last write was.
 };
 
 // The sender no longer leads. If it names a successor, that should stand without a trial.

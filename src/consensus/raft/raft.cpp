@@ -204,8 +204,9 @@ void Raft::reply(bool accepted, LogIndex index) {
   reply_due_ = false;
   acknowledged_ = std::min(matched_, log_.synced());
   if (diverged_) return;
+  const Fitness fitness = world_.fitness();
   world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, lineage(), world_.has_state(),
-                                    world_.fitness() == Fitness::kFit, refuses_entries()});
+                                    fitness <= Fitness::kSlow, refuses_entries(), fitness == Fitness::kSlow});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {

@@ -117,7 +117,8 @@ void Raft::find_better_leader() {
     if (const std::optional<Instant> since = leadership_->ready_since(voter)) {
       // Proposals in flight would end with an unknown outcome, so first wait for a moment without any.
       const Duration delay = log_.commit() == log_.last_index() ? kHandBackDelay : 2 * kHandBackDelay;
-      if ((unfit || world_.now() - *since >= delay) && hand_over(Address(voter))) return;
+      const bool is_due = world_.now() - *since >= delay && (unwanted || !leadership_->is_slow(voter));
+      if ((unfit || is_due) && hand_over(Address(voter))) return;
     }
     if (!unfit && !unwanted) return;
   }

@@ -11,6 +11,7 @@ namespace millrace::consensus {
 // What the layer around the core knows of its machine and disk.
 enum class Fitness : uint8_t {
   kFit,
+  kSlow,    // Its last write was. It can lead, but is not preferred.
   kBehind,  // It is replaying its log, and would be slow to lead.
   kUnfit,   // It lacks a snapshot, or its disk hangs or is full. It leads only if no other replica can.
 };

@@ -129,5 +129,22 @@ TEST(PushingBack, ARebootedLeaderIsReplacedThoughAnotherDiskIsSlow) {
   }
 }
 
+// It is fit for the first 2 s of each write, and each election waits for it.
+TEST(PushingBack, LeadershipReturnsToASlowDiskOnlyOnceThatIsFastAgain) {
+  Cluster cluster({.host = {}});
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  cluster.machine(0).disk_faults.latency = 1200ms;
+  for (int write = 0; write < 30; ++write) {
+    ASSERT_TRUE(cluster.write("x", 0, 30s));
+    cluster.world.run_for(write * 100ms);
+  }
+  EXPECT_EQ(cluster.metrics()["raft_handovers_total"], 1);
+  cluster.machine(0).disk_faults = {};
+  ASSERT_TRUE(cluster.write("fast"));
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.leader(), 0);
+}
+
 }  // namespace
 }  // namespace millrace::consensus
