@@ -284,3 +284,21 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Ca
         while (message := next_with(messages, type="window"))["window_end"] != at(30):
             told = message if message["window_end"] == at(10) else told
         assert len(told["rows"]) == left
+
+
+def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cluster: Cluster) -> None:
+    meters = Meters(cluster[2])
+    meters.save(*(reading(1, second) for second in (1, 11, 21, 31)))
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(40)}')")
+    cluster.restart()   # So that the survivor has surely applied that seal.
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(20)) as messages:
+        next_with(messages, window_end=at(40))
+        for node in cluster.nodes[:2]:
+            node.wipe()
+        cluster.run("recover", "--accept-loss")
+        meters.save(reading(1, 41))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+        ends = []
+        while (end := next_with(messages, type="window")["window_end"]) != at(50):
+            ends.append(end)
+        assert ends == [at(30), at(40)]

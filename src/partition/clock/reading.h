@@ -38,6 +38,11 @@ struct Restatement {
   uint32_t number = 0;  // Rises from 1, with gaps.
   Cause cause = Cause::kLateRecords;
 
+  // The empty `period` of a loss of the clock's own state. No record is known to be gone, but a restatement
+  // of any time may be.
+  static constexpr TimeRange kForgotten{kBeginningOfTime, kBeginningOfTime};
+  bool is_precaution() const { return cause == Cause::kLoss && period == kForgotten; }
+
   bool operator==(const Restatement&) const = default;
 };
 

@@ -59,6 +59,7 @@ size_t least_missed(std::span<const Restatement> done) {
 }
 
 void fold_into(Restatement& later, const Restatement& earlier) {
+  if (later.is_precaution() && !earlier.is_precaution()) later.period = {kEndOfTime, kEndOfTime};
   later.watermark = std::max(later.watermark, earlier.watermark);
   later.changed.insert(later.changed.end(), earlier.changed.begin(), earlier.changed.end());
   coalesce(later.changed);
@@ -364,6 +365,8 @@ void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& momen
   // Only a restatement adds records before a partition's seal.
   if (seal < kEndOfTime) loss.changed.push_back({.begin = std::max(seal, marks.cutoff)});
   for (const Restatement& earlier : marks.recent_restatements) {
+    // That one will be told once the partitions have resumed, as this will.
+    if (earlier.is_precaution() && !earlier.done) continue;
     if (earlier.number > restated) fold_into(loss, earlier);
   }
   marks.recent_restatements.push_back(std::move(loss));
@@ -371,8 +374,10 @@ void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& momen
 
 void Timekeeper::advance(const Moment& moment) {
   // It may have lost a restatement, and that may have changed any window.
-  if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss)
+  if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) {
     add_loss(kBeginningOfTime, UINT32_MAX, moment);
+    record_.marks.recent_restatements.back().period = Restatement::kForgotten;
+  }
   follow_views(moment.views);
   review_dropped_view(moment);
   holds_.expire(moment.now, moment.options.feed_timeout);

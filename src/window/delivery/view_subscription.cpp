@@ -126,6 +126,7 @@ Task<> ViewSubscription::start() {
     cursor_ = {view_->def->id, std::clamp(through, kBeginningOfTime, kEndOfTime - 1us),
                marks.restatements_done()};
     retained_from_ = marks.cutoff;
+    began_after_ = cursor_.through;
   }
   // A cursor cannot tell that, so it starts behind the windows that it has no claim to. Nor has it any to
   // those of a replacement that are cut, if it has lost none of the view that was replaced.
@@ -228,8 +229,9 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
   const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
   const Timestamp retained_from = is_loss ? kEndOfTime : restatable_from_;
+  const Timestamp first = restatement.is_precaution() ? began_after_ : kBeginningOfTime;
   for (const TimeRange changed : restatement.changed) {
-    const TimeRange ends{std::max(changed.begin, cursor_.restating_through) + 1us,
+    const TimeRange ends{std::max({changed.begin, cursor_.restating_through, first}) + 1us,
                          std::min(view_->windows.last_starting_by(changed.end - 1us).end, last) + 1us};
     if (is_empty(ends)) continue;
     History::Terms terms{restatement.number};

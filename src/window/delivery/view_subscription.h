@@ -100,6 +100,8 @@ class ViewSubscription {
   Timestamp retained_from_ = kBeginningOfTime;
   // Windows that start earlier were going before any restatement that it has yet to send was done.
   Timestamp restatable_from_ = kBeginningOfTime;
+  // It has been sent no window that ends by this.
+  Timestamp began_after_ = options_.from.value_or(kBeginningOfTime);
   std::optional<Timestamp> replaced_from_;  // The start of the next window of the query that it is leaving.
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
