@@ -33,9 +33,10 @@ Cursor Cursor::parse(std::string_view text) {
       absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
   Cursor cursor;
   const bool is_valid =
-      (parts.size() == 3 || parts.size() == 4) && read_number(parts[0], cursor.view) &&
+      parts.size() >= 3 && parts.size() <= 5 && read_number(parts[0], cursor.view) &&
       read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
       (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
+      (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
       (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16));
   if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", text.substr(0, 100));
   return cursor;
@@ -43,7 +44,9 @@ Cursor Cursor::parse(std::string_view text) {
 
 std::string Cursor::to_string() const {
   std::string text = fmt::format("{}.{}.{}", view, time_text(through), restated);
-  if (restating_through != kBeginningOfTime) text += "." + time_text(restating_through);
+  if (std::max(restating_through, claims_from) != kBeginningOfTime)
+    text += "." + time_text(restating_through);
+  if (claims_from != kBeginningOfTime) text += "." + time_text(claims_from);
   return fmt::format("{}_{:x}", text, cluster);
 }
 

@@ -19,6 +19,8 @@ struct Cursor {
   // and what the next restatement replaced among the windows that end by this.
   Timestamp restating_through = kBeginningOfTime;
   uint64_t cluster = 0;  // Whose view it is. Zero in a cursor from before 0.4.0.
+  // It has no claim to later windows that start before this: retention had cut into them when it began.
+  Timestamp claims_from = kBeginningOfTime;
 
   auto operator<=>(const Cursor&) const = default;
 };

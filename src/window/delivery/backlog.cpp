@@ -86,7 +86,11 @@ bool Backlog::admits(std::span<const EventPtr> events) const {
       if (!holders_.contains({part, bytes})) new_bytes += bytes;
     });
   }
-  return new_bytes <= limit_bytes_ / kSmallEventsInLimit;
+  return admits(new_bytes);
+}
+
+bool Backlog::admits(size_t new_bytes) const {
+  return !is_over_limit() || new_bytes <= limit_bytes_ / kSmallEventsInLimit;
 }
 
 Task<> Backlog::evict_stalled() {

@@ -48,6 +48,7 @@ class Backlog {
   bool has_queue() const { return turns_.waiting() > 0 || turns_with_room_.waiting() > 0; }
   // Whether these may be added without such a turn: there is room, or they are small, or held already.
   bool admits(std::span<const EventPtr> events) const;
+  bool admits(size_t new_bytes) const;
 
  private:
   // One subscriber alone may have a window of any size.

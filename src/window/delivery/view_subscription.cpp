@@ -56,7 +56,9 @@ Task<bool> Outbox::wait_for_room(Instant deadline) {
   co_return true;
 }
 
-bool Outbox::has_room() const { return events_.size() < kOutboxEventsMax && rows_ < kOutboxRowsMax; }
+bool Outbox::has_room() const {
+  return events_.size() < kOutboxEventsMax && rows_ < kOutboxRowsMax && backlog_.admits(events_bytes_);
+}
 
 Task<> Outbox::wait_for_room() {
   while (!has_room()) co_await emptied_.wait();
@@ -65,6 +67,7 @@ Task<> Outbox::wait_for_room() {
 void Outbox::add(EventPtr event, bool more_follows) {
   if (error_) return;
   rows_ += event->rows.rows + event->removed.rows;
+  events_bytes_ += event->json.size() + event->rows.memory_bytes();
   account_.add(event);
   events_.push_back(std::move(event));
   if (!more_follows || !has_room()) filled_.notify();
@@ -81,7 +84,7 @@ Task<std::vector<EventPtr>> Outbox::take() {
     if (error_) throw Error(*error_);
     co_await filled_.wait();
   }
-  rows_ = 0;
+  rows_ = events_bytes_ = 0;
   taken_ = events_.size();
   emptied_.notify();
   co_return std::exchange(events_, {});
@@ -117,6 +120,7 @@ Task<> ViewSubscription::start() {
   renderer_ = channel_->renderer(view_, options_.filter);
   if (options_.after) {
     cursor_ = *options_.after;
+    retained_from_ = std::max(retained_from_, std::exchange(cursor_.claims_from, kBeginningOfTime));
     const bool is_this_tables = cursor_.restated <= marks.restatements_issued();
     if (!is_this_tables && context_.partitions.clock(view_->table())->in_touch()) {
       throw Error(sqlstate::kInvalidParameter, "the cursor is not from view \"{}\"", view_->def->name);
@@ -128,14 +132,8 @@ Task<> ViewSubscription::start() {
     retained_from_ = marks.cutoff;
     began_after_ = cursor_.through;
   }
-  // A cursor cannot tell that, so it starts behind the windows that it has no claim to. Nor has it any to
-  // those of a replacement that are cut, if it has lost none of the view that was replaced.
-  if (!options_.after || std::exchange(replaced_from_, std::nullopt) >= marks.cutoff) {
-    const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
-    const Timestamp whole_from = std::min(marks.cutoff, rollup ? rollup->from : kEndOfTime);
-    if (whole_from > kUsableTime.begin)
-      cursor_.through = std::max(cursor_.through, view_->windows.last_starting_by(whole_from - 1us).end);
-  }
+  // It has no claim to a replacement's windows that are cut, if it has lost none of the view before.
+  if (std::exchange(replaced_from_, std::nullopt) >= marks.cutoff) retained_from_ = marks.cutoff;
   note_retention(marks);
   stage_ = Stage::kBetweenWindows;
 }
@@ -314,6 +312,7 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
 Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority,
                                          bool has_room) {
   const WindowResult& result = edition->result;
+  retained_from_ = std::min(retained_from_, result.window.begin);
   const auto sent = provisional_.find(result.window.end);
   const bool is_restated = result.window.end <= cursor_.through;
   const uint32_t last_revision = is_restated                  ? std::max(revision_max_, 1U)
@@ -321,7 +320,7 @@ Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Pri
                                                               : sent->second.revision;
   // An empty window needs a message only to replace one that had rows.
   if (result.rows.rows > 0 || edition->is_paged() || result.error || last_revision > 0) {
-    const Delivery delivery{edition, nullptr, last_revision + 1, with_cluster(next), options_.json};
+    const Delivery delivery{edition, nullptr, last_revision + 1, as_given(next), options_.json};
     if (edition->is_paged()) {
       co_await send_pages(delivery);
     } else {
@@ -332,7 +331,6 @@ Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Pri
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
-  retained_from_ = std::min(retained_from_, result.window.begin);
   cursor_ = next;
   advance(next.through);
   co_return true;
@@ -351,8 +349,11 @@ Task<> ViewSubscription::send_pages(Delivery delivery) {
   }
 }
 
-Cursor ViewSubscription::with_cluster(Cursor cursor) const {
+Cursor ViewSubscription::as_given(Cursor cursor) const {
   cursor.cluster = context_.catalog.state()->cluster;
+  if (retained_from_ > kUsableTime.begin &&
+      cursor.through < view_->windows.last_starting_by(retained_from_ - 1us).end)
+    cursor.claims_from = retained_from_;
   return cursor;
 }
 
@@ -379,7 +380,7 @@ Task<bool> ViewSubscription::send_revision() {
 }
 
 Task<> ViewSubscription::revise(Sent& sent, SharedEdition edition) {
-  const Delivery delivery{edition, sent.edition, sent.revision + 1, with_cluster(cursor_), options_.json};
+  const Delivery delivery{edition, sent.edition, sent.revision + 1, as_given(cursor_), options_.json};
   if (sent.edition || edition->result.rows.rows > 0 || edition->result.error) {
     std::vector<EventPtr> events = co_await renderer_->events_for(delivery, Priority::kRevision);
     if (!events.empty()) sent.revision = delivery.revision;
@@ -406,7 +407,7 @@ void ViewSubscription::report_progress() {
   }
   if (stage_ != Stage::kStarting) {
     reported_through_ = cursor_.through;
-    progress.cursor = with_cluster(cursor_).to_string();
+    progress.cursor = as_given(cursor_).to_string();
     const Timestamp closed = closed_through_ = std::max(closed_through_, channel_->bulletin().through());
     const Timestamp through = closed_through(view_->windows, std::min(cursor_.through, closed));
     if (through != kBeginningOfTime) progress.final_through = through;

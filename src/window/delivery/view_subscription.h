@@ -34,6 +34,7 @@ class Outbox {
   std::vector<EventPtr> events_;
   size_t taken_ = 0;
   size_t rows_ = 0;
+  size_t events_bytes_ = 0;
   std::optional<Error> error_;
   Signal filled_;
   Signal emptied_;
@@ -84,8 +85,7 @@ class ViewSubscription {
   Task<bool> send_revision();
   Task<> revise(Sent& sent, SharedEdition edition);
   void advance(Timestamp through);
-  // As subscribers get it.
-  Cursor with_cluster(Cursor cursor) const;
+  Cursor as_given(Cursor cursor) const;
 
   const Context& context_;
   Channels& channels_;

@@ -188,6 +188,23 @@ TEST_F(Deliveries, ASubscriberOutlastsAReplacementWhoseFirstWindowIsCut) {
   EXPECT_TRUE(await_final(kHour + 2h));
 }
 
+TEST_F(Deliveries, ASubscriberThatBeganInACutWindowMissesNoFinalOfAShorterReplacement) {
+  form();
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  const TestView& view = create({.window = {1h, 1h}});
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  world->run_for(10s);
+  const std::string cursor = first_cursor(all_views());
+  catalog::ViewDef shorter = ModelView{.window = {10s, 10s}}.def(view.def->name, table->id);
+  shorter.id = view.def->id;
+  or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{shorter}}})));
+  world->run(announce_views(*router, *catalog->state(), table->id));
+  write(std::vector<Record>{{1, kHour + 31min}}, kHour + 32min);
+  subscribe(1, {.views = {catalog::find(catalog->state()->views, shorter.id)}, .after = {cursor}});
+  EXPECT_TRUE(world->run_until([&] { return told[shorter.id].closed().contains(kHour + 31min + 10s); }, 10s));
+  EXPECT_FALSE(subscription_error);
+}
+
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(, HealedAfterSeconds, testing::Range(8, 28, 2));
 

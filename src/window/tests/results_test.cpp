@@ -232,6 +232,24 @@ TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory) {
   EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
 }
 
+TEST_F(Results, SlowSubscribersOfManySmallWindowsDoNotFillTheMemoryUntilTheyAreEvicted) {
+  form(3, 1, {}, size_t{32} << 20);
+  const TestView& view = create({.window = {1s, 1s}, .keys = {"meter"}});
+  std::vector<Record> some(60'000);
+  for (size_t i = 0; i < some.size(); ++i) some[i] = {static_cast<int64_t>(i), kStart - 20min + i / 60 * 1s};
+  write(some, kStart - 10s);
+  std::vector<std::unique_ptr<Subscription>> slow(10);
+  for (int place = 0; std::unique_ptr<Subscription>& subscription : slow) {
+    subscription = nodes[0].windows->subscribe(
+        {.views = {view.def}, .from = kStart - 20min + place++ * 1s, .json = true, .is_reading = [] {
+           return true;
+         }});
+    world->run_for(3s);
+  }
+  world->run_for(10s);
+  EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
+}
+
 TEST_F(Results, WhileTheWatermarkIsHeldTheNewestWindowsAreRevisedAndAllCanBeRead) {
   form();
   const TestView& view = create({.window = {2s, 1s}, .keys = {"district"}});
