@@ -106,7 +106,15 @@ Task<> Lease::ask_about(uint32_t scope) {
 
 Task<bool> Lease::is_confirmed_by_partition(partition::TablePtr table) {
   if (!table) co_return false;
-  const partition::PartitionId partition = router_.runtime().random() % table->partitions.size();
+  // What took the catalog's majority has often taken that of many partitions too.
+  std::vector<partition::PartitionId> choices = table->partition_ids();
+  std::erase_if(choices, [&](partition::PartitionId id) {
+    const partition::Replicas& replicas = table->replicas(id);
+    const size_t reached = std::ranges::count_if(replicas, std::bind_front(&Rpc::can_reach, &router_.rpc()));
+    return 2 * reached <= replicas.size();
+  });
+  if (choices.empty()) choices = table->partition_ids();
+  const partition::PartitionId partition = choices[router_.runtime().random() % choices.size()];
   try {
     const auto logged = co_await partition::read_epoch(router_, table->id, partition, kPartitionPatience);
     co_return logged && *logged <= table->epoch;

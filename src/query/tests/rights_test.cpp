@@ -189,6 +189,19 @@ TEST_F(RightsWithoutCatalog, APartitionVouchesForThem) {
   EXPECT_THAT(cluster.sql(*ann, fmt::format("SELECT count(*) FROM {0}, {0}_v", table)), ElementsAre("1"));
 }
 
+// Half of the partitions are on the catalog's nodes.
+TEST_F(RightsWithoutCatalog, ALoginDoesNotWaitForPartitionsThatAreKnownToBeDown) {
+  run({"CREATE TABLE wide (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 12)",
+       "GRANT ALL ON wide TO ann"});
+  stop_catalog();
+  for (int login = 0; login < 20; ++login) {
+    cluster.world.run_for(3s);
+    const Duration began = cluster.world.elapsed();
+    ASSERT_TRUE(cluster.world.run(cluster[5].catalog.confirm_login("ann")));
+    EXPECT_LT(cluster.world.elapsed() - began, 100ms) << login;
+  }
+}
+
 TEST_F(RightsWithoutCatalog, ButNotOnceOneHasBeenRevoked) {
   const std::string table = create_stream_elsewhere();
   run({fmt::format("GRANT SELECT ON {} TO ann", table)});
