@@ -8,3 +8,5 @@
   It also drops its panes when the watermark has moved, since those that it pulled while they were open may lack records.
 - **Cost.** Reading such a window fails with `57P03` after 8 s, as it does during its restatement.
 - **Test.** `Deliveries.AWindowWithoutPanesWaitsForARestatementThatWaitsForAnother`.
+- **The tester's script** counted on a restatement of 48,000 records taking a second. Since the fix of views-5 it is over too soon, and the script says that it missed its
+  trigger. With 200 times the records, and nothing else changed, the two overlap again and it passes.
