@@ -6,4 +6,5 @@
 - **Fix.** None is possible: the rows exist nowhere, and the rest alone would be a wrong answer. Windows that still have their records are saved again. A
   backup is the remedy.
 - **Cost.** None.
-- **Test.** test_saved_windows_follow_an_accepted_loss covers those that have records. None covers the error.
+- **Test.** test_saved_windows_follow_an_accepted_loss covers those that have records. test_a_saved_window_that_lost_pages_and_records_can_be_read is expected to fail, after it has read
+  the window beside it.

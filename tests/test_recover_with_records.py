@@ -254,9 +254,11 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         assert len(told["rows"]) == left
 
 
-@pytest.mark.parametrize("disks_lost", [2, 3])
-def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Callable[..., Cluster],
-                                                                disks_lost: int) -> None:
+@pytest.mark.parametrize("disks_lost, is_one_old", [(2, False), (3, False), pytest.param(
+    2, True, marks=pytest.mark.xfail(reason="losses-2: an old disk looks like a sound one after a reboot",
+                                     raises=pytest.fail.Exception, strict=True))])
+def test_views_follow_a_partition_that_empty_nodes_have_resumed(
+        make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters = Meters(cluster[0], partitions=2)
@@ -264,6 +266,11 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Ca
     held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
     holders = [node for node in cluster.nodes if (node.address,) in held]
     meters.node = next(node for node in cluster.nodes if node not in holders)
+    if is_one_old:
+        holders[0].kill()
+        shutil.copytree(holders[0].data, tmp_path / "old")
+        holders[0].start()
+        cluster.await_health()
 
     with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
         holders[-1].kill()
@@ -273,6 +280,8 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Ca
         assert len(told["rows"]) == METERS
         for node in holders[:disks_lost]:
             node.wipe()
+        if is_one_old:
+            shutil.move(tmp_path / "old", holders[0].data)
         for node in holders:
             node.start()
         cluster.await_health()
@@ -283,7 +292,8 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(make_cluster: Ca
         meters.node.sql(f"CALL seal('{meters.table}', '{at(30)}')")
         while (message := next_with(messages, type="window"))["window_end"] != at(30):
             told = message if message["window_end"] == at(10) else told
-        assert len(told["rows"]) == left
+        if len(told["rows"]) != left:
+            pytest.fail("the subscriber keeps records that are lost")
 
 
 def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cluster: Cluster) -> None:

@@ -283,3 +283,54 @@ def test_ranks_run_on_across_the_parts_of_a_large_top(make_cluster: Callable[...
     eventually(lambda: node.sql("SELECT saved_through FROM millrace.views")[0][0], 120)
     assert node.sql("SELECT k % 3, p, k % 5, count(*) FROM r GROUP BY 1, 2, 3 ORDER BY 1, 2") == [
         (part, 1 + 100_000 * before, 4 - before, 100_000) for part in range(3) for before in range(4)]
+
+
+def test_taking_a_retention_and_giving_it_again_saves_every_window_anew(cluster: Cluster) -> None:
+    """The changelog's remedy for a roll-up that an earlier release left short."""
+    node = cluster[0]
+    meters = Meters(node, view=False)
+    create_rollup(meters)
+    meters.save(reading(1, 1), reading(2, 11))
+    node.sql(f"CALL seal('{meters.table}', '{at(20)}')")
+    saved = f"SELECT 1 FROM millrace.views WHERE saved_through >= '{at(20)}'"
+    eventually(lambda: node.sql(saved))
+    expected = rows(node, meters.view)
+
+    node.sql(f"ALTER MATERIALIZED VIEW {meters.view} RESET (retention)")
+    eventually(lambda: not node.sql(saved))
+    node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = '5 years')")
+    expire_records(meters)
+    eventually(lambda: meters.count() == 0, 120)
+    assert rows(node, meters.view) == expected and len(expected) == 2
+
+
+@pytest.mark.xfail(reason="K12: the rows of its lost pages exist nowhere", strict=True,
+                   raises=psycopg.errors.DataCorrupted)
+def test_a_saved_window_that_lost_pages_and_records_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=32)
+    create_rollup(meters)
+    large = "".join(f"{meter},{at(15)},1\n" for meter in range(200_000))
+    assert meters.post(f"meter,ts,kw\n1,{at(1)},1\n" + large, "text/csv").status == 200
+    expire_records(meters)
+    eventually(lambda: meters.count() == 0, 120)
+
+    cluster.await_health()
+    # All heads are in the other.
+    held = meters.node.sql("SELECT node FROM millrace.replicas "
+                           "WHERE table_name LIKE '%(saved windows)' AND partition_id = 0")
+    lost = [node for node in cluster.nodes if (node.address,) in held]
+    for node in lost:
+        node.wipe()
+    for node in lost:
+        node.start()
+
+    def has_recovered() -> bool:
+        cluster.run("recover", "--accept-loss", check=False)
+        return cluster.run("status", "--wait", 5, check=False).returncode == 0
+
+    eventually(has_recovered)
+    count = f"SELECT count(*) FROM {meters.view} WHERE window_end = "
+    assert eventually(lambda: meters.node.sql(f"{count} '{at(10)}'")) == [(1,)]
+    assert meters.node.sql(f"{count} '{at(20)}'") == [(200_000,)]
