@@ -6,5 +6,5 @@
 - **Fix.** In part. A merger or reader estimates what an answer will take, and asks for less time, or fewer groups, if that is too much. A merger reserves room before it
   assembles, and a leader keeps room for its largest filler to grow. That load now peaks at 234 MiB. The estimate alone left 264 MiB at 1M meters, where the set fits and is published.
   At 5M meters and 500,000 records a second, mergers still reach 266 MiB about when they shed the set, probably as its tables double.
-- **Cost.** Where the views' memory is nearly full, a large set is suspended, or goes without revisions, somewhat sooner.
-- **Test.** `test_a_window_of_millions_of_meters`; and `test_a_view_by_meter_under_steady_load`, now with 5M meters and expected to fail.
+- **Cost.** Where the views' memory is nearly full, a large set is suspended, or goes without revisions, sooner. A window with a row for each meter [fails sooner](bug-capacity-1-fewer-rows-fit.md) too.
+- **Test.** `test_millions_of_meters_at_one_instant`, which fails on 0.3.0; `test_a_window_of_millions_of_meters`, which need not; and `test_a_view_by_meter_under_steady_load`, now with 5M meters and expected to fail.

@@ -55,5 +55,5 @@ cluster scans more even while calm, probably because the subscribers' first arri
 | Cut off | 12,058 | 375 | 356,000 | **463** | 1.1 s | 2.6 s |
 | Power lost | 12,038 | 78 | 340,000 | 187 | 0.6 s | 1.4 s |
 
-The cascade is gone. Two bounds are still missed: 12,566 records, and twice the calm load of the busiest node. The extra records are read in the
-first 2 s of the pause, and not by the paused node.
+The cascade was gone, but that run missed two bounds: 12,566 records, and twice the calm load of the busiest node. [Later work](mergers.md) met both. On 0.4.0
+the worst fault has 12,088 records scanned against 12,000 while calm, and the busiest node works 241 ms against 154.

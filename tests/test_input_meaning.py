@@ -211,7 +211,8 @@ def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cl
     assert meters.watermark() == "2025-10-26T00:30:00Z"
 
 
-@pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend", strict=True)
+@pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend",
+                   raises=AssertionError)
 def test_without_a_zone_the_repeated_hour_is_no_duplicate_across_requests(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     replies = [meters.post("meter,ts,kw\n7,2025-10-26 02:30,0.5\n", "text/csv") for _ in range(2)]

@@ -174,7 +174,8 @@ def test_a_slow_broker_is_read(topic: Topic) -> None:
     assert topic.count() == 150 and topic.readers("last_loss") == {(None,)}
 
 
-@pytest.mark.xfail(reason="drivers-14: a second reading fetches past what it checks", strict=False)
+@pytest.mark.xfail(reason="drivers-14: a second reading fetches past what it checks",
+                   raises=AssertionError, strict=False)
 def test_a_backlog_is_fetched_little_more_than_twice(make_topic: Callable[..., Topic]) -> None:
     topic = make_topic(None)
     topic.broker.seconds_per_answer = 0.02

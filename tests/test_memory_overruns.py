@@ -157,6 +157,31 @@ def test_a_window_of_millions_of_meters(small: Cluster) -> None:
     assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(5,)]
 
 
+def test_millions_of_meters_at_one_instant(small: Cluster) -> None:
+    create_table(small[0], "kw int", partitions=6)
+    for first in range(0, 3000000, 500000):
+        small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp(1), (g % 1000000 = 0)::int
+                         FROM generate_series({first}, {first + 499999}) g""")
+    small[0].sql("CALL seal('t', to_timestamp(10))")
+    small[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)
+                    FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2 HAVING sum(kw) > 0""")
+    assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(3,)]
+
+
+@pytest.mark.xfail(reason="capacity-1: a merger sheds a set whose window it has no room to assemble",
+                   raises=psycopg.errors.OutOfMemory)
+def test_a_window_of_as_many_rows_as_release_0_3_0_gave(small: Cluster) -> None:
+    create_table(small[0], "kw int", partitions=6)
+    small[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)
+                    FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2""")
+    small[0].sql("CALL open_feed('t', 'behind')")
+    for first in range(0, 1500000, 500000):
+        small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp(1), 1
+                         FROM generate_series({first}, {first + 499999}) g""")
+    small[0].sql("CALL seal('t', to_timestamp(10))")
+    assert small[0].sql("SELECT count(*) FROM v") == [(1500000,)]
+
+
 @pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set",
                    raises=AssertionError, strict=False)
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:

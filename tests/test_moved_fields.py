@@ -87,7 +87,8 @@ def test_a_null_word_with_an_exponent_is_not_restated_as_a_value(shared_cluster:
     assert restated_number(meters, "9.9E37", "float8", null="9.9E37") == (None, 1)
 
 
-@pytest.mark.xfail(reason="results-4: the open column does not keep how a JSON number was spelt")
+@pytest.mark.xfail(reason="results-4: the open column does not keep how a JSON number was spelt",
+                   raises=AssertionError)
 def test_a_number_with_an_exponent_is_restated_into_text_as_it_was_spelt(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
     assert restated_number(meters, "1e3", "text") == ("1e3", 1)

@@ -5,17 +5,21 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from cluster import Cluster, eventually
 from meters import Meters, at, ndjson, reading
 
 FEED = 'north "east"'
 
 
-def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("view", [False, True])
+def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..., Cluster],
+                                                       view: bool) -> None:
     cluster = make_cluster()
     cluster.slow_down_disks()
     cluster.form()
-    meters = Meters(cluster[0])
+    meters = Meters(cluster[0], view=view)
     body = "meter,ts,note\n" + "".join(f"{meter},{at(0)},{meter:0999}\n" for meter in range(4000))
     seen = threading.Event()
 
@@ -34,7 +38,7 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
             [(feed, cause, node)] = eventually(lambda: meters.node.sql(
                 "SELECT feed, slowed_by, slowed_at FROM millrace.feeds WHERE waiting > interval '0 s'"))
             assert feed == FEED and node in cluster.addresses
-            assert cause in ("load", "earlier writes", "finals")
+            assert cause in ("load", "earlier writes") or (view and cause == "finals")
             eventually(lambda: f": {FEED}\n" in cluster.run("status").stdout.partition("Slowed by")[2])
             eventually(lambda: "millrace_feed_waiting_seconds{table=" in metrics())
         finally:
@@ -43,7 +47,8 @@ def test_an_operator_sees_which_feed_is_slowed_and_why(make_cluster: Callable[..
             writer.result()
     eventually(lambda: meters.node.sql("SELECT slowed_by, waiting FROM millrace.feeds") == [(None, None)])
     caught_up = "SELECT bool_and(finals_behind = interval '0 s') FROM millrace.shards"
-    eventually(lambda: meters.node.sql(caught_up) == [(True,)])
+    if view:
+        eventually(lambda: meters.node.sql(caught_up) == [(True,)])
 
 
 def test_a_resend_opens_no_feed_and_moves_no_progress(shared_cluster: Cluster, tmp_path: Path) -> None:

@@ -155,7 +155,8 @@ void Deployment::check_log_sizes() {
     if (bytes <= full_bytes) continue;
     const uint64_t count = count_essential_changes();
     // An old disk brings back a log of a size that has passed this check already.
-    const uint64_t start_bytes = is_new_run ? std::max(full_bytes, std::min(bytes, largest)) : full_bytes;
+    const bool may_be_old = is_new_run && given_old_disks_.contains(index);
+    const uint64_t start_bytes = may_be_old ? std::max(full_bytes, std::min(bytes, largest)) : full_bytes;
     Overflow& overflow = overflows_.try_emplace(index, count, start_bytes).first->second;
     overflow.table_bytes += table_bytes - table_bytes_before;
     if (bytes <= overflow.start_bytes + kSlackBytes) continue;

@@ -44,6 +44,7 @@ class Deployment {
   std::string damage() const;
   // Throws if a log has outgrown its limit.
   void check_log_sizes();
+  void note_old_disk(size_t index) { given_old_disks_.insert(index); }
   // Throws if a replica has found that its leader lacks entries which were committed.
   void check_agreement() const;
   // Throws if a group has a voter that the catalog has let go, which would not come back from an empty disk.
@@ -78,6 +79,7 @@ class Deployment {
   std::vector<Metrics*> metrics_;
   std::map<size_t, Overflow> overflows_;     // By node.
   std::map<size_t, uint64_t> largest_logs_;  // Likewise, over all its runs.
+  std::set<size_t> given_old_disks_;
   std::shared_ptr<const catalog::State> newest_catalog_ = std::make_shared<catalog::State>();
 };
 

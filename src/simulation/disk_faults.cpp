@@ -173,6 +173,7 @@ void Faults::restore_disk(size_t /*node*/) {
   ++harms_;
   if (reboots) machine(bad_disk_).lose_power();
   machine(bad_disk_).restore_disk(copies_.at(bad_disk_));
+  stage_.nodes.note_old_disk(bad_disk_);
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }
 
@@ -195,6 +196,7 @@ void Faults::return_to_old_machine(size_t /*node*/) {
   machine.kill();
   const Hardware old = std::exchange(old_machines_[bad_disk_], {machine.copy_disk(), machine.witness()});
   machine.restore_disk(old.disk);
+  stage_.nodes.note_old_disk(bad_disk_);
   machine.witness() = old.witness;
   afflict(bad_disk_, [] {}, draw_restart_delay());
 }

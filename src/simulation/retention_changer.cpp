@@ -61,7 +61,10 @@ Task<> RetentionChanger::run_step(size_t at) {
     const Duration retention = shortens ? kShortRetention : 24h;
     const std::string sql =
         fmt::format("ALTER TABLE expiring SET (retention = '{} seconds')", retention / 1s);
-    if (co_await attempt_sql(stage_, at, sql)) enter(shortens ? Phase::kShort : Phase::kLong);
+    if (co_await attempt_sql(stage_, at, sql)) {
+      enter(shortens ? Phase::kShort : Phase::kLong);
+      if (!shortens) co_await note_survivors(at);
+    }
   }
   if (machine.running()) busy_.reset();
 }
@@ -98,6 +101,17 @@ Task<> RetentionChanger::write(size_t at, Timestamp time) {
   } catch (const Error& error) {
     if (!error.is(sqlstate::kUnavailable) && stage_.nodes.node(at) == &node)
       stage_.fail("an old record was refused: " + error.message());
+  }
+}
+
+// What is there once the longer retention has returned must stay, whichever retention and clock took it.
+Task<> RetentionChanger::note_survivors(size_t at) {
+  const uint64_t round = round_;
+  const auto batches = co_await attempt_sql(stage_, at, "SELECT id FROM expiring");
+  if (!batches || round != round_) co_return;
+  for (const Batch& batch : *batches) {
+    for (const int32_t id : batch.columns[0].as<int32_t>())
+      stage_.counters["survived_a_shorter_retention"] += must_stay_.insert(id).second ? 1 : 0;
   }
 }
 

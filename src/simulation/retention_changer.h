@@ -26,6 +26,7 @@ class RetentionChanger {
   void note_slowest_clock();
   void take_step();
   Task<> run_step(size_t at);
+  Task<> note_survivors(size_t at);
   Task<bool> read_back(size_t at);
   Task<> write(size_t at, Timestamp time);
   void enter(Phase phase);

@@ -71,8 +71,13 @@ class PrecedenceTest : public testing::TestWithParam<int> {
       for (Feed& feed : feeds_) send(feed);
       const std::optional<uint64_t> number =
           precedence_.take(Instant(Duration(static_cast<int64_t>(now_ * 1e6))));
-      if (number || sent_.empty() || !late_.empty()) busy_at_ = now_;
+      if (number || sent_.empty()) busy_at_ = now_;
       ASSERT_LT(now_ - busy_at_, 0.4) << "it is idle while requests wait";
+      const auto is_live = [](const Sent& it) {
+        return it.feed->speed == 1 && it.feed->backlog_seconds == 0;
+      };
+      ASSERT_TRUE(number || std::ranges::none_of(std::views::values(sent_), is_live))
+          << "it is idle while a live feed waits";
       if (!number && !sent_.empty()) withheld_seconds_ += 0.01;
       now_ += number ? sent_.at(*number).bytes / kNodeBytesPerSecond : 0.01;
       if (!number) continue;

@@ -118,6 +118,7 @@ TEST_F(TimekeeperTest, ASilentFeedIsGivenUpOnlyWhileOthersDeliver) {
   state("north", 130);
   EXPECT_THAT(marks().missing_feeds({at(90), at(100)}), IsEmpty());
   EXPECT_THAT(marks().missing_feeds({at(100), at(110)}), ElementsAre("south"));
+  EXPECT_THAT(marks().missing_feeds({at(110), at(120)}), ElementsAre("south"));
   EXPECT_THAT(marks().missing_feeds({at(113), at(120)}), IsEmpty());
 }
 

@@ -362,7 +362,7 @@ TEST_F(Results, AViewWithTooManyGroupsFailsAlone) {
   SubscribeRequest request = all_views();
   request.from = kBeginningOfTime;
   subscribe(0, request);
-  for (int64_t first = 0; first < 100'000; first += 2000) {
+  for (int64_t first = 0; first < 96'000; first += 2000) {
     std::vector<Record> many;
     for (int64_t meter = first; meter < first + 2000; ++meter) many.push_back({meter, kStart - 15s});
     write(many, {});
