@@ -77,6 +77,14 @@ def test_a_join_that_has_spilled_goes_on_after_a_guarded_key_fails(loaded: Clust
         assert loaded[0].metric("millrace_query_spilled_bytes_total") > spilled
 
 
+def test_a_guarded_key_that_fails_leaves_the_others(loaded: Cluster) -> None:
+    join = f"""SELECT count(*) FROM t a JOIN t b ON a.id + b.id < {2 * ROWS} AND a.id + 1 = b.id + 1
+               AND a.n = b.n + 0 / (b.id - {ROWS})"""
+    with loaded[0].connect() as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        assert connection.execute(join.encode()).fetchall() == [(ROWS - 1,)]
+
+
 def test_a_join_spills_however_many_keys_are_null(loaded: Cluster) -> None:
     join = """SELECT count(*), count(b.n + a.n) FROM (SELECT * FROM t WHERE id <= 20) a
               FULL JOIN t b ON a.id = CASE WHEN b.id <= 10 THEN b.id END"""

@@ -6,17 +6,16 @@
 
 namespace millrace::query {
 
-JoinKeys::JoinKeys(const Join& join, uint32_t left_width, bool with_tentative) {
+JoinKeys::JoinKeys(const Join& join, uint32_t left_width) : sure_count_(join.left_keys.size()) {
   auto& [left, right] = sides_;
   left.values = join.left_keys;
   right.values = join.right_keys;
-  if (with_tentative && join.kind != Join::Kind::kAny) {
+  if (join.kind != Join::Kind::kAny) {
     for (const Expr& term : expr::conjuncts(join.condition)) {
       if (const auto pair =
               as_join_key(term.is_call(expr::kUnlessFailing) ? term.args[0] : term, left_width)) {
         left.values.push_back(pair->first);
         right.values.push_back(pair->second);
-        has_tentative_ = true;
       }
     }
   }
@@ -32,7 +31,10 @@ std::optional<Batch> JoinKeys::compute(Side side, const Batch& rows) {
     keys = ours.projection.evaluate(rows);
     for (size_t row = 0; row < keys.rows && !ours.has_row; ++row) ours.has_row = !has_null(keys, row);
   } catch (const Error& error) {
-    if (has_tentative_ && !error.is(sqlstate::kCancelled)) return std::nullopt;
+    if (ours.values.size() > sure_count_ && !error.is(sqlstate::kCancelled)) {
+      drop_tentative(side, rows);
+      return std::nullopt;
+    }
     if (!is_data_error(error)) throw;
     ours.error = error;
     ours.has_row = true;
@@ -41,6 +43,24 @@ std::optional<Batch> JoinKeys::compute(Side side, const Batch& rows) {
   if (theirs.error && ours.has_row) throw Error(*theirs.error);
   if (ours.error && theirs.has_row) throw Error(*ours.error);
   return keys;
+}
+
+// Those that fail on these rows, or all if none does by itself.
+void JoinKeys::drop_tentative(Side side, const Batch& rows) {
+  const size_t count = of(side).size();
+  for (size_t key = count; key-- > sure_count_;) {
+    try {
+      std::ignore = expr::Evaluator(of(side)[key]).evaluate(rows);
+    } catch (const Error& error) {
+      if (error.is(sqlstate::kCancelled)) throw;
+      for (Keys& keys : sides_) keys.values.erase(keys.values.begin() + key);
+    }
+  }
+  for (Keys& keys : sides_) {
+    if (keys.values.size() == count) keys.values.resize(sure_count_);
+    keys.projection = expr::Projection(keys.values);
+    keys.has_row = false;
+  }
 }
 
 Batch null_rows(std::span<const Type> types, size_t rows) {

@@ -7,7 +7,7 @@
 namespace millrace::query {
 
 // The planner leaves an equality in the condition if it can fail on rows that earlier terms rule out. Such
-// equalities are tentative keys: they serve until one does fail.
+// equalities are tentative keys: each serves until it does fail.
 //
 // An error in another key counts only once the other side has shown a row with keys. Until then the rows that
 // came with it have NULL keys, and so no match.
@@ -15,11 +15,11 @@ class JoinKeys {
  public:
   enum Side : uint8_t { kLeft, kRight };
 
-  JoinKeys(const Join& join, uint32_t left_width, bool with_tentative);
+  JoinKeys(const Join& join, uint32_t left_width);
 
   // Over the rows of that side alone.
   const std::vector<Expr>& of(Side side) const { return sides_[side].values; }
-  // Nothing if the caller must start again without tentative keys.
+  // Nothing if some tentative keys have been dropped, and the caller must start again with the others.
   std::optional<Batch> compute(Side side, const Batch& rows);
 
  private:
@@ -30,8 +30,10 @@ class JoinKeys {
     std::optional<Error> error;
   };
 
+  void drop_tentative(Side side, const Batch& rows);
+
   std::array<Keys, 2> sides_;
-  bool has_tentative_ = false;
+  size_t sure_count_;  // The tentative ones follow.
 };
 
 inline bool has_null(const Batch& keys, size_t row) {

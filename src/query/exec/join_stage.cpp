@@ -86,7 +86,7 @@ class JoinStage : public Stage {
   JoinStage(const Join& join, std::span<const Type> input)
       : join_(join),
         left_types_(input.begin(), input.end()),
-        join_keys_(join, input.size(), true),
+        join_keys_(join, input.size()),
         index_(join.right_rows, join_keys_),
         right_matched_(join.keeps_unmatched_right() ? join.right_rows.rows : 0) {
     if (join.condition != expr::boolean(true)) condition_.emplace(join.condition);
@@ -126,11 +126,10 @@ class JoinStage : public Stage {
  private:
   enum class Found : uint8_t { kNothing, kUnknown, kMatch };
 
-  // Nothing if the index must be built again, without the tentative keys.
+  // Nothing if the index must be built again, with fewer keys.
   std::optional<Batch> keys_of(JoinKeys::Side side, const Batch& rows) {
     std::optional<Batch> keys = join_keys_.compute(side, rows);
     if (keys) return keys;
-    join_keys_ = JoinKeys(join_, left_types_.size(), false);
     index_ = Index(join_.right_rows, join_keys_);
     return std::nullopt;
   }

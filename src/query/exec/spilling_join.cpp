@@ -12,10 +12,10 @@ constexpr size_t kIndexBytesPerRow = 32;
 
 class SpillingJoin : public Stage {
  public:
-  SpillingJoin(const Join& join, std::span<const Type> input, Room room, bool with_tentative_keys)
+  SpillingJoin(const Join& join, std::span<const Type> input, Room room, JoinKeys keys)
       : join_(join),
         left_types_(input.begin(), input.end()),
-        keys_(join, input.size(), with_tentative_keys),
+        keys_(std::move(keys)),
         room_(std::move(room)),
         pages_(std::exchange(join_.right_pages.pages, {})),
         loaded_(join.right_types) {}
@@ -97,7 +97,7 @@ class SpillingJoin : public Stage {
       std::ranges::move(right_->take(part), std::back_inserter(right));
       std::ranges::move(left_->take(part), std::back_inserter(unread_left_));
     }
-    whole_ = std::make_unique<SpillingJoin>(all, left_types_, room_, false);
+    whole_ = std::make_unique<SpillingJoin>(all, left_types_, room_, keys_);
   }
 
   void divide_next_page() {
@@ -143,7 +143,7 @@ class SpillingJoin : public Stage {
 }  // namespace
 
 std::unique_ptr<Stage> make_spilling_stage(const Join& join, std::span<const Type> input, const Room& room) {
-  return std::make_unique<SpillingJoin>(join, input, room, true);
+  return std::make_unique<SpillingJoin>(join, input, room, JoinKeys(join, input.size()));
 }
 
 }  // namespace millrace::query
