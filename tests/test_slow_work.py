@@ -153,6 +153,22 @@ def test_a_slow_view_stops_no_others_finals(cluster: Cluster, in_background: Bac
     eventually(lambda: is_idle(cluster), 14)
 
 
+def test_those_who_wait_for_a_slow_history_hold_up_no_other(make_cluster: MakeCluster,
+                                                            in_background: Background) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    create_table(node)
+    node.sql(f"CREATE MATERIALIZED VIEW slow AS {SLOW_VIEWS['output']}")
+    insert(node, 1, 0)
+    node.sql("CALL seal('t', to_timestamp(60))")
+    for _ in range(16):
+        in_background(node, "SELECT * FROM subscribe('slow', since => to_timestamp(0))")
+    eventually(lambda: node.sql("SELECT 1 FROM millrace.views WHERE subscribers = 16"))
+    eventually(lambda: node.metric("millrace_window_history_reads_total"))
+    await_final(node, 10, seconds=12)
+
+
 def test_the_finals_of_a_slow_view_do_not_wait_behind_queries(make_cluster: MakeCluster,
                                                               in_background: Background) -> None:
     """Of the threads that run queries, 256 MiB have eight to spare, so ten queries take them all."""

@@ -41,7 +41,7 @@ Task<> History::extend() {
 
 // Not a task of any one subscriber's, which may leave while others wait.
 Task<> History::read() {
-  const Instant now = context_.runtime.now();
+  const Instant now = reading_since_ = context_.runtime.now();
   windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
   try {
     for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_edition()) {

@@ -27,6 +27,8 @@ class History {
   bool can_go_on_from(Timestamp after, const Terms& terms) const;
   // Reads some more, or waits for whoever does. Throws what reading throws.
   Task<> extend();
+  // How long the reading that extend() would wait for has been under way.
+  Duration reading_for() const { return tasks_.size() > 0 ? context_.runtime.now() - reading_since_ : 0us; }
   // Nobody is to go on from it, since the pages of one of its windows could not be had.
   void abandon() { is_abandoned_ = true; }
   // The last window that was passed over because retention had cut into it.
@@ -43,6 +45,7 @@ class History {
   std::optional<TimeRange> last_retired_;
   std::optional<Error> error_;
   bool is_abandoned_ = false;
+  Instant reading_since_;
   Signal extended_;
   Charge charge_;
   TaskScope tasks_;

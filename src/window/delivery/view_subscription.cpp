@@ -9,8 +9,8 @@ constexpr std::string_view kRetired = "72000";
 constexpr size_t kOutboxEventsMax = 256;
 constexpr size_t kOutboxRowsMax = 1 << 15;
 constexpr Duration kTurn = 2s;
-// A view may take any time to compute, so a wait for more of its history holds a turn no longer than this.
-constexpr Duration kSlowHistory = 4s;
+// A view may take any time to compute, so those who wait for a read of its history hold turns only this long.
+constexpr Duration kSlowHistory = 3s;
 constexpr Duration kRetryDelay = 200ms;
 // Nobody knows which windows had the records that a loss took, so this many are announced even if empty.
 constexpr int kEmptyWindowsMax = 10'000;
@@ -276,7 +276,8 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
     if (!history || !history->can_go_on_from(after, terms))
       history = channel_->history(after, through, terms);
     if (after == history->windows().through()) {
-      const Timer yielding = context_.runtime.after(kSlowHistory, [&turn] { turn = nullptr; });
+      const Timer yielding = context_.runtime.after(
+          std::max(kSlowHistory - history->reading_for(), Duration()), [&turn] { turn = nullptr; });
       co_await history->extend();
       if (!turn) turn = co_await outbox_.backlog().take_turn();
       continue;
