@@ -410,7 +410,7 @@ TEST_F(Results, RetentionHidesWindowsThatItHasCutIntoAndLosesNoFinal) {
 TEST_F(Results, BadCursorsAreRefused) {
   form();
   const TestView& view = create({.window = {10s, 10s}});
-  for (const char* cursor : {"", "x", "2.1.", "2.9223372036854775807.0", "3.5.0", "2.5.0.1.1"}) {
+  for (const char* cursor : {"", "x", "2.1.", "2.9223372036854775807.0", "3.5.0", "2.5.0.1.1.1"}) {
     EXPECT_THROW(nodes[0].windows->subscribe({.views = {view.def}, .after = {cursor}}), Error) << cursor;
   }
 }
