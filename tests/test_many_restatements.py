@@ -23,7 +23,7 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
         return min(sent)
 
     def restate(first: int, end: int) -> None:
-        """A microsecond each, so that the clock's bounded list of what changed is full after 32."""
+        """A microsecond each, so that the clock's bounded list of what changed is full after 64."""
         time = "to_timestamp(1) + {} * interval '1 microsecond'"
         node.sql(f"INSERT INTO t SELECT 1, {time.format('g')} FROM generate_series({first}, {end - 1}) g",
                  options="-c millrace.on_error=aside")
@@ -31,9 +31,9 @@ def test_a_seal_sends_no_more_after_many_restatements(cluster: Cluster) -> None:
             node.sql(f"CALL restate('t', {time.format(micros)}, {time.format(micros + 1)})")
 
     node.sql("CALL seal('t', to_timestamp(900))")
-    restate(0, 40)
+    restate(0, 70)
     at_first = bytes_per_seal(1000)
-    restate(40, 140)
+    restate(70, 170)
     assert bytes_per_seal(2000) < at_first + 2000
 
 
