@@ -148,3 +148,23 @@ def test_up_refuses_other_ports_than_its_cluster_has(tmp_path: Path) -> None:
     refused = millrace("up", "--data", tmp_path, "--base-port", ports[5].number, check=False, timeout=20)
     assert (refused.returncode, refused.stdout) == (1, "")
     assert f"--base-port {ports[0].number}" in refused.stderr
+
+
+def test_a_whole_set_of_replicas_cannot_move_at_once(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2, view=False)
+    meters.save(*(reading(meter, 1) for meter in range(50)))
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    holders = [node for node in cluster.nodes if (node.address,) in held]
+    for node in holders:
+        node.kill()
+
+    moved = Node(holders[0].data, ["--threads", 2, "--memory", "1GiB", "--join", cluster.addresses])
+    done = millrace("node", *moved.arguments, check=False, timeout=30)
+    assert done.returncode == 1 and "move one node at a time" in done.stderr, done.stderr
+    for node in holders:
+        node.start()
+    cluster.await_health()
+    assert meters.count() == 50

@@ -11,6 +11,29 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kJoinPatience = 5s;
 constexpr Duration kRetryPause = 200ms;
 
+// The other replicas of the groups that `node` is in.
+std::vector<Address> peers_of(const Address& node, const State& state) {
+  std::set<Address> peers;
+  const auto add = [&](const partition::Replicas& replicas) {
+    if (std::ranges::count(replicas, node) > 0) peers.insert(replicas.begin(), replicas.end());
+  };
+  add(state.keepers);
+  for (const auto& [name, table] : state.tables) {
+    for (const partition::PartitionId id : table->group_ids()) add(table->replicas(id));
+  }
+  peers.erase(node);
+  return {peers.begin(), peers.end()};
+}
+
+// Those of `nodes` that do not run in the cluster.
+Task<std::vector<Address>> missing_of(Rpc& rpc, uint64_t cluster, std::vector<Address> nodes) {
+  std::set<Address> missing;
+  co_await for_each_index(rpc.runtime(), nodes.size(), nodes.size(), [&](size_t i) -> Task<> {
+    if (co_await rpc.cluster_of(nodes[i]) != Rpc::tag_of(cluster)) missing.insert(nodes[i]);
+  });
+  co_return {missing.begin(), missing.end()};
+}
+
 }  // namespace
 
 std::optional<Identity> Identity::read(Disk& disk) {
@@ -44,13 +67,21 @@ Task<> check_name(Runtime& runtime, std::vector<Address> join) {
 
   Rpc rpc(runtime);  // It names no cluster, so copies cannot vouch for each other.
   bool is_named = false;
-  const auto ask = [&](size_t i) -> Task<> {
-    if (co_await rpc.cluster_of(join[i]) == Rpc::tag_of(cluster)) is_named = true;
-  };
+  // Under a new name it gives up its replicas, so their groups must be able to do without them.
+  const std::vector<Address> peers = identity ? peers_of(identity->node, state) : std::vector<Address>();
+  std::vector<Address> missing;
   for (const Instant deadline = runtime.now() + kJoinPatience; !join.empty() && runtime.now() < deadline;) {
-    co_await for_each_index(runtime, join.size(), join.size(), ask);
-    if (is_named) co_return;
+    is_named = (co_await missing_of(rpc, cluster, join)).size() < std::set(join.begin(), join.end()).size();
+    if (is_named) missing = co_await missing_of(rpc, cluster, peers);
+    if (is_named && missing.empty()) co_return;
     co_await sleep(runtime, kRetryPause);
+  }
+  if (is_named) {
+    throw Error(
+        sqlstate::kInvalidParameter,
+        "the data directory is that of node {}. Under another name it gives up its replicas, which it "
+        "cannot while {} is down. Start it under its own name, and move one node at a time",
+        identity->node, fmt::join(missing, " or "));
   }
   throw Error(
       sqlstate::kInvalidParameter,
