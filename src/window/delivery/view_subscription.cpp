@@ -134,6 +134,10 @@ Task<> ViewSubscription::start() {
   }
   // It has no claim to a replacement's windows that are cut, if it has lost none of the view before.
   if (std::exchange(replaced_from_, std::nullopt) >= marks.cutoff) retained_from_ = marks.cutoff;
+  // Retention cuts into no open window that it knows of. If one is cut, all were before this query came.
+  if (cursor_.through >= marks.cutoff && marks.seal() > kUsableTime.begin &&
+      view_->windows.first_ending_after(marks.seal()).begin < marks.cutoff)
+    retained_from_ = marks.cutoff;
   note_retention(marks);
   stage_ = Stage::kBetweenWindows;
 }

@@ -40,6 +40,14 @@ class Deliveries : public ClusterTest {
     EXPECT_EQ(subscription_error->code(), "72000");
   }
 
+  ViewPtr replace(const TestView& view, const ModelView& model) {
+    catalog::ViewDef def = model.def(view.def->name, table->id);
+    def.id = view.def->id;
+    or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{def}}})));
+    world->run(announce_views(*router, *catalog->state(), table->id));
+    return catalog::find(catalog->state()->views, def.id);
+  }
+
   // The cursor of the first event that has one.
   std::string first_cursor(SubscribeRequest request) {
     const std::unique_ptr<Subscription> subscription = nodes[0].windows->subscribe(std::move(request));
@@ -179,10 +187,7 @@ TEST_F(Deliveries, ASubscriberOutlastsAReplacementWhoseFirstWindowIsCut) {
   ASSERT_TRUE(await_final(kHour + 20min + 10s));
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
-  catalog::ViewDef longer = ModelView{.window = {1h, 1h}}.def(view.def->name, table->id);
-  longer.id = view.def->id;
-  or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{longer}}})));
-  world->run(announce_views(*router, *catalog->state(), table->id));
+  replace(view, {.window = {1h, 1h}});
   world->run_for(10s);
   write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
   EXPECT_TRUE(await_final(kHour + 2h));
@@ -195,14 +200,29 @@ TEST_F(Deliveries, ASubscriberThatBeganInACutWindowMissesNoFinalOfAShorterReplac
   world->run(partition::expire(*router, table->id, kHour + 1min));
   world->run_for(10s);
   const std::string cursor = first_cursor(all_views());
-  catalog::ViewDef shorter = ModelView{.window = {10s, 10s}}.def(view.def->name, table->id);
-  shorter.id = view.def->id;
-  or_throw(world->run(catalog->change(catalog::Together{{catalog::ReplaceView{shorter}}})));
-  world->run(announce_views(*router, *catalog->state(), table->id));
+  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
   write(std::vector<Record>{{1, kHour + 31min}}, kHour + 32min);
-  subscribe(1, {.views = {catalog::find(catalog->state()->views, shorter.id)}, .after = {cursor}});
-  EXPECT_TRUE(world->run_until([&] { return told[shorter.id].closed().contains(kHour + 31min + 10s); }, 10s));
+  subscribe(1, {.views = {shorter}, .after = {cursor}});
+  EXPECT_TRUE(
+      world->run_until([&] { return told[shorter->id].closed().contains(kHour + 31min + 10s); }, 10s));
   EXPECT_FALSE(subscription_error);
+}
+
+TEST_F(Deliveries, ACursorOutlastsALongerReplacementUnlessRetentionHasPassedIt) {
+  form();
+  const TestView& view = create({.window = {10s, 10s}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  const std::string recent = first_cursor(all_views());
+  const std::string passed = first_cursor({.views = {view.def}, .from = kBeginningOfTime});
+  world->run(partition::expire(*router, table->id, kHour + 1min));
+  const ViewPtr longer = replace(view, {.window = {1h, 1h}});
+  subscribe(1, {.views = {longer}, .after = {recent}});
+  world->run_for(10s);
+  write(std::vector<Record>{{1, kHour + 1h}}, kHour + 2h);
+  EXPECT_TRUE(world->run_until([&] { return told[longer->id].closed().contains(kHour + 2h); }, 10s));
+  EXPECT_FALSE(subscription_error);
+  subscribe(2, {.views = {longer}, .after = {passed}});
+  expect_retired();
 }
 
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
