@@ -1,4 +1,6 @@
 // What readers and subscribers get, against a naive recomputation.
+#include <gtest/gtest-spi.h>
+
 #include "partition/clock/client.h"
 #include "window/tests/cluster.h"
 
@@ -230,6 +232,12 @@ TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory) {
 
   EXPECT_EQ(told[small.def->id].closed().size(), 20);
   EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
+
+  // Expected to fail (finals-1): large windows of history wait for the memory that the slow ones have.
+  subscribe(0, {.views = {large.def}, .from = kStart - 1h, .json = true});
+  world->run_for(5s);
+  const size_t large_finals = told[large.def->id].closed().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(large_finals, 20), "large_finals");
 }
 
 TEST_F(Results, SlowSubscribersOfManySmallWindowsDoNotFillTheMemoryUntilTheyAreEvicted) {
