@@ -103,6 +103,23 @@ def test_no_more_is_taken_than_a_costly_view_can_finish(cluster: Cluster) -> Non
     await_final(cluster[0], 30, view="costly")
 
 
+@pytest.mark.xfail(reason="parts-1: each set has an allowance, and their sum has none",
+                   raises=psycopg.errors.QueryCanceled)
+def test_many_fairly_slow_views_stop_no_others_finals(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--threads", 1])
+    cluster.form()
+    create_table(cluster[0], partitions=1)
+    for view in range(24):
+        cluster[0].sql(f"""CREATE MATERIALIZED VIEW v{view} AS SELECT window_end,
+                           sum(regexp_count(repeat('a', {40 + view} + id % 2) || id, 'a')) AS count
+                           {WINDOWS}""")
+    for second in (0, 10):
+        insert(cluster[0], 1, second)
+        await_final(cluster[0], second + 10, seconds=60, view="v23")
+    insert(cluster[0], 300000, 20)
+    await_final(cluster[0], 30)
+
+
 @pytest.mark.parametrize("minutes", [60, pytest.param(15, marks=pytest.mark.xfail(
     reason="load-4: windows of up to 15 minutes share whatever that costs", raises=AssertionError,
     strict=False))])

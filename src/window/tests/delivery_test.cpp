@@ -1,4 +1,6 @@
 // A reader gets each final whole and as it will stay, or an error.
+#include <gtest/gtest-spi.h>
+
 #include "partition/clock/client.h"
 #include "window/cursor.h"
 #include "window/demands.h"
@@ -223,6 +225,21 @@ TEST_F(Deliveries, ACursorOutlastsALongerReplacementUnlessRetentionHasPassedIt) 
   EXPECT_FALSE(subscription_error);
   subscribe(2, {.views = {longer}, .after = {passed}});
   expect_retired();
+}
+
+// Expected to fail (parts-2): it claims the shorter query's past windows, which nothing keeps any more.
+TEST_F(Deliveries, ACursorOutlastsAShorterReplacementThatFreesRetention) {
+  form();
+  const TestView& view = create({.window = {1h, 1h}});
+  write(std::vector<Record>{{1, kHour - 1s}, {1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  const std::string cursor = first_cursor(all_views());
+  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
+  world->run(partition::expire(*router, table->id, kHour + 25min));
+  world->run_for(10s);
+  subscribe(1, {.views = {shorter}, .after = {cursor}});
+  world->run_for(10s);
+  const std::string code = subscription_error ? std::string(subscription_error->code()) : "ok";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "72000");
 }
 
 class HealedAfterSeconds : public Deliveries, public testing::WithParamInterface<int> {};
