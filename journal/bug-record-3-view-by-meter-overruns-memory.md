@@ -4,7 +4,7 @@
 - **How it showed.** With 3M meters at 300,000 records a second, nodes with `--memory 256MiB` took 275 MiB as mergers, and 370 MiB to recompute the view.
 - **Cause.** Panes take about ten times as much unpacked as they do on the way, and were charged only afterwards. Assembling a window takes about 100 bytes a group, and was not charged at all.
 - **Fix.** In part. A merger or reader estimates what an answer will take, and asks for less time, or fewer groups, if that is too much. A merger reserves room before it
-  assembles, and a leader keeps room for its largest filler to grow. That load now peaks at 234 MiB. The estimate alone left 264 MiB at 1M meters, where the set fits and is published.
+  assembles a revision, and a leader keeps room for its largest filler to grow. That load now peaks at 234 MiB. The estimate alone left 264 MiB at 1M meters, where the set fits and is published.
   At 5M meters and 500,000 records a second, mergers still reach 266 MiB about when they shed the set, probably as its tables double.
 - **Cost.** Where the views' memory is nearly full, a large set is suspended, or goes without revisions, sooner. A window with a row for each meter [fails sooner](bug-capacity-1-fewer-rows-fit.md) too.
 - **Test.** `test_millions_of_meters_at_one_instant`, which fails on 0.3.0; `test_a_window_of_millions_of_meters`, which need not; and `test_a_view_by_meter_under_steady_load`, now with 5M meters and expected to fail.

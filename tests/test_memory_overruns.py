@@ -16,6 +16,7 @@ import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, Node, eventually
+from meters import next_with, subscribe
 
 LIMIT_MIB = 256
 T = TypeVar("T")
@@ -168,18 +169,36 @@ def test_millions_of_meters_at_one_instant(small: Cluster) -> None:
     assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(3,)]
 
 
-@pytest.mark.xfail(reason="capacity-1: a merger sheds a set whose window it has no room to assemble",
-                   raises=psycopg.errors.OutOfMemory)
-def test_a_window_of_as_many_rows_as_release_0_3_0_gave(small: Cluster) -> None:
+def create_view_by_meter(small: Cluster) -> None:
     create_table(small[0], "kw int", partitions=6)
     small[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)
                     FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2""")
     small[0].sql("CALL open_feed('t', 'behind')")
-    for first in range(0, 1500000, 500000):
+
+
+def close_a_window(small: Cluster, rows: int) -> None:
+    for first in range(0, rows, 500000):
         small[0].sql(f"""INSERT INTO t SELECT g, to_timestamp(1), 1
                          FROM generate_series({first}, {first + 499999}) g""")
     small[0].sql("CALL seal('t', to_timestamp(10))")
-    assert small[0].sql("SELECT count(*) FROM v") == [(1500000,)]
+
+
+@pytest.mark.parametrize("rows", [1500000, 2000000])
+def test_a_window_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int) -> None:
+    create_view_by_meter(small)
+    close_a_window(small, rows)
+    totals = within_memory(small.nodes, lambda: small[0].sql("SELECT count(*), sum(id), sum(sum) FROM v"))
+    assert totals == [(rows, rows * (rows - 1) // 2, rows)]
+
+
+@pytest.mark.parametrize("rows", [1500000, pytest.param(2000000, marks=pytest.mark.xfail(
+    reason="capacity-1: a set is shed before its last final", raises=AssertionError, strict=False))])
+def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int) -> None:
+    create_view_by_meter(small)
+    with subscribe(small[0], view="v", emit="final", since="1970-01-01", where="id < 3") as messages:
+        close_a_window(small, rows)
+        window = next_with(messages, type="window")
+    assert (window["status"], len(window["rows"])) == ("final", 3)
 
 
 @pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set",

@@ -341,10 +341,34 @@ Task<std::optional<WindowResult>> WindowReader::next_whole() {
   co_return co_await PageReader(context_, view_, edition).whole();
 }
 
+// Whether it is closed and has all its records, but its rows did not fit in memory.
+bool WindowReader::needs_parts(const WindowResult& result) const {
+  return result.error && result.error->is(sqlstate::kOutOfMemory) && whole_.contains(result.window.end) &&
+         result.window.end <= clock_.marks.seal() && recomputation_.missing().empty();
+}
+
+Task<WindowResult> WindowReader::next_part() {
+  try {
+    Recomputation::Part part = co_await parts_->take_part(parted_window_, clock_.marks);
+    if (part.is_last) parts_.reset();
+    co_return std::move(part.result);
+  } catch (const Error& error) {
+    // The parts that were given cannot be taken back.
+    if (error.is(kClockMoved)) throw Error(sqlstate::kUnavailable, "{}", error.message());
+    throw;
+  }
+}
+
 Task<std::optional<WindowResult>> WindowReader::next_rows() {
   if (!request_.in_parts) co_return co_await next_whole();
+  if (parts_) co_return co_await next_part();
   if (!pages_) {
     const SharedEdition edition = co_await next_edition();
+    if (edition && needs_parts(edition->result)) {
+      parts_.emplace(context_, view_, Recomputation::Options());
+      parted_window_ = edition->result.window;
+      co_return co_await next_part();
+    }
     if (!edition || !edition->is_paged()) co_return edition ? std::optional(edition->result) : std::nullopt;
     pages_.emplace(context_, view_, edition);
   }
@@ -354,7 +378,7 @@ Task<std::optional<WindowResult>> WindowReader::next_rows() {
 }
 
 bool WindowReader::has_ready() const {
-  return !pages_ && !ready_.empty() && ready_.front()->result.rows.rows > 0;
+  return !pages_ && !parts_ && !ready_.empty() && ready_.front()->result.rows.rows > 0;
 }
 
 Task<std::optional<WindowResult>> WindowReader::next() {

@@ -43,6 +43,8 @@ class WindowReader final : public Reading {
   };
 
   Task<std::optional<WindowResult>> next_rows();
+  bool needs_parts(const WindowResult& result) const;
+  Task<WindowResult> next_part();
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
   Task<> read_marks();
@@ -78,7 +80,9 @@ class WindowReader final : public Reading {
   TimeRange unheld_{kEndOfTime, kEndOfTime};
   uint32_t windows_wanted_ = 8;
   std::deque<SharedEdition> ready_;
-  std::optional<PageReader> pages_;  // Of the window in hand.
+  std::optional<PageReader> pages_;     // Of the window in hand.
+  std::optional<Recomputation> parts_;  // Of the window in hand, if it is recomputed a part at a time.
+  TimeRange parted_window_;
 };
 
 // Asks every shard's merger, and joins their answers. Throws if one has none.

@@ -34,6 +34,13 @@ TimeRange window_asked_first(const Windows& windows, const ReadWindows& request)
                             : windows.first_ending_after(request.ends.begin - 1us);
 }
 
+// About what it takes to assemble a window of these views.
+size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
+  const bool gives_all =
+      std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
+  return panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
+}
+
 }  // namespace
 
 Tenure::Set::Set(const Context& context, SharedPaneSet set_in, Board& board, size_t piece_bytes_max)
@@ -355,29 +362,11 @@ void Tenure::give_up(Set& set, const Error& error) {
   shed(set, Edit::Kind::kSeal);
 }
 
-// False if there is no room to assemble a window of these views.
-bool Tenure::reserve_assembly(Charge& charge, const Panes& panes, std::span<const Served> views) const {
-  if (views.empty()) return true;
-  const bool gives_all =
-      std::ranges::any_of(views, [](const Served& one) { return !one.binding->view->having; });
-  const size_t bytes = panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
-  if (!context_.memory->has_room_for(bytes)) return false;
-  charge.set(bytes);
-  return true;
-}
-
 Task<> Tenure::publish_finals(Set& set) {
   // Its windows would lack their label if only a peer knew what a restatement changed.
   if (!is_in_step(set.holding.restated, marks()) || !is_current(set) ||
       merger_.phase(set.set->id) == Merger::Phase::kRestoring)
     co_return;
-  std::vector<Served> due = followed(set);
-  std::erase_if(due, [&](const Served& view) {
-    return view.outlet->bulletin.through() >=
-           closed_through(view.binding->view->windows, set.holding.sealed.end);
-  });
-  Charge assembly(context_);
-  if (!reserve_assembly(assembly, *set.holding.panes, due)) co_return shed(set, Edit::Kind::kSeal);
   co_await set.publisher.publish_finals(set.holding, marks(), followed(set));
   note_demand(set);
 }
@@ -408,12 +397,15 @@ Task<> Tenure::refresh(SharedSet set, Edit edit, const Merger::Round& round, boo
   if (due.empty() || !is_current(*set) || merger_.is_crowded(set->set->id, context_.runtime.now())) co_return;
 
   const Holding holding = set->holding;
-  Charge assembly(context_);
-  if (!reserve_assembly(assembly, *holding.panes, due)) {
+  // A revision can be skipped. A final or a read cannot, and the limit on the set bounds what it takes.
+  const size_t bytes = assembly_bytes(*holding.panes, due);
+  if (!context_.memory->has_room_for(bytes)) {
     ++context_.runtime.metrics()["window_revisions_paused_total"];
     for (const Served& view : due) view.outlet->revise_at = context_.runtime.now() + kLivePaneMax;
     co_return note_demand(*set);
   }
+  Charge assembly(context_);
+  assembly.set(bytes);
   std::set<ViewId> changed;
   try {
     std::vector<Publisher::Revision> revisions = co_await set->publisher.prepare(*set->set, due);
@@ -503,9 +495,6 @@ Task<ReadWindows::Answer> Tenure::sweep(ReadWindows request, Readiness ready) {
                                       ready == Readiness::kAllPanes ? kEndOfTime : sealed + 1us}};
   if (!answer.held.contains(window_asked_first(windows, request).end)) co_return answer;
 
-  Charge assembly(context_);
-  if (!reserve_assembly(assembly, *holding.panes, std::array{Served{binding}}))
-    co_return ReadWindows::Answer();
   const size_t fitting = kReadCellsMax / (holding.panes->keys.rows * shard_.count + 1);
   const SweepRequest sweep{intersection(request.ends, answer.held), request.descending,
                            static_cast<uint32_t>(std::min<size_t>(request.windows_max, fitting)), sealed};

@@ -91,7 +91,6 @@ class Tenure {
   Task<Result<Pulled>> pull_for(const Merger::Round& round);
   void refuse_excess(const Merger::Round& round, Pulled& pulled) const;
   Task<> apply(SharedSet set, Edit edit);
-  bool reserve_assembly(Charge& charge, const Panes& panes, std::span<const Served> views) const;
   Task<> publish_finals(Set& set);
   Task<> publish_soon(SharedSet set);
   Task<> refresh(SharedSet set, Edit edit, const Merger::Round& round, bool is_idle);

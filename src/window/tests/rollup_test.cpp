@@ -241,15 +241,21 @@ TEST_F(Rollups, AWindowThatIsTooLargeForOneNodeIsSavedInPartsAndInOrder) {
   }
   write({}, begin + 1h);
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
-  EXPECT_THROW(read(0, {.view = view.def, .in_parts = true}), Error);
+  EXPECT_THROW(read(0, {.view = view.def}), Error);
+  const auto has_all_in_order = [&] {
+    std::vector<int64_t> meters;
+    for (const WindowResult& part : read(0, {.view = view.def, .in_parts = true}))
+      std::ranges::copy(part.rows.columns[0].as<int64_t>(), std::back_inserter(meters));
+    return std::ranges::equal(meters, std::views::iota(int64_t{0}, int64_t{100'000}));
+  };
+  EXPECT_TRUE(has_all_in_order());
 
   keep(view);
   ASSERT_TRUE(world->run_until([&] { return metric("window_finals_saved_total") == 1; }, 1min));
   world->run_for(2s);
-  std::vector<int64_t> meters;
-  for (const WindowResult& part : read(0, {.view = view.def, .in_parts = true}))
-    std::ranges::copy(part.rows.columns[0].as<int64_t>(), std::back_inserter(meters));
-  EXPECT_TRUE(std::ranges::equal(meters, std::views::iota(int64_t{0}, int64_t{100'000})));
+  const auto recomputed = metric("window_recomputations_total");
+  EXPECT_TRUE(has_all_in_order());
+  EXPECT_EQ(metric("window_recomputations_total"), recomputed);
 }
 
 TEST_F(Rollups, OnlyASavedWindowThatTheCutoffCutsIntoRefusesRecords) {
