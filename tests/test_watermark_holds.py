@@ -199,3 +199,18 @@ def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tm
         eventually(meters.count)
         meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
     assert (load.returncode, meters.count()) == (0, 3000)
+
+
+@pytest.mark.xfail(reason="losses-6: the first report to the clock's new leader waits behind the load's rows",
+                   raises=AssertionError, strict=False)  # A race, and another node may lead the clock.
+def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(cluster[1])
+    rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))
+    (tmp_path / "rows").write_text("".join(["meter,ts,note\n", *rows]))
+    command = [PROGRAM, "feed", meters.table, tmp_path / "rows", "--cluster", cluster.addresses]
+    slow = os.environ | {"LD_PRELOAD": str(cluster.compile_library("slow_line.c"))}
+    with subprocess.Popen(list(map(str, command)), env=slow) as load:
+        eventually(meters.count)
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
+        cluster[0].kill()
+    assert (load.returncode, meters.count()) == (0, 3000)
