@@ -12,3 +12,5 @@ hold over ten seconds of such a line. A new leader of the clock knows the client
 **Cost.** Two system calls a second for each client with an open feed and no recent report.
 
 **Test.** `test_a_load_on_a_slow_line_is_not_taken_for_idle`, which failed before.
+
+**Since then** reports have a connection of their own, which replaced this fix: see losses-6.

@@ -201,8 +201,6 @@ def test_a_load_on_a_slow_line_is_not_taken_for_idle(shared_cluster: Cluster, tm
     assert (load.returncode, meters.count()) == (0, 3000)
 
 
-@pytest.mark.xfail(reason="losses-6: the first report to the clock's new leader waits behind the load's rows",
-                   raises=AssertionError, strict=False)  # A race, and another node may lead the clock.
 def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, tmp_path: Path) -> None:
     meters = Meters(cluster[1])
     rows = (f"{meter},{at(0)},{os.urandom(500).hex()}\n" for meter in range(3000))

@@ -13,8 +13,10 @@ namespace millrace {
 using Address = std::string;
 
 // An urgent message overtakes the ordinary ones that wait for the same link, even one that is half sent.
-enum class Lane : uint8_t { kUrgent, kOrdinary };
-inline constexpr size_t kLaneCount = 2;
+// It still waits for what has been handed to the kernel, which on a slow line is many seconds' worth. So a
+// client may also send apart, over a second connection, which the node takes for another client.
+enum class Lane : uint8_t { kUrgent, kOrdinary, kApart };
+inline constexpr size_t kLaneCount = 2;  // Of one connection.
 
 // A message to send, in pieces that need not be copied together first.
 using Pieces = std::span<const Bytes>;

@@ -109,10 +109,11 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       co_return std::unexpected(fits.error());
     const uint64_t id = next_call_++;
     const Future<Result<Bytes>> outcome(runtime_);
+    const Lane lane = frame.lane == Lane::kApart ? Lane::kApart : Lane::kOrdinary;
     Peer& peer = watch(to);
-    peer.calls.emplace(id, Call{outcome, ticks_, peer.transfer_ticks, time_out(to, id, timeout)});
-    const auto forget = while_alive([to, id](Impl& self) { self.abandon(to, id); });
-    transmit(to, Lane::kOrdinary, {id, frame.method, kind}, std::move(frame.bytes));
+    peer.calls.emplace(id, Call{outcome, lane, ticks_, peer.transfer_ticks, time_out(to, id, timeout)});
+    const auto forget = while_alive([to, id, lane](Impl& self) { self.abandon(to, id, lane); });
+    transmit(to, lane, {id, frame.method, kind}, std::move(frame.bytes));
     co_return co_await outcome;
   }
 
@@ -122,7 +123,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       Peer& peer = peers_.at(to);
       Call& call = peer.calls.at(id);
       const int64_t excused = peer.transfer_ticks - std::exchange(call.transfer_ticks, peer.transfer_ticks);
-      if (excused == 0)
+      if (excused == 0 || call.lane == Lane::kApart)
         return call.outcome.set(fail(sqlstate::kUnavailable, "node {} did not answer in time", to));
       call.timer = time_out(to, id, excused * kTick);
     });
@@ -139,6 +140,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     const Pieces message(pieces.data(), pieces.size());
     if (const Result<> fits = check_size("message", size_of(message)); !fits)
       return spdlog::warn("sending nothing to {}: {}", to, fits.error().message());
+    if (lane == Lane::kApart && !network_.self().empty()) lane = Lane::kOrdinary;
     if (to != network_.self()) return network_.send(to, message, lane);
     later([whole = joined(message)](Impl& self) { self.receive(self.network_.self(), whole); });
   }
@@ -222,6 +224,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
  private:
   struct Call {
     Future<Result<Bytes>> outcome;
+    Lane lane;
     int64_t made_at_tick;
     int64_t transfer_ticks;  // The peer's, when the timer was set.
     Timer timer;
@@ -459,10 +462,10 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   // The call is over here. If it had no answer, the peer can stop working on it.
-  void abandon(const Address& to, uint64_t id) {
+  void abandon(const Address& to, uint64_t id, Lane lane) {
     const auto peer = peers_.find(to);
     if (peer == peers_.end() || peer->second.calls.erase(id) == 0) return;
-    transmit(to, Lane::kOrdinary, {.call = id, .kind = Kind::kCancel});
+    transmit(to, lane, {.call = id, .kind = Kind::kCancel});
     // A pong is overdue, and the next call should not have to find that out from the start.
     if (peer->second.unanswered_ticks > 2) suspects(to);
   }
@@ -611,8 +614,9 @@ Task<Result<Bytes>> Rpc::call_encoded(Address to, Frame frame, Duration timeout)
   return impl_->call(std::move(to), std::move(frame), timeout);
 }
 
-void Rpc::send_encoded(const Address& to, Frame frame, Pieces tail, Lane lane) {
-  impl_->transmit(to, lane, {.method = frame.method, .kind = Kind::kMessage}, std::move(frame.bytes), tail);
+void Rpc::send_encoded(const Address& to, Frame frame, Pieces tail) {
+  impl_->transmit(to, frame.lane, {.method = frame.method, .kind = Kind::kMessage}, std::move(frame.bytes),
+                  tail);
 }
 
 std::shared_ptr<void> Rpc::serve_encoded(uint32_t method, Lane lane, Impl::Server handler) {

@@ -5,7 +5,8 @@
 // need, with `Permission permission() const`, and no one-way messages.
 //
 // A message with `static constexpr Lane kLane` goes by that lane. So does the reply to such a request, but
-// not the request itself, which its cancellation must not overtake.
+// not the request itself, which its cancellation must not overtake. With Lane::kApart all three go that way,
+// if the caller is a client.
 #pragma once
 
 #include "base/async.h"
@@ -38,7 +39,7 @@ class Rpc {
   // Fails with kUnavailable on a broken link, silence or timeout, when the request may or may not have run;
   // otherwise with the Error that the handler threw. A call to self() skips the network. Cancelling the
   // call, or its timing out, cancels the handler if the peer can be told. In a client, the time in which long
-  // messages move on the link is no silence, and does not count towards the timeout.
+  // messages move on the link is no silence, and does not count towards the timeout unless the call is apart.
   template <class Request>
   Task<Result<typename Request::Reply>> call(Address to, const Request& request, Duration timeout) {
     return decoded<typename Request::Reply>(call_encoded(std::move(to), frame(request), timeout));
@@ -62,7 +63,7 @@ class Rpc {
   // May be lost. `tail` follows the message's own bytes without being copied, for its decode() to take.
   template <class Message>
   void send(const Address& to, const Message& message, Pieces tail = {}) {
-    send_encoded(to, frame(message), tail, lane_of<Message>());
+    send_encoded(to, frame(message), tail);
   }
 
   // `handler` is void(const Address& from, Message). Destroying the returned handle withdraws it.
@@ -119,6 +120,7 @@ class Rpc {
   struct Frame {
     uint32_t method;
     Buffer bytes;
+    Lane lane = Lane::kOrdinary;
   };
 
   // A reply. The link takes the tail from where it lies.
@@ -158,7 +160,7 @@ class Rpc {
 
   template <class Message>
   static Frame frame(const Message& message) {
-    return {method_id(Message::kName), with_header_room(message)};
+    return {method_id(Message::kName), with_header_room(message), lane_of<Message>()};
   }
 
   // Nothing that a stranger sent is decoded.
@@ -191,7 +193,7 @@ class Rpc {
   Result<std::string> pass_gate(const Address& from, std::optional<Permission> permission);
   Task<> confirm(Address from, Permission permission);
   Task<Result<Bytes>> call_encoded(Address to, Frame frame, Duration timeout);
-  void send_encoded(const Address& to, Frame frame, Pieces tail, Lane lane);
+  void send_encoded(const Address& to, Frame frame, Pieces tail);
   std::shared_ptr<void> serve_encoded(uint32_t method, Lane lane,
                                       std::function<Task<Encoded>(Address, Bytes)> handler);
   std::shared_ptr<void> listen_encoded(uint32_t method, std::function<void(const Address&, Bytes)> handler);

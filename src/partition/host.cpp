@@ -57,19 +57,14 @@ Host::~Host() = default;
 template <class Request>
 void Host::serve_clock() {
   using Reply = Request::Reply;
-  handlers_.push_back(
-      router_.rpc().serve<Request>([this]([[maybe_unused]] Caller caller, Request request) -> Task<Reply> {
-        const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
-        const TableId table = request.table;
-        Reply reply;
-        if constexpr (std::is_same_v<Request, ReportFeed>) {
-          if (clock) reply = co_await clock->serve(std::move(request), std::move(caller.address));
-        } else if (clock) {
-          reply = co_await clock->serve(std::move(request));
-        }
-        if (!reply.answer) reply.whereabouts = find(table)->redirect(kClock).whereabouts;
-        co_return reply;
-      }));
+  handlers_.push_back(router_.rpc().serve<Request>([this](Caller /*caller*/, Request request) -> Task<Reply> {
+    const std::shared_ptr<ClockReplica> clock = find(request.table)->clock_replica();
+    const TableId table = request.table;
+    Reply reply;
+    if (clock) reply = co_await clock->serve(std::move(request));
+    if (!reply.answer) reply.whereabouts = find(table)->redirect(kClock).whereabouts;
+    co_return reply;
+  }));
 }
 
 std::shared_ptr<HostedTable> Host::find(TableId table) const {

@@ -75,7 +75,9 @@ class TcpNetwork final : public Network {
     bytes_sent_ += static_cast<int64_t>(bytes);
     Peer& peer = peers_[to];
     if (!peer.sending) peer.sending = peer.dialled = dial(to);
-    peer.sending->send(message, lane);
+    if (lane != Lane::kApart) return peer.sending->send(message, lane);
+    if (!peer.apart) peer.apart = dial(to);
+    peer.apart->send(message, Lane::kOrdinary);
   }
 
   size_t queued_bytes(const Address& to) const override {
@@ -106,6 +108,7 @@ class TcpNetwork final : public Network {
     Link* sending = nullptr;
     Link* dialled = nullptr;
     Link* accepted = nullptr;
+    Link* apart = nullptr;  // A client's second. It too breaks with the first.
     std::unique_ptr<Credentials> credentials;
   };
 
@@ -241,8 +244,7 @@ class TcpNetwork final : public Network {
   void drop_peer(const Address& address) {
     const Peer peer = std::move(peers_.at(address));
     peers_.erase(address);
-    remove_link(peer.dialled);
-    remove_link(peer.accepted);
+    for (Link* link : {peer.dialled, peer.accepted, peer.apart}) remove_link(link);
     ++links_broken_;
     receiver_.on_link_broken(address);
   }

@@ -167,7 +167,7 @@ void Process::send(const Address& to, Pieces pieces, Lane lane) {
   ++messages_sent_;
   bytes_sent_ += std::ssize(message);
   charge_message(message.size());
-  world_.links_.send(name(), to, std::move(message), lane);
+  world_.links_.send(name(), to, std::move(message), lane == Lane::kApart ? Lane::kUrgent : lane);
 }
 
 size_t Process::queued_bytes(const Address& to) const { return world_.links_.queued_bytes(name(), to); }

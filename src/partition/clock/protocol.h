@@ -65,6 +65,8 @@ struct NodeReport {
 
 struct ReportFeed {
   static constexpr std::string_view kName = "clock.report";
+  // Behind the sender's own rows, on a slow line, it would leave a running load to be taken for silent.
+  static constexpr Lane kLane = Lane::kApart;
   using Reply = FromRole<ReportReceipt>;
 
   TableId table;

@@ -95,7 +95,6 @@ Task<> ClockReplica::keep_time() {
     const std::optional<Moment> now = moment();
     if (!now) continue;
 
-    hear_slow_clients(*now);
     term.timekeeper.advance(*now);
     term.timekeeper.note_restated(term.census);
     ClockRecord record = term.timekeeper.record();
@@ -117,22 +116,6 @@ Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
   news_.notify();
   while (term == term_ && term->rounds_ended < round) co_await progress_.wait();
   co_return term == term_;
-}
-
-// On a slow line, a report waits behind the rows that its client sends to this node. Those speak for it.
-void ClockReplica::hear_slow_clients(const Moment& moment) {
-  constexpr Duration kReportOverdue = 500ms;
-  Network& network = runtime_.network();
-  std::erase_if(term_->clients, [&](const auto& client) {
-    return network.credentials(client.first) == nullptr ||
-           !term_->timekeeper.record().is_open(client.second.report.feed);
-  });
-  for (auto& [client, last] : term_->clients) {
-    if (moment.now - last.heard_at < kReportOverdue) continue;
-    for (Duration& age : std::views::values(last.report.ages)) age += moment.now - last.heard_at;
-    last.heard_at = moment.now;
-    if (network.is_transferring(client)) term_->timekeeper.hear(last.report, moment);
-  }
 }
 
 void ClockReplica::poll_clocks() {
@@ -184,20 +167,12 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
   return reading;
 }
 
-Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request, Address caller) {
+Task<ReportFeed::Reply> ClockReplica::serve(ReportFeed request) {
   const std::shared_ptr<Term> term = term_;
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ReportFeed::Reply>();
   const FeedReport& report = request.report;
   Refusals refusals = term->timekeeper.hear(report, *now);
-  if (!report.feed.empty() && runtime_.network().credentials(caller) != nullptr) {
-    term->clients[caller] = {now->now,
-                             {.feed = report.feed,
-                              .sender = report.sender,
-                              .active = true,
-                              .running = report.running,
-                              .ages = report.ages}};
-  }
   if (!std::exchange(term->has_news, true)) news_.notify();
 
   // A sender starts writing on this answer, so the next leader must know to wait for it.

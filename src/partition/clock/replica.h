@@ -19,17 +19,11 @@ class ClockReplica : private consensus::SmallMachine {
   // Stops the replica, and deletes its log and file.
   void destroy();
 
-  Task<ReportFeed::Reply> serve(ReportFeed request, Address caller);
+  Task<ReportFeed::Reply> serve(ReportFeed request);
   Task<FollowClock::Reply> serve(FollowClock request);
   Task<ClockCommand::Reply> serve(ClockCommand request);
 
  private:
-  // A client's last report, without what counts only once.
-  struct LastWord {
-    Instant heard_at;
-    FeedReport report;
-  };
-
   // What exists while this replica leads.
   struct Term {
     Census census;
@@ -39,7 +33,6 @@ class ClockReplica : private consensus::SmallMachine {
     uint64_t rounds_ended = 0;
     uint64_t rounds_wanted = 0;
     bool has_news = true;
-    std::map<Address, LastWord> clients;
   };
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
@@ -52,7 +45,6 @@ class ClockReplica : private consensus::SmallMachine {
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
   Task<bool> commit_soon(std::shared_ptr<Term> term);
 
-  void hear_slow_clients(const Moment& moment);
   void poll_clocks();
   size_t clocks_expected() const;
   std::optional<Moment> moment() const;

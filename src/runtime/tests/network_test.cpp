@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "base/async.h"
@@ -119,6 +120,39 @@ TEST(NetworkTest, AClientsCallOutlastsItsTimeoutWhileItsBytesAreOnTheirWay) {
   const auto reply =
       runtime.run(rpc.call(line.address(), Echo{Bytes::copy_of(std::string(300'000, 'x'))}, 2s));
   EXPECT_TRUE(reply) << reply.error().message();
+}
+
+struct Word {
+  static constexpr std::string_view kName = "test.word";
+  static constexpr Lane kLane = Lane::kApart;
+  using Reply = bool;
+  bool any = true;
+};
+
+TEST(NetworkTest, OnlyAClientCallsApartOverAConnectionOfItsOwn) {
+  for (const bool is_client : {true, false}) {
+    SystemRuntime server({.network = {.listen = "127.0.0.1:0"}});
+    Rpc served(server);
+    std::set<Address> callers;
+    const auto echoes = served.serve<Echo>([&](Caller caller, Echo) -> Task<Echo::Reply> {
+      callers.insert(caller.address);
+      co_return {};
+    });
+    const auto words = served.serve<Word>([&](Caller caller, Word) -> Task<bool> {
+      callers.insert(caller.address);
+      co_return true;
+    });
+    std::jthread thread([&] { server.run(); });
+    SystemRuntime runtime({.network = {.listen = is_client ? "" : "127.0.0.1:0"}});
+    Rpc rpc(runtime);
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_TRUE(runtime.run(rpc.call(served.self(), Word{}, 30s)));
+      EXPECT_TRUE(runtime.run(rpc.call(served.self(), Echo{}, 30s)));
+    }
+    server.stop();
+    thread.join();
+    EXPECT_EQ(callers.size(), is_client ? 2 : 1);
+  }
 }
 
 TEST(NetworkTest, AQuietClientWaitsToBeCollectedUnlessItIsInTheMiddleOfAMessage) {
