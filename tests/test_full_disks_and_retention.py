@@ -5,9 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, eventually
+from cluster import Cluster, Node, eventually
 from meters import Meters, reading
 from shims import form_with_shims, set_shims
+
+
+def component_files(node: Node) -> set[Path]:
+    return set(node.data.rglob("*.component"))
 
 
 @pytest.fixture
@@ -41,7 +45,7 @@ def outrun(make_cluster: Callable[..., Cluster]) -> Cluster:
     cluster.await_health()
     with_clock = node.sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
     others = [each for each in cluster.nodes if (each.address,) not in with_clock]
-    set_shims(others, "free_bytes", 10 << 20)
+    set_shims(others, "free_bytes", 1 << 20)
     eventually(lambda: all(each.metric("millrace_log_full") for each in others))
     [(filled,)] = node.sql("SELECT now()")
     eventually(lambda: node.sql(f"SELECT 1 FROM millrace.tables WHERE watermark > '{filled}'"))
@@ -61,10 +65,44 @@ def test_a_view_is_read_while_the_watermark_runs_ahead_of_full_partitions(outrun
     assert outrun[0].sql(newest, options="-c statement_timeout=20s") == [(100, "provisional")]
 
 
-@pytest.mark.xfail(reason="ops-11: a cutoff is a log entry, and a full log takes none",
-                   raises=AssertionError, strict=True)
 def test_retention_goes_on(full: Cluster) -> None:
     eventually(lambda: full[0].sql("SELECT count(*) FROM t") == [(0,)], 15)
+
+
+def store(cluster: Cluster, time: str) -> None:
+    """Enough records that every node writes them to a file at once."""
+    before = [component_files(node) for node in cluster.nodes if not node.metric("millrace_log_full")]
+    cluster[0].sql(f"INSERT INTO t SELECT id, {time}, sqrt(id) FROM generate_series(1, 300000) id")
+    cluster[0].sql(f"CALL seal('t', {time} + interval '1 minute')")
+    eventually(lambda: all(component_files(node) - files for node, files in zip(cluster.nodes, before)))
+
+
+@pytest.mark.parametrize("full_nodes, free_bytes", [(3, 10 << 20), (2, 10 << 20), (1, 4096)])
+def test_retention_frees_each_full_disk(make_cluster: Callable[..., Cluster], full_nodes: int,
+                                        free_bytes: int) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, x float8, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 1, retention = '1 day')""")
+    store(cluster, "now() - interval '5 hours'")
+    old = set.union(*map(component_files, cluster.nodes))
+    set_shims(cluster.nodes[-full_nodes:], "free_bytes", free_bytes)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes[-full_nodes:]))
+    if full_nodes == 1:
+        store(cluster, "now() - interval '2 minutes'")   # The full node cannot copy these.
+    cluster[0].sql("ALTER TABLE t SET (retention = '1 hour')")
+    eventually(lambda: not any(file.exists() for file in old), 60)
+
+
+def test_a_window_turns_final(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1))
+    set_shims(cluster.nodes, "free_bytes", 100 << 20)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
+    cluster[0].sql(f"CALL seal('{meters.table}', now())")
+    eventually(lambda: cluster[0].sql(f"SELECT window_status FROM {meters.view}") == [("final",)])
 
 
 def test_a_new_view_can_be_read(make_cluster: Callable[..., Cluster]) -> None:

@@ -60,9 +60,13 @@ class Group {
   // Only while leading(). The command is committed when it is applied. All proposals of one turn of the loop,
   // in all groups, share one log write and one message to each peer.
   virtual LogIndex propose(Bytes command) = 0;
-  // False while too many proposed bytes wait for disks, or the log is full. Proposers should then push back
-  // on their senders.
+  // False while too many proposed bytes wait for disks, or the log is full here or on too many followers.
+  // Proposers should then push back on their senders.
   virtual bool has_room() const = 0;
+  // True while the log is full, but still takes the small commands that let data expire.
+  virtual bool lives_on_reserve() const = 0;
+  // True while this node has no room even for those.
+  virtual bool is_exhausted() const = 0;
   // The last entry applied, whether a command or one of the group's own.
   virtual LogIndex applied() const = 0;
 

@@ -19,7 +19,6 @@ constexpr size_t kPrefetchedMax = 256;  // Replicas. More would push each other 
 // A tick comes this much early if the replicas are at work anyway, which saves a wake-up with a cold cache.
 constexpr Duration kTickSlack = Peers::kTickInterval / 5;
 
-// Kept free for votes and for the catalog, since a node whose log cannot be written stops.
 uint64_t disk_reserve_bytes(const HostOptions& options) { return options.log_bytes_max / 32; }
 
 }  // namespace
@@ -33,7 +32,7 @@ class Host::Impl {
         peers_(rpc, {std::bind_front(&Impl::on_messages, this), std::bind_front(&Impl::on_peer_event, this)}),
         snapshots_(rpc, {options.snapshot_bytes_per_second, 2 * disk_reserve_bytes(options)},
                    std::bind_front(&Impl::take_snapshot, this)),
-        services_{rpc, log, peers_, snapshots_, voters_doubted, [this](GroupId id) { wake(id); }},
+        services_{rpc, log, peers_, snapshots_, reserve_, voters_doubted, [this](GroupId id) { wake(id); }},
         oldest_since_(runtime.now()),
         log_bytes_(runtime.metrics()["log_bytes"]),
         log_full_(runtime.metrics()["log_full"]),
@@ -87,7 +86,7 @@ class Host::Impl {
 
   void note_voters_current_at(Instant time) { services_.voters_current_at = time; }
   std::vector<Address> peers_in_touch() const { return peers_.in_touch(); }
-  bool is_full() const { return services_.room == Room::kNone; }
+  bool is_full() const { return services_.room >= Room::kReserve; }
 
   Runtime& runtime;
   const HostOptions options;
@@ -183,6 +182,8 @@ class Host::Impl {
       short_of_room_ = free_bytes < std::max(log.bytes(), options.log_bytes_max / 4);
       log.trim_spares(short_of_room_);
       log.end_segment_older_than(options.file_age_max / 2);
+      // Only whole segments are freed, so a larger one would use up the reserve.
+      if (services_.room == Room::kReserve) log.end_segment_larger_than(free_bytes / 4);
       if (may_release_oldest_segment()) tasks_.spawn(release_segments());
       note_whether_full(free_bytes);
     }
@@ -200,11 +201,14 @@ class Host::Impl {
   // log which waits only for them must not refuse any.
   void note_whether_full(uint64_t free_bytes) {
     const bool oversized = log.bytes() > options.log_bytes_max + options.log_headroom_bytes;
-    const bool full = (oversized && !awaits_only_commits_) || free_bytes < disk_reserve_bytes(options);
+    const bool stuck = oversized && !awaits_only_commits_;
+    const bool full = stuck || free_bytes < reserve_.bytes();
+    reserve_.measure(free_bytes, full ? log.unsynced_bytes() : 0);
     log_full_ = full ? 1 : 0;
     const bool was_full = is_full();
-    const bool low = free_bytes < 2 * disk_reserve_bytes(options);
-    services_.room = full ? Room::kNone : low ? Room::kLittle : Room::kEnough;
+    const bool low = free_bytes < 2 * reserve_.bytes();
+    services_.room = low ? Room::kLittle : Room::kEnough;
+    if (full) services_.room = !stuck && reserve_.holds(0) ? Room::kReserve : Room::kNone;
     if (full == was_full) return;
     if (!full) return spdlog::info("the log has room again");
     ++runtime.metrics()["log_fillings_total"];
@@ -261,6 +265,7 @@ class Host::Impl {
 
   Peers peers_;
   Snapshots snapshots_;
+  Reserve reserve_{disk_reserve_bytes(options)};
   Services services_;
   boost::container::flat_map<GroupId, std::unique_ptr<Replica>> replicas_;
   std::vector<GroupId> woken_;

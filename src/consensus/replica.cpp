@@ -56,12 +56,21 @@ LogIndex Replica::propose(Bytes command) {
 
 bool Replica::has_room() const {
   return log_.bytes_between(std::min(log_.commit(), log_.synced()), log_.last_index()) < kPendingBytesMax &&
-         !is_full();
+         !is_full() && !lives_on_reserve();
+}
+
+bool Replica::lives_on_reserve() const {
+  const Leadership* leadership = raft_.leadership();
+  if (room() >= Room::kReserve) return room() == Room::kReserve;
+  return leadership != nullptr && leadership->needs_reserves();
+}
+
+bool Replica::reserve_holds(uint64_t bytes) const {
+  return room() == Room::kReserve && burdensome_command() == 0 && services_.reserve.holds(bytes);
 }
 
 bool Replica::is_full() const {
-  return (room() == Room::kNone || burdensome_command() != 0) &&
-         log_.last_index() >= machine_.awaited_index();
+  return (is_down_to_reserve() || burdensome_command() != 0) && log_.last_index() >= machine_.awaited_index();
 }
 
 bool Replica::confirm_wanted_voters(Instant since) {

@@ -5,6 +5,7 @@
 #include "consensus/log/shared_log.h"
 #include "consensus/peers.h"
 #include "consensus/raft/raft.h"
+#include "consensus/reserve.h"
 #include "consensus/snapshots.h"
 
 namespace millrace::consensus {
@@ -12,8 +13,9 @@ namespace millrace::consensus {
 // On the node's disk, and in its log.
 enum class Room : uint8_t {
   kEnough,
-  kLittle,  // Leaders here hold writes back, so others should lead.
-  kNone,    // Followers refuse entries too.
+  kLittle,   // Leaders here hold writes back, so others should lead.
+  kReserve,  // Followers take only what their group cannot commit without them.
+  kNone,     // They refuse that too.
 };
 
 // What the replicas of a node share.
@@ -22,6 +24,7 @@ struct Services {
   SharedLog& log;
   Peers& peers;
   Snapshots& snapshots;
+  Reserve& reserve;
   Signal& voters_doubted;
   std::function<void(GroupId)> wake;  // Has Replica::flush() called in this turn of the loop or the next.
   Room room = Room::kEnough;
@@ -40,6 +43,8 @@ class Replica final : public Group, private Surroundings {
   LogIndex next_index() const override { return log_.last_index() + 1; }
   LogIndex propose(Bytes command) override;
   bool has_room() const override;
+  bool lives_on_reserve() const override;
+  bool is_exhausted() const override { return room() == Room::kNone && is_full(); }
   LogIndex applied() const override { return applied_; }
   Task<Result<std::vector<std::pair<LogIndex, Bytes>>>> reread(LogIndex first, LogIndex last) override;
   Task<Result<LogIndex>> read_index() override;
@@ -101,6 +106,9 @@ class Replica final : public Group, private Surroundings {
   LogIndex awaited() const override { return machine_.awaited_index(); }
   bool has_state() const override { return !restoring_ && !needs_snapshot() && !outruns_disk(); }
   bool is_full() const override;
+  bool is_down_to_reserve() const override { return room() >= Room::kReserve; }
+  bool reserve_holds(uint64_t bytes) const override;
+  void spend_reserve(uint64_t bytes) override { services_.reserve.spend(bytes); }
   bool prepare_for_loss() override;
   bool confirm_wanted_voters(Instant since) override;
   void send(const Address& to, Message::Body body) override;

@@ -40,7 +40,8 @@ SmallGroup::~SmallGroup() {
 
 Task<Result<Bytes>> SmallGroup::propose(Bytes command) {
   if (!group_->leading()) co_return fail(sqlstate::kUnavailable, "this node does not lead the group");
-  if (!group_->has_room()) co_return fail(sqlstate::kUnavailable, "the group's log is busy");
+  if (!group_->has_room() && !group_->lives_on_reserve())
+    co_return fail(sqlstate::kUnavailable, "the group's log is busy");
   if (command.size() > Group::kCommandBytesMax) {
     co_return fail(sqlstate::kLimitExceeded, "a change of {} bytes is over the limit of {}", command.size(),
                    Group::kCommandBytesMax);

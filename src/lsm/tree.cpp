@@ -271,6 +271,8 @@ void Tree::persist_through(Position position) { impl_->upkeep.persist_through(po
 
 void Tree::drop_before(Timestamp cutoff) { impl_->contents.drop_before(cutoff); }
 
+Timestamp Tree::cutoff() const { return impl_->contents.cutoff(); }
+
 Snapshot Tree::snapshot() const { return impl_->snapshot_with(impl_->caught_up().memory().views()); }
 
 Snapshot Tree::disk_snapshot() const { return impl_->snapshot_with({}); }

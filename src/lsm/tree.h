@@ -112,6 +112,7 @@ class Tree {
   // Hides rows before `cutoff` from later snapshots, and deletes components that lie wholly before it. Pass
   // no such rows to admit() any more.
   void drop_before(Timestamp cutoff);
+  Timestamp cutoff() const;
 
   Snapshot snapshot() const;
   // Without the rows in memory. It is far cheaper, and is all that Snapshot::find needs.

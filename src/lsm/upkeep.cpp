@@ -288,9 +288,10 @@ bool Upkeep::has_expired_component() const {
 
 // Dropping what has expired takes a merge's turn, as the smallest of merges.
 uint64_t Upkeep::next_merge_bytes() {
-  if (merging_ || pauses_ > 0 || leader_merges_) return 0;
-  if (has_expired_component()) return 1;
-  return due_merges().empty() ? 0 : bytes_of(due_merges().front());
+  if (merging_ || pauses_ > 0) return 0;
+  // A full disk may be unable to copy the leader's components, and so never take its manifest.
+  if ((!leader_merges_ || !scheduler_.has_disk_room()) && has_expired_component()) return 1;
+  return leader_merges_ || due_merges().empty() ? 0 : bytes_of(due_merges().front());
 }
 
 void Upkeep::merge(Scheduler::Turn turn) {

@@ -170,6 +170,10 @@ void Leader::propose() {
     retry_ = context_.runtime.after(can_take ? 0ms : 5ms, [this] { request_beat(); });
   }
   if (proposal.pledges.empty() && !header_changed_) return;
+  if (group_.is_exhausted()) {
+    retry_ = context_.runtime.after(100ms, [this] { request_beat(); });
+    return;
+  }
 
   // Even if every row is a duplicate there is an entry, so that only a majority can answer.
   if (std::exchange(header_changed_, false) || aside) proposal.entry.header = to_stored(header_);

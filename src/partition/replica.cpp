@@ -52,6 +52,9 @@ void Replica::follow_table() {
 }
 
 void Replica::follow_clock() {
+  // A full follower is sent no entries while the others have room, so only the clock tells it the cutoff.
+  if (!leader_ && !installing_ && !context_.scheduler.has_disk_room())
+    store_.expire_before(context_.clock->reading().marks.cutoff);
   if (!leader_) return;
   leader_->follow_clock();
   const Restatement* const running = context_.clock->reading().marks.running_restatement();

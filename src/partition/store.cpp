@@ -47,6 +47,7 @@ void Store::mirror(lsm::Courier& courier, const lsm::Tree::Source& source) {
 Task<> Store::catch_up() {
   co_await records_.catch_up();
   co_await aside_.catch_up();
+  expire_before(records_.cutoff());  // It may have copied a manifest whose cutoff was never logged.
 }
 
 void Store::commit(lsm::Position position, const Entry& entry) {
@@ -66,7 +67,12 @@ void Store::follow(lsm::Position position, const Entry& entry) {
 void Store::adopt(const Bytes& header) {
   const std::pair cutoffs(header_.cutoff, header_.aside_cutoff());
   header_ = header.empty() ? Header{} : from_stored<Header>(header);
-  if (cutoffs == std::pair(header_.cutoff, header_.aside_cutoff())) return;
+  header_.cutoff = std::max(header_.cutoff, records_.cutoff());
+  if (cutoffs != std::pair(header_.cutoff, header_.aside_cutoff())) expire_before(header_.cutoff);
+}
+
+void Store::expire_before(Timestamp cutoff) {
+  header_.cutoff = std::max(header_.cutoff, cutoff);
   records_.drop_before(header_.cutoff);
   aside_.drop_before(header_.aside_cutoff());
 }

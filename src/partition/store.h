@@ -34,6 +34,8 @@ class Store {
   // For the leader, which has staged the entry's records already.
   void commit(lsm::Position position, const Entry& entry);
   void follow(lsm::Position position, const Entry& entry);
+  // Takes on a cutoff that the table's clock has committed, ahead of the log.
+  void expire_before(Timestamp cutoff);
 
   lsm::Position durable_position() const;
   lsm::Position seen_through() const { return std::max(records_.seen_through(), aside_.seen_through()); }

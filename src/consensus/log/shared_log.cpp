@@ -75,6 +75,10 @@ void SharedLog::end_segment_older_than(Duration age) {
   write();
 }
 
+void SharedLog::end_segment_larger_than(uint64_t bytes) {
+  segment_end_due_ |= segments_.size() == 1 && segments_.back().bytes > bytes;
+}
+
 bool SharedLog::witness_vouches_for(const LogContents& contents) {
   const std::optional<Witness> witness = Witness::read(runtime_.disk());
   if (contents.damaged) {
@@ -121,6 +125,12 @@ void SharedLog::forget(GroupId id) {
 uint64_t SharedLog::bytes() const {
   uint64_t total = 0;
   for (const Segment& segment : segments_) total += segment.bytes;
+  return total;
+}
+
+uint64_t SharedLog::unsynced_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [id, log] : groups_) total += log.bytes_between(log.synced(), log.last_index());
   return total;
 }
 

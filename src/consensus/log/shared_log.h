@@ -41,10 +41,13 @@ class SharedLog {
   Task<Loaded> load(GroupId id, LogIndex first, LogIndex last);
 
   uint64_t bytes() const;
+  uint64_t unsynced_bytes() const;
   // Removes a released segment that has not been reused for a while. Call it regularly.
   void trim_spares(bool short_of_room);
   // Starts a new segment if the present one is that old, so that a quiet log can let go of it too.
   void end_segment_older_than(Duration age);
+  // Starts a new one with the next write, if the present one is the only one and that large.
+  void end_segment_larger_than(uint64_t bytes);
   // The segment to release next, if it is complete and no release is under way.
   const Segment* oldest_segment() const;
   // Copies to the head of the log what the groups still hold in the oldest segment, then recycles that.

@@ -68,6 +68,7 @@ void Leadership::on_reply(const Address& from, const AppendReply& reply) {
   follower.has_state = reply.has_state;
   follower.full = reply.full;
   follower.slow = reply.slow;
+  follower.down_to_reserve = reply.down_to_reserve;
   follower.round_confirmed = std::max(follower.round_confirmed, reply.stamp.round);
   if (!reply.accepted) {
     world_.count("raft_appends_rejected_total");
@@ -202,8 +203,11 @@ void Leadership::send_append(const Address& address, Follower& follower, std::ve
   const EntryId previous = log_.id_at(follower.next - 1);
   follower.next += entries.size();
   follower.commit_sent = log_.commit();
+  std::optional<uint64_t> needed_bytes;
+  if (follower.down_to_reserve && follower.votes && needs_reserves())
+    needed_bytes = log_.bytes_between(previous.index, log_.last_index());
   world_.send(address, Append{stamp(follower), previous, std::move(entries), log_.commit(), replicated(),
-                              log_.last_membership_index()});
+                              log_.last_membership_index(), needed_bytes});
 }
 
 void Leadership::send_rebase(const Address& address, Follower& follower) {
@@ -266,6 +270,17 @@ bool Leadership::can_commit() const {
     if (follower.votes) quorum.add({reaches(address), follower.is_recognised(), follower.has_state});
   }
   return quorum.value() > 0;
+}
+
+bool Leadership::needs_reserves() const {
+  if (std::ranges::none_of(std::views::values(followers_), &Follower::down_to_reserve)) return false;
+  Quorum quorum = start_quorum(1);
+  for (const auto& [address, follower] : followers_) {
+    if (follower.votes)
+      quorum.add(
+          {reaches(address) && !follower.down_to_reserve, follower.is_recognised(), follower.has_state});
+  }
+  return quorum.value() == 0;
 }
 
 bool Leadership::has_renaming_due() const {

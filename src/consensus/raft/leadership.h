@@ -44,6 +44,8 @@ class Leadership {
   bool reaches_quorum(std::string_view leaving = {}) const;
   // Whether it also has the state, so that its acknowledgements count.
   bool can_commit() const;
+  // Whether it commits only with followers that are down to the reserves of their disks.
+  bool needs_reserves() const;
 
   // Whether some voter answers under another lineage than the one named, or is struck out and has caught up.
   bool has_renaming_due() const;
@@ -69,6 +71,7 @@ class Leadership {
     bool loading = false;
     bool full = false;
     bool slow = false;
+    bool down_to_reserve = false;
     bool due = true;
     bool votes = false;
     bool has_state = true;  // Until it says otherwise. It has acknowledged nothing yet.

@@ -40,6 +40,8 @@ struct Append {
   LogIndex commit = 0;
   LogIndex replicated = 0;  // Every member has synced this.
   LogIndex membership = 0;  // The leader's newest.
+  // Only if no quorum has room: the size of the leader's entries after `previous`. It adds no more records.
+  std::optional<uint64_t> needed_bytes;
 };
 
 // The leader no longer has what the follower lacks. The follower restarts its log here, and its machine
@@ -60,6 +62,7 @@ struct AppendReply {
   bool ready = false;      // It could lead at once.
   bool full = false;       // It has no room, and drops the entries that it is sent.
   bool slow = false;       // Its last write was.
+  bool down_to_reserve = false;
 };
 
 // The sender no longer leads. If it names a successor, that should stand without a trial.

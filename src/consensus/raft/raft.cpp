@@ -124,6 +124,7 @@ void Raft::handle(const Address& from, Append& append) {
   if (diverged_) return;
   leader_commit_ = append.commit;
   leader_membership_ = append.membership;
+  needed_bytes_ = append.needed_bytes;
   if (!append.entries.empty() && refuses_entries()) {
     world_.count("raft_appends_dropped_total");
     append.entries.clear();
@@ -147,6 +148,7 @@ void Raft::note_match(LogIndex index) {
 // A new leader answers no read until its first entry is committed, and a group leaves full disks only by
 // changing its members. So there is always room for the way to those.
 bool Raft::refuses_entries() const {
+  if (needed_bytes_ && world_.reserve_holds(*needed_bytes_)) return false;
   const bool lacks_membership = log_.last().term < term() || log_.last_index() < leader_membership_;
   return !(lacks_membership && leader_commit_ <= log_.last_index()) && world_.is_full();
 }
@@ -169,6 +171,10 @@ bool Raft::accept(Append& append) {
       }
       world_.count("raft_log_truncations_total");
       log_.truncate_from(index);
+    }
+    if (needed_bytes_) {
+      world_.spend_reserve(entry.data.size());
+      *needed_bytes_ -= std::min<uint64_t>(*needed_bytes_, entry.data.size());
     }
     log_.append(std::move(entry));
   }
@@ -206,7 +212,8 @@ void Raft::reply(bool accepted, LogIndex index) {
   if (diverged_) return;
   const Fitness fitness = world_.fitness();
   world_.send(*leader_, AppendReply{stamp_, accepted, index, acknowledged_, lineage(), world_.has_state(),
-                                    fitness <= Fitness::kSlow, refuses_entries(), fitness == Fitness::kSlow});
+                                    fitness <= Fitness::kSlow, refuses_entries(), fitness == Fitness::kSlow,
+                                    world_.is_down_to_reserve()});
 }
 
 void Raft::handle(const Address& from, AppendReply& reply) {

@@ -133,6 +133,7 @@ class Raft {
   LogIndex replicated_ = 0;
   LogIndex leader_commit_ = 0;
   LogIndex leader_membership_ = 0;
+  std::optional<uint64_t> needed_bytes_;
   bool reply_due_ = false;
 
   Candidacy candidacy_ = Candidacy::kNone;

@@ -34,6 +34,10 @@ class Surroundings {
   virtual bool has_state() const = 0;
   // True while there is no room for more entries.
   virtual bool is_full() const = 0;
+  // Whether the cause is the node's disk or log, rather than a flush that is under way. See Reserve.
+  virtual bool is_down_to_reserve() const { return false; }
+  virtual bool reserve_holds(uint64_t /*bytes*/) const { return false; }
+  virtual void spend_reserve(uint64_t /*bytes*/) {}
   // Whether the wanted voters are known to have been current at some time `since`. If not, it has that
   // checked.
   virtual bool confirm_wanted_voters(Instant since) = 0;

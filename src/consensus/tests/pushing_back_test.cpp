@@ -96,6 +96,43 @@ TEST(PushingBack, AFollowerStopsShortOfAFullDiskAndResumesWhenThereIsRoom) {
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
 }
 
+// The leader has logged what its followers turn out to have no room for.
+TEST(PushingBack, FullFollowersTakeWhatStandsBeforeASmallCommand) {
+  Cluster cluster({.host = {}});
+  ASSERT_TRUE(cluster.converge());
+  for (const size_t node : {1, 2}) cluster.machine(node).disk_faults.capacity_bytes = 100 << 20;
+  ASSERT_TRUE(
+      cluster.world.run_until([&] { return cluster.host(1).is_full() && cluster.host(2).is_full(); }));
+  for (int entry = 0; entry < 8; ++entry) cluster.group(0).propose(Bytes::copy_of(std::string(1 << 20, 'x')));
+  EXPECT_TRUE(cluster.write("a cutoff"));
+  EXPECT_FALSE(cluster.group(0).has_room());
+  EXPECT_TRUE(cluster.group(0).lives_on_reserve());
+
+  cluster.machine(1).disk_faults = {};
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.group(0).has_room(); }));
+}
+
+TEST(PushingBack, ManyGroupsDoNotUseUpTheReserve) {
+  constexpr uint32_t kGroups = 30;
+  Cluster cluster({.groups = kGroups, .host = {}});
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  cluster.machine(1).disk_faults.capacity_bytes = 60 << 20;
+  cluster.world.run_for(10s);
+  const Bytes records = Bytes::copy_of(std::string(3 << 20, 'x'));
+  for (uint32_t id = 1; id < kGroups; ++id) cluster.group(0, id).propose(records);
+  cluster.world.run_for(10s);
+  ASSERT_TRUE(cluster.up(1)) << cluster.machine(1).halt_reason();
+  EXPECT_TRUE(cluster.write("a cutoff"));
+}
+
+TEST(PushingBack, SmallCommandsDoNotUseUpTheReserve) {
+  Cluster cluster({.host = {}});
+  ASSERT_TRUE(cluster.converge());
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).disk_faults.capacity_bytes = 6 << 20;
+  for (int seal = 0; seal < 3000; ++seal) ASSERT_TRUE(cluster.write("a seal")) << seal;
+}
+
 TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {
   for (const size_t rebooted : {0, 1}) {  // The leader, and a follower.
     Cluster cluster({.host = {}});
