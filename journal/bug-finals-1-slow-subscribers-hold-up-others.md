@@ -4,9 +4,7 @@
 - **How it showed.** Eight subscribers read 8 MB finals at 100 kB a second. Prompt subscribers of another table got no final of a view without panes, and
   none after a restatement, for two minutes.
 - **Cause.** The fix of drivers-28 let slow readers keep the subscribers' memory full, and nobody got a turn to read history while it was.
-- **Fix.** A turn is now refused only at twice the limit. A subscriber that then finds its window large, and not held already, drops it and waits in a second
-  queue for room.
-  That queue lets one through at a time: with two, a test failed in CI, and a trace of the charge showed it within 5 MiB of twice the limit.
-- **Cost.** Such a window is read twice. **Left:** a prompt subscriber of large windows of history still waits its turn among the slow ones, since the memory
-  is theirs or its.
-- **Test.** Results.SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory, which was seen to fail first.
+- **Fix.** A window for which there is no memory is rendered in messages of about 32 KiB into a spill file, and read back as its subscriber takes them. Nobody waits for
+  another's memory. The first fix let only small windows pass, and queued the large ones for room, so a prompt subscriber still waited its turn among the slow ones.
+- **Cost.** Such a window is rendered twice, and takes disk space until it is read. With under 1 GiB free there, it waits for memory as before.
+- **Test.** Results.SubscribersThatReadSlowlyStayAndHoldUpNoHistory, which was seen to fail first.

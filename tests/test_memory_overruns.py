@@ -191,8 +191,7 @@ def test_a_window_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: in
     assert totals == [(rows, rows * (rows - 1) // 2, rows)]
 
 
-@pytest.mark.parametrize("rows", [1500000, pytest.param(2000000, marks=pytest.mark.xfail(
-    reason="capacity-1: a set is shed before its last final", raises=AssertionError, strict=False))])
+@pytest.mark.parametrize("rows", [1500000, 2000000])
 def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int) -> None:
     create_view_by_meter(small)
     with subscribe(small[0], view="v", emit="final", since="1970-01-01", where="id < 3") as messages:

@@ -42,13 +42,6 @@ void serve_queries(Engine& engine) {
   };
 }
 
-Task<> close_spill_files(Runtime& runtime, std::shared_ptr<SpillSpace> space) {
-  while (true) {
-    co_await sleep(runtime, 1s);
-    if (space->has_retired()) co_await offload(runtime, Priority::kScan, [space] { space->close_retired(); });
-  }
-}
-
 }  // namespace
 
 MemoryPtr Engine::memory_for(const Allowance& allowance) {
@@ -78,7 +71,6 @@ Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partition
   serve_queries(*engine_);
   add_system_views(*engine_);
   serve_activity(*engine_);
-  engine_->tasks.spawn(close_spill_files(rpc.runtime(), engine_->pool->spill));
   engine_->tasks.spawn(log_lost_retentions(*engine_));
 }
 

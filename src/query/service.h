@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/rpc.h"
+#include "base/spill_space.h"
 #include "query/session.h"
 
 namespace millrace::catalog {
@@ -26,7 +27,6 @@ struct SubscribeRequest;
 namespace millrace::query {
 
 struct Engine;
-class SpillSpace;
 
 // Who reads a virtual table.
 struct Viewer {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/spill_space.h"
 #include "column/builder.h"
 #include "query/errors.h"
-#include "query/exec/spill_space.h"
 #include "query/service.h"
 
 namespace millrace::server {
@@ -20,7 +20,7 @@ void keep_with(Batch& rows, std::shared_ptr<const void> extra) {
 
 class SpilledInput final : public format::SpoolFile {
  public:
-  explicit SpilledInput(std::shared_ptr<query::SpillSpace> space) : file_(std::move(space)) {}
+  explicit SpilledInput(std::shared_ptr<SpillSpace> space) : file_(std::move(space)) {}
 
   uint64_t append(std::string_view bytes) override try {
     return file_.append(bytes);
@@ -32,7 +32,7 @@ class SpilledInput final : public format::SpoolFile {
   Bytes read(uint64_t offset, size_t size) const override { return file_.read(offset, size); }
 
  private:
-  query::SpillFile file_;
+  SpillFile file_;
 };
 
 }  // namespace

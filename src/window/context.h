@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/spill_space.h"
 #include "partition/clock/client.h"
 #include "partition/host.h"
 #include "window/compiled_views.h"
@@ -51,6 +52,7 @@ struct Context {
         partitions(partitions),
         router(router),
         memory(std::make_shared<Ledger>(runtime.memory())),
+        spill(std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())),
         slow_work(std::make_shared<SlowWork>(runtime)),
         clock_reads(std::make_unique<ClockReads>(
             runtime, [&router](partition::TableId table) { return partition::read_clock(router, table); })) {}
@@ -62,6 +64,7 @@ struct Context {
   partition::Host& partitions;
   partition::Router& router;
   std::shared_ptr<Ledger> memory;
+  std::shared_ptr<SpillSpace> spill;
   std::shared_ptr<SlowWork> slow_work;
   std::unique_ptr<ClockReads> clock_reads;
 };

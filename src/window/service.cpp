@@ -63,6 +63,13 @@ ViewStatus status_of(ViewPtr view, std::span<const Described> shards) {
   return status;
 }
 
+Task<> close_spill_files(Runtime& runtime, std::shared_ptr<SpillSpace> space) {
+  while (true) {
+    co_await sleep(runtime, 1s);
+    if (space->has_retired()) co_await offload(runtime, Priority::kScan, [space] { space->close_retired(); });
+  }
+}
+
 }  // namespace
 
 Task<Duration> finals_behind(partition::Router& router, partition::TablePtr table) {
@@ -94,6 +101,7 @@ class Service::Impl {
         partitions.yield_to_finals([this](partition::TableId table) {
           return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
         })};
+    tasks.spawn(close_spill_files(context.runtime, context.spill));
   }
 
   // These three are for a merger, or for this node as the joiner of a branch.
@@ -138,6 +146,7 @@ class Service::Impl {
   Backlog backlog;
   Savers savers;
   std::vector<std::shared_ptr<void>> handlers;
+  TaskScope tasks;
 };
 
 Service::Service(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
@@ -153,6 +162,8 @@ std::unique_ptr<Reading> Service::read(ReadRequest request) {
   SharedView view = impl_->views.compiled(request.view);
   return std::make_unique<WindowReader>(impl_->context, std::move(view), std::move(request));
 }
+
+std::shared_ptr<SpillSpace> Service::spill_space() const { return impl_->context.spill; }
 
 Task<std::vector<ViewStatus>> Service::status() {
   const std::shared_ptr<const catalog::State> state = impl_->context.catalog.state();

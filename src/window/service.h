@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/rpc.h"
+#include "base/spill_space.h"
 #include "expr/expr.h"
 #include "window/event.h"
 
@@ -112,6 +113,9 @@ class Service {
   // Throws kInvalidParameter for a bad cursor. Neither result may outlive the service.
   std::unique_ptr<Subscription> subscribe(SubscribeRequest request);
   std::unique_ptr<Reading> read(ReadRequest request);
+
+  // The node has one, which the layers above use too.
+  std::shared_ptr<SpillSpace> spill_space() const;
 
   // These ask only the mergers, and leave out what one that cannot be reached knows. Views come by name.
   Task<std::vector<ViewStatus>> status();

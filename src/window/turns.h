@@ -13,10 +13,7 @@ class Turns {
  public:
   using Turn = std::shared_ptr<void>;
 
-  // `may_start` can hold the next task back. Call admit() when its answer may have changed.
-  Turns(
-      Runtime& runtime, size_t count, std::function<bool()> may_start = [] { return true; })
-      : runtime_(runtime), left_(count), may_start_(std::move(may_start)) {}
+  Turns(Runtime& runtime, size_t count) : runtime_(runtime), left_(count) {}
 
   // The turn lasts as long as the result.
   Task<Turn> take() {
@@ -25,7 +22,7 @@ class Turns {
       queue_.erase(place);
       admit();
     });
-    while (place != queue_.begin() || !has_room()) {
+    while (place != queue_.begin() || left_ == 0) {
       *place = Future<>(runtime_);
       co_await *place;
     }
@@ -37,16 +34,14 @@ class Turns {
   }
 
   size_t waiting() const { return queue_.size(); }
-  void admit() {
-    if (!queue_.empty() && has_room()) queue_.front().set();
-  }
 
  private:
-  bool has_room() const { return left_ > 0 && may_start_(); }
+  void admit() {
+    if (!queue_.empty() && left_ > 0) queue_.front().set();
+  }
 
   Runtime& runtime_;
   size_t left_;
-  std::function<bool()> may_start_;
   std::list<Future<>> queue_;
 };
 

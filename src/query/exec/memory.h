@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/runtime.h"
-#include "query/exec/spill_space.h"
+#include "base/spill_space.h"
 
 namespace millrace::query {
 
@@ -19,8 +19,8 @@ struct Allowance {
 
 // What all queries on a node draw on.
 struct QueryPool {
-  explicit QueryPool(Runtime& runtime)
-      : budget(runtime.memory()), spill(std::make_shared<SpillSpace>(runtime.disk(), runtime.metrics())) {}
+  QueryPool(Runtime& runtime, std::shared_ptr<SpillSpace> spill)
+      : budget(runtime.memory()), spill(std::move(spill)) {}
 
   MemoryBudget& budget;
   std::atomic<size_t> used_bytes = 0;

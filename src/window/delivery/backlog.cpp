@@ -6,19 +6,26 @@ namespace {
 // About what one reader of history holds, if its windows are large.
 constexpr size_t kTurnBytes = size_t{16} << 20;
 constexpr size_t kTurnsMin = 2;
-constexpr size_t kSmallEventsInLimit = 64;
+constexpr size_t kSharesInLimit = 64;
+constexpr size_t kShareBytesMin = size_t{32} << 10;
+
+// Without the strings, which it may share.
+size_t own_bytes(const Event& event) {
+  size_t bytes = sizeof(Event) + event.json.size();
+  for (const Batch* rows : {&event.rows, &event.removed}) {
+    for (const Column& column : rows->columns) bytes += column.memory_bytes() - column.strings.chars.size();
+  }
+  return bytes;
+}
 
 // Calls `visit(address, bytes)` for each thing that an event holds. Those of one window share their strings.
 void for_each_part(const Event& event, auto visit) {
-  size_t own_bytes = sizeof(Event) + event.json.size();
   for (const Batch* rows : {&event.rows, &event.removed}) {
     for (const Column& column : rows->columns) {
-      const size_t shared_bytes = column.strings.chars.size();
-      if (shared_bytes > 0) visit(column.strings.chars.data(), shared_bytes);
-      own_bytes += column.memory_bytes() - shared_bytes;
+      if (!column.strings.chars.empty()) visit(column.strings.chars.data(), column.strings.chars.size());
     }
   }
-  visit(&event, own_bytes);
+  visit(&event, own_bytes(event));
 }
 
 }  // namespace
@@ -26,20 +33,46 @@ void for_each_part(const Event& event, auto visit) {
 Backlog::Account::Account(Backlog& backlog, ReadingTest is_reading, std::function<void()> evict)
     : backlog_(backlog), is_reading_(std::move(is_reading)), evict_(std::move(evict)) {}
 
-Backlog::Account::~Account() { settle(events_.size()); }
+Backlog::Account::~Account() {
+  set_spooled(0);
+  settle(events_.size());
+}
 
-void Backlog::Account::add(EventPtr event) {
+void Backlog::Account::count(const Event& event) {
   MemoryCharge& charge = backlog_.charge_;
-  for_each_part(*event, [&](const void* part, size_t bytes) {
+  for_each_part(event, [&](const void* part, size_t bytes) {
     if (backlog_.holders_[{part, bytes}]++ == 0) charge.set(charge.bytes() + bytes);
   });
-  events_.push_back(std::move(event));
+}
+
+void Backlog::Account::take_place() {
+  if (events_.empty() && spooled_bytes_ == 0) {
+    if (place_) backlog_.debtors_.erase(*std::exchange(place_, std::nullopt));
+    return;
+  }
   if (!place_) {
     owing_since_ = backlog_.runtime_.now();
     place_ = backlog_.debtors_.insert(backlog_.debtors_.end(), this);
   }
-  if (backlog_.is_over_limit() && backlog_.tasks_.size() == 0)
-    backlog_.tasks_.spawn(backlog_.evict_stalled());
+  if (backlog_.is_short() && backlog_.tasks_.size() == 0) backlog_.tasks_.spawn(backlog_.evict_stalled());
+}
+
+void Backlog::Account::add(EventPtr event) {
+  count(*event);
+  events_.push_back(std::move(event));
+  take_place();
+}
+
+void Backlog::Account::add_first(std::span<const EventPtr> events) {
+  for (const EventPtr& event : events) count(*event);
+  events_.insert(events_.begin(), events.begin(), events.end());
+  take_place();
+  renew();
+}
+
+void Backlog::Account::set_spooled(uint64_t bytes) {
+  backlog_.spooled_bytes_ += bytes - std::exchange(spooled_bytes_, bytes);
+  take_place();
 }
 
 void Backlog::Account::settle(size_t count) {
@@ -55,13 +88,8 @@ void Backlog::Account::settle(size_t count) {
     });
   }
   events_.erase(events_.begin(), events_.begin() + count);
-  if (events_.empty()) {
-    backlog_.debtors_.erase(*std::exchange(place_, std::nullopt));
-  } else {
-    renew();
-  }
-  backlog_.turns_.admit();
-  backlog_.turns_with_room_.admit();
+  renew();
+  take_place();
 }
 
 void Backlog::Account::renew() {
@@ -72,42 +100,36 @@ void Backlog::Account::renew() {
 Backlog::Backlog(Runtime& runtime)
     : runtime_(runtime),
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
-      turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes),
-             [this] { return !is_far_over_limit(); }),
-      // Each may pass the limit by a window, and several together would pass twice the limit.
-      turns_with_room_(runtime, 1, [this] { return !is_over_limit(); }),
+      turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
       charge_(runtime.memory()) {}
 
-bool Backlog::admits(std::span<const EventPtr> events) const {
-  if (!is_over_limit()) return true;
-  size_t new_bytes = 0;
-  for (const EventPtr& event : events) {
-    for_each_part(*event, [&](const void* part, size_t bytes) {
-      if (!holders_.contains({part, bytes})) new_bytes += bytes;
-    });
-  }
-  return admits(new_bytes);
+bool Backlog::has_room_for(std::span<const EventPtr> events, bool are_for_all) const {
+  return !is_over(are_for_all ? 2 * limit_bytes_ : limit_bytes_) ||
+         std::ranges::all_of(events, [&](const EventPtr& event) {
+           return holders_.contains({event.get(), own_bytes(*event)});
+         });
 }
 
-bool Backlog::admits(size_t new_bytes) const {
-  return !is_over_limit() || new_bytes <= limit_bytes_ / kSmallEventsInLimit;
+size_t Backlog::share_bytes() const {
+  if (!is_over(limit_bytes_)) return SIZE_MAX;
+  return is_over(2 * limit_bytes_) ? kShareBytesMin : std::max(kShareBytesMin, limit_bytes_ / kSharesInLimit);
 }
 
 Task<> Backlog::evict_stalled() {
   // Not from within Account::add().
   co_await sleep(runtime_, 1ms);
-  while (is_over_limit()) {
+  while (is_short()) {
     Account& account = *debtors_.front();
     if (const Duration left = account.owing_since_ + kStall - runtime_.now(); left > 0us) {
       co_await sleep(runtime_, left);
       continue;
     }
-    // Slow readers that are all at different windows could otherwise take any amount.
-    if (!is_far_over_limit() && account.is_reading_()) {
+    if (account.is_reading_()) {
       account.renew();
       continue;
     }
     ++runtime_.metrics()["window_subscribers_evicted_total"];
+    account.set_spooled(0);
     account.settle(account.events_.size());
     account.evict_();
   }

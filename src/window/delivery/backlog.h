@@ -1,4 +1,4 @@
-// Bounds what a node holds for all its subscribers together, however many stop reading.
+// Bounds what a node holds for all its subscribers together, however many read slowly or stop.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -25,16 +25,23 @@ class Backlog {
     void add(EventPtr event);
     // The subscriber is done with the oldest `count`.
     void settle(size_t count);
+    // As add(), for events that come before all the others.
+    void add_first(std::span<const EventPtr> events);
+    // What it has waiting on disk is no part of the limit, but counts against those who stall.
+    void set_spooled(uint64_t bytes);
 
    private:
     friend class Backlog;
 
+    void count(const Event& event);
+    void take_place();
     void renew();
 
     Backlog& backlog_;
     ReadingTest is_reading_;
     std::function<void()> evict_;
     std::vector<EventPtr> events_;
+    uint64_t spooled_bytes_ = 0;
     Instant owing_since_;
     std::optional<std::list<Account*>::iterator> place_;  // In debtors_, while it has events.
   };
@@ -43,23 +50,23 @@ class Backlog {
 
   // A turn to read history, which lasts as long as the result.
   Task<Turns::Turn> take_turn() { return turns_.take(); }
-  // One in which events of any size may be added. Slow subscribers can make that a long wait.
-  Task<Turns::Turn> take_turn_with_room() { return turns_with_room_.take(); }
-  bool has_queue() const { return turns_.waiting() > 0 || turns_with_room_.waiting() > 0; }
-  // Whether these may be added without such a turn: there is room, or they are small, or held already.
-  bool admits(std::span<const EventPtr> events) const;
-  bool admits(size_t new_bytes) const;
+  bool has_queue() const { return turns_.waiting() > 0; }
+  // Whether any subscriber may add these: there is room, or they are held already. There is twice the room
+  // for those that all subscribers of a view are about to get.
+  bool has_room_for(std::span<const EventPtr> events, bool are_for_all) const;
+  // What each subscriber may have waiting in memory, whatever the others have.
+  size_t share_bytes() const;
 
  private:
   // One subscriber alone may have a window of any size.
-  bool is_over_limit() const { return charge_.bytes() > limit_bytes_ && debtors_.size() > 1; }
-  bool is_far_over_limit() const { return charge_.bytes() > 2 * limit_bytes_ && debtors_.size() > 1; }
+  bool is_over(size_t bytes) const { return charge_.bytes() > bytes && debtors_.size() > 1; }
+  bool is_short() const { return charge_.bytes() + spooled_bytes_ > limit_bytes_ && debtors_.size() > 1; }
   Task<> evict_stalled();
 
   Runtime& runtime_;
   size_t limit_bytes_;
   Turns turns_;
-  Turns turns_with_room_;
+  uint64_t spooled_bytes_ = 0;
   boost::unordered_flat_map<std::pair<const void*, size_t>, uint32_t> holders_;  // By address and size.
   std::list<Account*> debtors_;                                                  // By owing_since_.
   MemoryCharge charge_;

@@ -70,7 +70,7 @@ std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, co
 std::shared_ptr<Renderer> Channel::renderer(const SharedView& view, const std::optional<expr::Expr>& filter) {
   std::weak_ptr<Renderer>& known = renderers_[{view->def->name, filter}];
   std::shared_ptr<Renderer> renderer = known.lock();
-  if (!renderer) known = renderer = std::make_shared<Renderer>(context_.runtime, view, filter);
+  if (!renderer) known = renderer = std::make_shared<Renderer>(context_, view, filter);
   return renderer;
 }
 

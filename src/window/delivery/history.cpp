@@ -45,7 +45,7 @@ Task<> History::read() {
   windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
   try {
     for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_edition()) {
-      SharedEdition edition = co_await reader_->next_edition();
+      SharedEdition edition = co_await reader_->next_of_any_size();
       last_retired_ = reader_->last_retired();
       if (edition) {
         windows_.add_final(std::move(edition), now);

@@ -36,7 +36,12 @@ Task<> PageReader::fetch(uint32_t index) {
   const Piece& piece = edition_->pieces[index];
   const WindowResult& window = edition_->result;
   std::optional<Bytes> page = piece.result;
-  if (piece.pages > 0) {
+  if (edition_->spool) {
+    size_t number = shards_[index].next_page;
+    for (const Piece& earlier : std::span(edition_->pieces).first(index)) number += earlier.pages;
+    page = co_await offload(context_.runtime, Priority::kScan,
+                            [spool = edition_->spool, number] { return spool->read(number); });
+  } else if (piece.pages > 0) {
     const ReadPage request{{view_->table(), Shard{index, static_cast<uint32_t>(shards_.size())}},
                            view_->id(),
                            window.window.end,
@@ -66,10 +71,11 @@ Task<WindowResult> PageReader::whole() {
     charge.set(bytes += 2 * (part.rows.memory_bytes() + part.keys.memory_bytes()));
     if (charge.is_excessive()) throw too_large(*view_);
   }
-  co_return co_await offload(context_.runtime, Priority::kScan,
-                             [view = view_, parts = std::move(parts), is_saved = edition_->saved.count > 0] {
-                               return is_saved ? concatenated(parts) : view->finished(united(parts));
-                             });
+  co_return co_await offload(
+      context_.runtime, Priority::kScan,
+      [view = view_, parts = std::move(parts), is_in_order = edition_->saved.count > 0 || edition_->spool] {
+        return is_in_order ? concatenated(parts) : view->finished(united(parts));
+      });
 }
 
 Task<WindowResult> PageReader::next_part() {
@@ -83,7 +89,8 @@ Task<WindowResult> PageReader::next_part() {
 
   // No row that is yet to be fetched comes before this one.
   std::optional<KeyedRow> bound;
-  for (size_t index = 0; index < shards_.size() && is_closed(edition_->result.status); ++index) {
+  const bool merges = shards_.size() > 1 && is_closed(edition_->result.status);
+  for (size_t index = 0; merges && index < shards_.size(); ++index) {
     const Batch& keys = shards_[index].rows.keys;
     if (has_pages_left(index) && (!bound || KeyedRow{&keys, keys.rows - 1} < *bound))
       bound = {&keys, keys.rows - 1};

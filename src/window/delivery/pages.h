@@ -15,7 +15,7 @@ class PageReader {
   bool has_more() const;
   // The next rows. Those of a closed window come in the order of their keys. Throws
   // kUnavailable if the window is no longer to be had.
-  Task<WindowResult> next() { return view_->ranking && edition_->saved.count == 0 ? whole() : next_part(); }
+  Task<WindowResult> next() { return needs_ranking() ? whole() : next_part(); }
   // Instead, all rows at once. Also throws if they do not fit in memory.
   Task<WindowResult> whole();
 
@@ -25,6 +25,7 @@ class PageReader {
     uint32_t next_page = 0;
   };
 
+  bool needs_ranking() const { return view_->ranking && edition_->saved.count == 0 && !edition_->spool; }
   bool has_pages_left(size_t index) const;
   Task<> fetch(uint32_t index);
   Task<WindowResult> next_part();

@@ -347,6 +347,16 @@ bool WindowReader::needs_parts(const WindowResult& result) const {
          result.window.end <= clock_.marks.seal() && recomputation_.missing().empty();
 }
 
+Task<SharedEdition> WindowReader::next_of_any_size() {
+  const SharedEdition edition = co_await next_edition();
+  if (!edition || !needs_parts(edition->result)) co_return edition;
+  try {
+    co_return co_await Recomputation(context_, view_, {}).spool(edition->result.window, clock_.marks);
+  } catch (const Error& error) {
+    throw error.is(kClockMoved) ? Error(sqlstate::kUnavailable, "{}", error.message()) : error;
+  }
+}
+
 Task<WindowResult> WindowReader::next_part() {
   try {
     Recomputation::Part part = co_await parts_->take_part(parted_window_, clock_.marks);

@@ -23,6 +23,8 @@ class WindowReader final : public Reading {
 
   // The next window that has records, though it may have no rows or have failed. Null at the end.
   Task<SharedEdition> next_edition();
+  // As that, but a closed window whose rows do not fit in memory comes in pages from this node's disk.
+  Task<SharedEdition> next_of_any_size();
   bool has_edition() const { return !ready_.empty(); }
   // As next_edition(), with its rows, however many.
   Task<std::optional<WindowResult>> next_whole();

@@ -26,6 +26,12 @@ Task<Chunk> ranked(Runtime& runtime, SharedView view, Chunk chunk) {
   });
 }
 
+SharedEdition failed(WindowResult result, const partition::Marks& marks) {
+  result.status = Status::kFailed;
+  annotate(result, marks);
+  return std::make_shared<Edition>(std::move(result));
+}
+
 Error restating(const View& view) {
   return Error(kClockMoved, "a restatement of view \"{}\" is under way", view.def->name);
 }
@@ -244,6 +250,56 @@ Task<Recomputation::Part> Recomputation::take_part(TimeRange window, partition::
     }
     pull_span_ = kEndOfTime - Timestamp();
   }
+}
+
+Task<SharedEdition> Recomputation::spool(TimeRange window, partition::Marks marks) {
+  for (slice_.count = 4;; slice_.count *= 4) {
+    try {
+      co_return co_await spool_parts(window, marks);
+    } catch (const Error& error) {
+      if (error.is(SpillSpace::kDiskFull)) {
+        throw Error(error.code(), "a window of view \"{}\" fits neither the node's memory nor its disk",
+                    view_->def->name);
+      }
+      if (!error.is(sqlstate::kOutOfMemory)) throw;
+      if (slice_.count >= kSlicesMax) co_return failed({.window = window, .error = error}, marks);
+    }
+    pull_span_ = kEndOfTime - Timestamp();
+  }
+}
+
+// Each slice is a piece, which its reader merges with the others as it would a shard's. A top is one piece.
+Task<SharedEdition> Recomputation::spool_parts(TimeRange window, const partition::Marks& marks) {
+  const auto spool = co_await offload(context_.runtime, Priority::kScan,
+                                      [space = context_.spill] { return std::make_shared<Spool>(space); });
+  Edition edition{.result = {window}, .spool = spool};
+  annotate(edition.result, marks);
+  ranked_ = {};
+  const size_t page_rows = 2 * Piece::kPageRows / slice_.count;
+  bool is_last = false;
+  for (uint32_t index = 0; !is_last; ++index) {
+    Part part{edition.result, index + 1 == slice_.count};
+    if (view_->ranking) {
+      part = co_await sweep_part_of_top(window, marks);
+    } else {
+      slice_.index = index;
+      for (WindowResult& slice : (co_await sweep({window.end, window.end + 1us}, marks)).results)
+        part.result = std::move(slice);
+    }
+    if (part.result.error) co_return failed(std::move(part.result), marks);
+    is_last = part.is_last;
+    if (part.result.rows.rows == 0) continue;
+    annotate(part.result, marks);
+    if (edition.pieces.empty() || !view_->ranking) edition.pieces.push_back({to_bytes(edition.result)});
+    edition.pieces.back().pages +=
+        co_await offload(context_.runtime, Priority::kScan, [spool, all = std::move(part.result), page_rows] {
+          uint32_t pages = 0;
+          for (size_t first = 0; first < all.rows.rows; first += page_rows, ++pages)
+            spool->add(to_bytes(slice_of(all, first, first + page_rows)));
+          return pages;
+        });
+  }
+  co_return std::make_shared<Edition>(std::move(edition));
 }
 
 // Slices go by hash, so any of them may have the next rows.

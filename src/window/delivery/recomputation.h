@@ -2,6 +2,7 @@
 #pragma once
 
 #include "window/delivery/unrolled_view.h"
+#include "window/merging/edition.h"
 #include "window/panes/pull.h"
 #include "window/panes/sweep.h"
 
@@ -38,6 +39,8 @@ class Recomputation {
   // Instead, for a closed window whose rows do not fit in memory: as many as do, of
   // those after the last that it gave. Each call scans all the window's records.
   Task<Part> take_part(TimeRange window, partition::Marks marks);
+  // Or all of such a window, as pages on this node's disk.
+  Task<SharedEdition> spool(TimeRange window, partition::Marks marks);
 
   // Finds the stretch of `range` that has records as of now, or may have lost some to retention. Like take(),
   // it throws if a partition cannot be reached, unless results may be incomplete.
@@ -60,6 +63,7 @@ class Recomputation {
   Task<Chunk> sweep_in_slices(TimeRange some, const partition::Marks& marks);
   Task<Part> sweep_part(TimeRange window, const partition::Marks& marks);
   Task<Part> sweep_part_of_top(TimeRange window, const partition::Marks& marks);
+  Task<SharedEdition> spool_parts(TimeRange window, const partition::Marks& marks);
   // Nothing if it must be done the other way.
   Task<std::optional<Chunk>> sweep_unrolled(TimeRange some, const partition::Marks& marks);
   Chunk finished(Chunk chunk, TimeRange ends, TimeRange some, const partition::Marks& marks) const;

@@ -161,9 +161,9 @@ Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
   return line.finish();
 }
 
-Batch part_of(const Batch& batch, size_t first) {
+Batch part_of(const Batch& batch, size_t first, size_t count) {
   if (first >= batch.rows) return {};
-  return batch.slice(first, std::min(first + Event::kRowsMax, batch.rows));
+  return batch.slice(first, std::min(first + count, batch.rows));
 }
 
 std::string error_of(const WindowResult& result) { return result.error ? result.error->message() : ""; }
@@ -184,10 +184,9 @@ WindowResult passing(const WindowResult& all, const std::optional<expr::Evaluato
   return result;
 }
 
-}  // namespace
-
-std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
-                             const Delivery& delivery) {
+// The first event has up to `count` rows. `take` is given each, and says how many the next may have.
+void make_events(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+                 size_t count, const std::function<size_t(Event)>& take) {
   const WindowResult result = passing(delivery.edition->result, filter);
   const Changes changes = delivery.previous
                               ? changes_between(view, passing(delivery.previous->result, filter), result)
@@ -195,26 +194,51 @@ std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluat
   const std::string known_error = delivery.previous ? error_of(delivery.previous->result) : "";
   if (changes.changed.rows == 0 && changes.removed.rows == 0 && error_of(result) == known_error) {
     const bool is_relabelled = result.rows.rows > 0 && delivery.previous->result.status != result.status;
-    if (delivery.more || !(is_closed(result.status) || is_relabelled)) return {};
+    if (delivery.more || !(is_closed(result.status) || is_relabelled)) return;
   }
 
-  std::vector<EventPtr> events;
   const size_t rows = std::max(changes.changed.rows, changes.removed.rows);
-  for (size_t first = 0; first == 0 || first < rows; first += Event::kRowsMax) {
+  for (size_t first = 0; first == 0 || first < rows;) {
     Event event{.view = view.def,
                 .window = result.window,
                 .status = result.status,
                 .revision = delivery.revision,
-                .rows = part_of(changes.changed, first),
-                .removed = part_of(changes.removed, first),
+                .rows = part_of(changes.changed, first, count),
+                .removed = part_of(changes.removed, first, count),
                 .missing_feeds = result.missing_feeds,
-                .more = (delivery.more && !result.error) || first + Event::kRowsMax < rows,
+                .more = (delivery.more && !result.error) || first + count < rows,
                 .error = result.error};
     if (!event.more) event.cursor = delivery.cursor.to_string();
-    if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first));
-    events.push_back(std::make_shared<Event>(std::move(event)));
+    if (delivery.json) event.json = window_json(view, event, part_of(changes.replaced, first, count));
+    first += std::exchange(count, take(std::move(event)));
   }
+}
+
+}  // namespace
+
+std::vector<EventPtr> render(const View& view, const std::optional<expr::Evaluator>& filter,
+                             const Delivery& delivery) {
+  std::vector<EventPtr> events;
+  make_events(view, filter, delivery, Event::kRowsMax, [&](Event event) {
+    events.push_back(std::make_shared<Event>(std::move(event)));
+    return Event::kRowsMax;
+  });
   return events;
+}
+
+void render(const View& view, const std::optional<expr::Evaluator>& filter, const Delivery& delivery,
+            Spool& spool) {
+  constexpr size_t kFirstRows = 16;
+  make_events(view, filter, delivery, kFirstRows, [&](Event event) {
+    event.view = nullptr;
+    const Bytes page = to_bytes(event);
+    spool.add(page);
+    const size_t rows = std::max(event.rows.rows, event.removed.rows);
+    const size_t slots =
+        event.rows.rows * event.rows.columns.size() + event.removed.rows * event.removed.columns.size();
+    return std::clamp<size_t>(rows * kSpooledEventBytes / (page.size() + slots * sizeof(int64_t)), 1,
+                              Event::kRowsMax);
+  });
 }
 
 EventPtr render_progress(Event progress, bool json) {

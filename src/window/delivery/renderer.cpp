@@ -10,10 +10,19 @@ constexpr size_t kRenderingsMax = 64;
 
 }  // namespace
 
-Renderer::Renderer(Runtime& runtime, SharedView view, const std::optional<expr::Expr>& filter)
-    : runtime_(runtime), view_(std::move(view)), filter_(filter) {}
+Renderer::Renderer(const Context& context, SharedView view, const std::optional<expr::Expr>& filter)
+    : runtime_(context.runtime), spill_(context.spill), view_(std::move(view)), filter_(filter) {}
 
 Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority priority) {
+  co_return (co_await rendering_of(std::move(delivery), priority))->events;
+}
+
+Task<SharedSpool> Renderer::spool_for(Delivery delivery, Priority priority) {
+  delivery.is_spooled = true;
+  co_return or_throw(Result<SharedSpool>((co_await rendering_of(std::move(delivery), priority))->spool));
+}
+
+Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery delivery, Priority priority) {
   const auto found = std::ranges::find(renderings_, delivery, &Rendering::delivery);
   const auto rendering = found != renderings_.end()
                              ? *found
@@ -24,16 +33,30 @@ Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority pri
     ++runtime_.metrics()["window_renderings_total"];
     tasks_.spawn(run(rendering, priority));
   }
-  if (!rendering->events) co_await rendering->done.wait();
-  co_return *rendering->events;
+  if (!rendering->is_done) co_await rendering->done.wait();
+  co_return rendering;
 }
 
 // Not a task of any one subscriber's, which may leave while others wait.
 Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
-  rendering->events = co_await offload_stoppable(
-      runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
-        return render(*view, filter, delivery);
-      });
+  if (rendering->delivery.is_spooled) {
+    const auto fill = [view = view_, filter = filter_, delivery = rendering->delivery, space = spill_] {
+      const auto spool = std::make_shared<Spool>(space);
+      render(*view, filter, delivery, *spool);
+      return spool;
+    };
+    try {
+      rendering->spool = co_await offload_stoppable(runtime_, priority, fill);
+    } catch (const Error& error) {
+      rendering->spool = std::unexpected(error);
+    }
+  } else {
+    rendering->events = co_await offload_stoppable(
+        runtime_, priority, [view = view_, filter = filter_, delivery = rendering->delivery] {
+          return render(*view, filter, delivery);
+        });
+  }
+  rendering->is_done = true;
   rendering->done.notify();
 }
 

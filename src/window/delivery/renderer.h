@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "base/async.h"
+#include "window/context.h"
 #include "window/delivery/render.h"
 
 namespace millrace::window {
@@ -11,10 +11,12 @@ namespace millrace::window {
 // Only its subscribers may own it.
 class Renderer : public std::enable_shared_from_this<Renderer> {
  public:
-  Renderer(Runtime& runtime, SharedView view, const std::optional<expr::Expr>& filter);
+  Renderer(const Context& context, SharedView view, const std::optional<expr::Expr>& filter);
 
   // Subscribers that are at the same place share one rendering.
   Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
+  // The same, on disk. Throws if that fails or is full.
+  Task<SharedSpool> spool_for(Delivery delivery, Priority priority);
   // Call every second or two.
   void tick();
 
@@ -23,12 +25,16 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
     Delivery delivery;
     Instant started;
     Signal done;
-    std::optional<std::vector<EventPtr>> events;
+    bool is_done = false;
+    std::vector<EventPtr> events;
+    Result<SharedSpool> spool;
   };
 
+  Task<std::shared_ptr<Rendering>> rendering_of(Delivery delivery, Priority priority);
   Task<> run(std::shared_ptr<Rendering> rendering, Priority priority);
 
   Runtime& runtime_;
+  std::shared_ptr<SpillSpace> spill_;
   SharedView view_;
   std::optional<expr::Evaluator> filter_;
   std::deque<std::shared_ptr<Rendering>> renderings_;

@@ -1,13 +1,13 @@
 #include "window/delivery/view_subscription.h"
 
+#include <spdlog/spdlog.h>
+
 #include "window/marks.h"
 
 namespace millrace::window {
 namespace {
 
 constexpr std::string_view kRetired = "72000";
-constexpr size_t kOutboxEventsMax = 256;
-constexpr size_t kOutboxRowsMax = 1 << 15;
 constexpr Duration kTurn = 2s;
 // A view may take any time to compute, so those who wait for a read of its history hold turns only this long.
 constexpr Duration kSlowHistory = 3s;
@@ -30,65 +30,6 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
 }
 
 }  // namespace
-
-Outbox::Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading)
-    : backlog_(backlog),
-      account_(backlog, std::move(is_reading), [this] { evict(); }),
-      evicted_(runtime),
-      filled_(runtime),
-      emptied_(runtime) {}
-
-void Outbox::evict() {
-  events_.clear();
-  taken_ = 0;
-  rows_ = kOutboxRowsMax;  // So that no view goes on.
-  error_.reset();
-  fail(Error(
-      sqlstate::kOutOfMemory,
-      "the subscriber stopped reading while the node was short of memory: resume from its last cursor"));
-  evicted_.set();
-}
-
-Task<bool> Outbox::wait_for_room(Instant deadline) {
-  while (!has_room()) {
-    if (!co_await emptied_.wait_until(deadline)) co_return false;
-  }
-  co_return true;
-}
-
-bool Outbox::has_room() const {
-  return events_.size() < kOutboxEventsMax && rows_ < kOutboxRowsMax && backlog_.admits(events_bytes_);
-}
-
-Task<> Outbox::wait_for_room() {
-  while (!has_room()) co_await emptied_.wait();
-}
-
-void Outbox::add(EventPtr event, bool more_follows) {
-  if (error_) return;
-  rows_ += event->rows.rows + event->removed.rows;
-  events_bytes_ += event->json.size() + event->rows.memory_bytes();
-  account_.add(event);
-  events_.push_back(std::move(event));
-  if (!more_follows || !has_room()) filled_.notify();
-}
-
-void Outbox::fail(Error error) {
-  if (!error_) error_ = std::move(error);
-  filled_.notify();
-}
-
-Task<std::vector<EventPtr>> Outbox::take() {
-  account_.settle(std::exchange(taken_, 0));
-  while (events_.empty()) {
-    if (error_) throw Error(*error_);
-    co_await filled_.wait();
-  }
-  rows_ = events_bytes_ = 0;
-  taken_ = events_.size();
-  emptied_.notify();
-  co_return std::exchange(events_, {});
-}
 
 ViewSubscription::ViewSubscription(const Context& context, Channels& channels, Outbox& outbox,
                                    SharedView view, Options options)
@@ -207,11 +148,7 @@ Task<bool> ViewSubscription::step() {
 Task<> ViewSubscription::send_live(SharedEdition final) {
   const Timestamp end = final->result.window.end;
   try {
-    const Cursor next{cursor_.view, end, cursor_.restated};
-    // Without a filter, all subscribers share one copy.
-    if (co_await send_closed(final, next, Priority::kPane, !options_.filter)) co_return;
-    const Turns::Turn turn = co_await outbox_.backlog().take_turn_with_room();
-    co_await send_closed(final, next, Priority::kPane, true);
+    co_await send_closed(final, {cursor_.view, end, cursor_.restated}, Priority::kPane);
   } catch (const Error&) {
     unpaged_through_ = end;
     throw;
@@ -261,7 +198,7 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
        window = windows.next(window)) {
     co_await outbox_.wait_for_room();
     co_await send_closed(std::make_shared<Edition>(WindowResult{window, Status::kRestated}), cursor_,
-                         Priority::kScan, true);
+                         Priority::kScan);
   }
   cursor_.through = closed_through_ = std::max(watermark, options_.from.value_or(watermark));
 }
@@ -271,9 +208,7 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
 Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
                                       Timestamp retained_from,
                                       std::function<Cursor(Timestamp end)> cursor_after) {
-  bool has_room = std::exchange(needs_room_, false);
-  Turns::Turn turn =
-      co_await (has_room ? outbox_.backlog().take_turn_with_room() : outbox_.backlog().take_turn());
+  Turns::Turn turn = co_await outbox_.backlog().take_turn();
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
   for (std::shared_ptr<History> history; after < through;) {
@@ -297,13 +232,12 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
     // Pages wait for the subscriber, which must not keep others from their turns.
     if (edition->is_paged()) turn = nullptr;
     try {
-      needs_room_ = !co_await send_closed(edition, cursor_after(after), Priority::kScan,
-                                          std::exchange(has_room, false));
+      const Timer yielding = context_.runtime.after(kSlowHistory, [&turn] { turn = nullptr; });
+      co_await send_closed(edition, cursor_after(after), Priority::kScan);
     } catch (const Error&) {
       history->abandon();
       throw;
     }
-    if (needs_room_) co_return false;
     if (!turn) turn = co_await outbox_.backlog().take_turn();
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
@@ -313,9 +247,7 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
   co_return true;
 }
 
-// False if it has sent nothing, for want of room.
-Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority,
-                                         bool has_room) {
+Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority) {
   const WindowResult& result = edition->result;
   retained_from_ = std::min(retained_from_, result.window.begin);
   const auto sent = provisional_.find(result.window.end);
@@ -330,15 +262,12 @@ Task<bool> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Pri
       co_await send_pages(delivery);
     } else {
       const bool more_follows = priority == Priority::kPane && channel_->bulletin().final_after(next.through);
-      std::vector<EventPtr> events = co_await renderer_->events_for(delivery, priority);
-      if (!has_room && !outbox_.backlog().admits(events)) co_return false;
-      for (EventPtr& event : events) outbox_.add(std::move(event), more_follows);
+      co_await post(delivery, priority, more_follows);
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
   cursor_ = next;
   advance(next.through);
-  co_return true;
 }
 
 Task<> ViewSubscription::send_pages(Delivery delivery) {
@@ -346,11 +275,37 @@ Task<> ViewSubscription::send_pages(Delivery delivery) {
     co_await outbox_.wait_for_room();
     delivery.edition = std::make_shared<Edition>(co_await pages.next());
     delivery.more = pages.has_more();
-    for (EventPtr& event : co_await renderer_->events_for(delivery, Priority::kScan)) {
-      stage_ = event->more ? Stage::kWithinWindow : Stage::kBetweenWindows;
-      outbox_.add(std::move(event));
-      if (stage_ == Stage::kBetweenWindows) co_return;  // Also if the window has failed.
+    const Posted posted = co_await post(delivery, Priority::kScan);
+    if (posted == Posted::kNothing) continue;
+    stage_ = posted == Posted::kPart ? Stage::kWithinWindow : Stage::kBetweenWindows;
+    if (posted == Posted::kEnd) co_return;  // Also if the window has failed.
+  }
+}
+
+// Events for which other subscribers have left no memory wait on disk.
+Task<ViewSubscription::Posted> ViewSubscription::post(Delivery delivery, Priority priority,
+                                                      bool more_follows) {
+  const bool is_for_all = priority != Priority::kScan && !options_.filter;
+  while (true) {
+    std::vector<EventPtr> events = co_await renderer_->events_for(delivery, priority);
+    if (events.empty()) co_return Posted::kNothing;
+    const Posted posted = events.back()->more ? Posted::kPart : Posted::kEnd;
+    if (outbox_.admits(events, is_for_all)) {
+      for (EventPtr& event : events) outbox_.add(std::move(event), more_follows);
+      co_return posted;
     }
+    events.clear();
+    if (!outbox_.has_room()) {
+      co_await outbox_.wait_for_room();
+      continue;
+    }
+    try {
+      co_await outbox_.add(renderer_->spool_for(delivery, priority), view_->def);
+      co_return posted;
+    } catch (const Error& error) {
+      spdlog::debug("a subscriber's events cannot wait on disk: {}", error.message());
+    }
+    co_await sleep(context_.runtime, kStall / 2);
   }
 }
 
@@ -387,9 +342,7 @@ Task<bool> ViewSubscription::send_revision() {
 Task<> ViewSubscription::revise(Sent& sent, SharedEdition edition) {
   const Delivery delivery{edition, sent.edition, sent.revision + 1, as_given(cursor_), options_.json};
   if (sent.edition || edition->result.rows.rows > 0 || edition->result.error) {
-    std::vector<EventPtr> events = co_await renderer_->events_for(delivery, Priority::kRevision);
-    if (!events.empty()) sent.revision = delivery.revision;
-    for (EventPtr& event : events) outbox_.add(std::move(event));
+    if (co_await post(delivery, Priority::kRevision) != Posted::kNothing) sent.revision = delivery.revision;
   }
   sent.edition = std::move(edition);
 }

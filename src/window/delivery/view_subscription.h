@@ -1,44 +1,11 @@
 // One subscriber's way through one view's results.
 #pragma once
 
-#include "window/delivery/backlog.h"
 #include "window/delivery/channel.h"
+#include "window/delivery/outbox.h"
 #include "window/service.h"
 
 namespace millrace::window {
-
-// A subscription's events that have yet to be taken.
-class Outbox {
- public:
-  Outbox(Runtime& runtime, Backlog& backlog, ReadingTest is_reading);
-
-  bool has_room() const;
-  // False if the deadline came first.
-  Task<bool> wait_for_room(Instant deadline);
-  Task<> wait_for_room();
-  // If `more_follows`, the subscriber is not woken for it while there is room.
-  void add(EventPtr event, bool more_follows = false);
-  // Ends the subscription, once the events before have been taken.
-  void fail(Error error);
-  // Also says that the subscriber is done with those taken before.
-  Task<std::vector<EventPtr>> take();
-  Future<> evicted() const { return evicted_; }
-  Backlog& backlog() const { return backlog_; }
-
- private:
-  void evict();
-
-  Backlog& backlog_;
-  Backlog::Account account_;
-  Future<> evicted_;
-  std::vector<EventPtr> events_;
-  size_t taken_ = 0;
-  size_t rows_ = 0;
-  size_t events_bytes_ = 0;
-  std::optional<Error> error_;
-  Signal filled_;
-  Signal emptied_;
-};
 
 // It works only while the outbox has room, and decides what comes next only then, so a slow subscriber costs
 // nothing but its place.
@@ -62,6 +29,8 @@ class ViewSubscription {
  private:
   enum class Stage : uint8_t { kStarting, kBetweenWindows, kWithinWindow };
 
+  enum class Posted : uint8_t { kNothing, kPart, kEnd };  // Of a window.
+
   struct Sent {
     SharedEdition edition;
     uint32_t revision = 0;
@@ -80,8 +49,9 @@ class ViewSubscription {
   Task<> withdraw_after(Timestamp watermark);
   Task<bool> send_all(Timestamp after, Timestamp through, History::Terms terms, Timestamp retained_from,
                       std::function<Cursor(Timestamp end)> cursor_after);
-  Task<bool> send_closed(SharedEdition edition, Cursor next, Priority priority, bool has_room);
+  Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
   Task<> send_pages(Delivery delivery);
+  Task<Posted> post(Delivery delivery, Priority priority, bool more_follows = false);
   Task<bool> send_revision();
   Task<> revise(Sent& sent, SharedEdition edition);
   void advance(Timestamp through);
@@ -106,7 +76,6 @@ class ViewSubscription {
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
-  bool needs_room_ = false;                // For the next window of history.
   uint32_t revision_max_ = 0;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.
   Timestamp reported_through_ = kBeginningOfTime;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "window/spool.h"
 #include "window/view.h"
 
 namespace millrace::window {
@@ -44,6 +45,7 @@ struct Edition {
   Basis basis;
   std::vector<Piece> pieces;  // By shard.
   SavedPages saved;           // In their stead. It is not encoded.
+  SharedSpool spool;          // If it was computed on this node: the pages of one piece after the other.
   mutable size_t known_bytes = 0;
 };
 

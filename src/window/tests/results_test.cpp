@@ -1,6 +1,4 @@
 // What readers and subscribers get, against a naive recomputation.
-#include <gtest/gtest-spi.h>
-
 #include "partition/clock/client.h"
 #include "window/tests/cluster.h"
 
@@ -209,12 +207,17 @@ TEST_F(Results, SubscribersThatStallOnHistoryAreEvictedWhenMemoryIsShortAndOther
   world->run_for(30s);
 
   expect_finals(view);
-  EXPECT_GE(metric("window_subscribers_evicted_total"), 9);
   EXPECT_TRUE(stalled.front()->evicted().ready());
   EXPECT_THROW(world->run(stalled.front()->next()), Error);
+
+  // Those that stay hold no more than the limit, in memory and on disk together.
+  const MemoryBudget& memory = nodes[0].machine->runtime().memory();
+  const size_t with_stalled = memory.used_bytes() + metric("query_spill_bytes");
+  stalled.clear();
+  EXPECT_LE(with_stalled - memory.used_bytes(), memory.limit_bytes() / 8);
 }
 
-TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory) {
+TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoHistory) {
   form(3, 1, {}, size_t{32} << 20);
   const TestView& large = create({.window = {1s, 1s}, .keys = {"meter"}});
   const TestView& small = create({.window = {1s, 1s}});
@@ -233,11 +236,42 @@ TEST_F(Results, SubscribersThatReadSlowlyStayAndHoldUpNoSmallHistory) {
   EXPECT_EQ(told[small.def->id].closed().size(), 20);
   EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
 
-  // Expected to fail (finals-1): large windows of history wait for the memory that the slow ones have.
   subscribe(0, {.views = {large.def}, .from = kStart - 1h, .json = true});
-  world->run_for(5s);
-  const size_t large_finals = told[large.def->id].closed().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(large_finals, 20), "large_finals");
+  expect_finals(large);
+}
+
+TEST_F(Results, SlowSubscribersAtDifferentWindowsStayWithinTheMemoryAndDelayNoFilteredFinal) {
+  constexpr size_t kMemoryBytes = size_t{32} << 20;
+  form(3, 1, {}, kMemoryBytes);
+  const TestView& view = create({.window = {1s, 1s}, .keys = {"meter"}});
+  subscribe(
+      0,
+      {.views = {view.def},
+       .finals_only = true,
+       .json = true,
+       .filters = {{view.def->id, expr::call(">=", {expr::column(1, expr::kBigint), expr::number("0")})}}});
+  std::vector<std::unique_ptr<Subscription>> slow(40);
+  for (Timestamp time = kStart - 1h; std::unique_ptr<Subscription>& subscription : slow) {
+    subscription = nodes[0].windows->subscribe(
+        {.views = {view.def}, .finals_only = true, .from = time, .json = true, .is_reading = [] {
+           return true;
+         }});
+    std::vector<Record> some(5000, {.time = time});
+    for (int64_t meter = 0; Record& record : some) record.meter = meter++;
+    write(some, time += 1s);
+    ASSERT_TRUE(world->run_until([&] { return told[view.def->id].final_through >= time; }, 5s));
+    while (std::ranges::count(world->run(subscription->next()), Event::Type::kWindow, &Event::type) == 0) {
+    }
+  }
+  world->run_for(10s);
+  expect_finals(view);
+  EXPECT_EQ(metric("window_subscribers_evicted_total"), 0);
+  EXPECT_LT(nodes[0].machine->runtime().memory().used_bytes(), kMemoryBytes);
+  EXPECT_GT(metric("query_spill_bytes"), 0);
+
+  slow.clear();
+  world->run_for(10s);
+  EXPECT_EQ(metric("query_spill_bytes"), 0);
 }
 
 TEST_F(Results, SlowSubscribersOfManySmallWindowsDoNotFillTheMemoryUntilTheyAreEvicted) {
@@ -363,7 +397,7 @@ TEST_F(Results, AFilterMayUseTheWindowsBounds) {
   EXPECT_FALSE(told[view.def->id].open().empty());
 }
 
-TEST_F(Results, AViewWithTooManyGroupsFailsAlone) {
+TEST_F(Results, AViewWithMoreRowsThanFitInMemoryGetsItsFinalsAndHoldsUpNoOther) {
   form(3, 1, {}, size_t{8} << 20);
   const TestView& small = create({.window = {10s, 10s}, .keys = {"district"}});
   const TestView& huge = create({.window = {10s, 10s}, .keys = {"meter"}});
@@ -378,8 +412,14 @@ TEST_F(Results, AViewWithTooManyGroupsFailsAlone) {
   write(std::vector<Record>{{1, kStart - 5s}}, kStart);
   expect_finals(small);
   world->run_for(10s);
-  EXPECT_EQ(told[huge.def->id].windows[kStart - 10s].status, Status::kFailed);
-  EXPECT_EQ(told[huge.def->id].windows[kStart].status, Status::kFinal);
+  EXPECT_EQ(told[huge.def->id].windows[kStart - 10s].status, Status::kFinal);
+  expect_finals(huge);
+  std::vector<int64_t> meters;
+  for (const EventPtr& event : told[huge.def->id].events) {
+    if (event->window.end == kStart - 10s && is_closed(event->status) && event->rows.rows > 0)
+      std::ranges::copy(event->rows.columns[0].as<int64_t>(), std::back_inserter(meters));
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(meters));
 }
 
 TEST_F(Results, ViewsComeAndGoUnderLoadWithoutDisturbingOthers) {

@@ -73,5 +73,20 @@ TEST_F(TopViews, NomineesThatComeInPagesAreRankedTogether) {
   EXPECT_EQ(read(1, {.view = view.def, .in_parts = true}).size(), 1);
 }
 
+TEST_F(TopViews, ASubscriberGetsMoreTiesThanFitInMemory) {
+  form(3, 1, {}, size_t{8} << 20);
+  const TestView& view =
+      create({.window = {10s, 10s}, .keys = {"meter"}, .top = {{1, Top::Ties::kShareRank}}});
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  std::vector<Record> some(2000, {.time = kStart - 15s});
+  for (int64_t meter = 0; meter < 96'000; write(some, {})) {
+    for (Record& record : some) record.meter = meter++;
+  }
+  write({}, kStart);
+  world->run_for(10s);
+  expect_finals(view);
+  EXPECT_GT(metric("query_spilled_bytes_total"), 0);
+}
+
 }  // namespace
 }  // namespace millrace::window

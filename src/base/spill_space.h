@@ -1,4 +1,4 @@
-// The disk that a node's queries use for what does not fit in memory. Thread-safe; calls block.
+// The disk that a node uses for what does not fit in memory. Thread-safe; calls block.
 //
 // A file loses its name as soon as it is made, so the system takes its space back even after a crash.
 #pragma once
@@ -8,10 +8,12 @@
 #include "base/disk.h"
 #include "base/metrics.h"
 
-namespace millrace::query {
+namespace millrace {
 
 class SpillSpace {
  public:
+  static constexpr std::string_view kDiskFull = "53100";
+
   SpillSpace(Disk& disk, Metrics& metrics)
       : disk_(disk),
         used_bytes_(metrics["query_spill_bytes"]),
@@ -53,7 +55,7 @@ class SpillFile {
 
   uint64_t size() const { return size_; }
 
-  // Returns the offset. Throws code::kDiskFull if queries have used up their share of the disk.
+  // Returns the offset. Throws kDiskFull if the files have used up their share of the disk.
   uint64_t append(std::string_view bytes);
   Bytes read(uint64_t offset, size_t size) const { return file_->read(offset, size); }
 
@@ -63,4 +65,4 @@ class SpillFile {
   std::atomic<uint64_t> size_ = 0;
 };
 
-}  // namespace millrace::query
+}  // namespace millrace

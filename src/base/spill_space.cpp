@@ -1,11 +1,11 @@
-#include "query/exec/spill_space.h"
+#include "base/spill_space.h"
 
-#include "query/errors.h"
+#include "base/error.h"
 
-namespace millrace::query {
+namespace millrace {
 namespace {
 
-// Queries stop well before the disk is so full that writes are refused.
+// Spilling stops well before the disk is so full that writes are refused.
 constexpr uint64_t kFreeBytesMin = uint64_t{1} << 30;
 
 }  // namespace
@@ -40,12 +40,11 @@ std::shared_ptr<File> SpillSpace::create() {
   return file;
 }
 
-// Queries may have half of the space that would be free without them.
+// The files may have half of the space that would be free without them.
 void SpillSpace::reserve(size_t bytes) {
   close_retired();
   if (disk_.free_bytes() < std::max(used_bytes() + bytes, kFreeBytesMin)) {
-    throw Error(code::kDiskFull,
-                "the query must spill to disk, and a node has no room beyond the {} MiB in use",
+    throw Error(kDiskFull, "the query must spill to disk, and a node has no room beyond the {} MiB in use",
                 used_bytes() >> 20);
   }
   used_bytes_ += static_cast<int64_t>(bytes);
@@ -59,4 +58,4 @@ uint64_t SpillFile::append(std::string_view bytes) {
   return offset;
 }
 
-}  // namespace millrace::query
+}  // namespace millrace
