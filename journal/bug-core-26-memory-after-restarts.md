@@ -8,3 +8,6 @@
   for flushes at the same lowered share as writes do. With only the buffers and the follower mended, peaks were still 106 to 137 MiB. With all of it, four runs had 106 to 113.
 - **Cost.** Under about 1.4 GiB, merges of tables with text are narrower, so some records are merged once more. Under 1 GiB they read and write in smaller pieces. Neither was timed.
 - **Test.** test_a_merge_of_long_texts_takes_a_small_part_of_the_smallest_node allows 21 MiB. Its merge took 29 before the fix and 13 after. The other two parts have no test but the run with kills, which is too long for CI.
+- **Second attempt.** That test failed once in CI, with 23 MiB, and the 13 above was luck. It began to measure while rows were still being flushed, so the merge could take their memory unseen. Measured from
+  rest, the merge took 13 to 29 MiB in 10 runs, against a share of 18: a step took two blocks of every input and copied them, and nothing counted that copy. A step is now bounded in bytes, and the
+  merge takes 9 to 14 MiB in 10 runs. The test measures from rest, with the same limit. `Merge.AStepOfLongTextsIsASmallPartOfTheSmallestNode` shows it surely: 12.6 MB in a step before, and at most 4 now.

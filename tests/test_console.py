@@ -47,13 +47,17 @@ class Page:
         editor = self.browser.find_element("id", "sql")
         editor.clear()
         editor.send_keys(statement)
-        self.browser.find_element("id", "run").click()
+        self.press("#run")
+
+    def press(self, selector: str) -> None:
+        """By keyboard: a click goes to a place, and misses if a panel above it grows just then."""
+        self.find(selector).send_keys(Keys.ENTER)
 
     def draws(self, *heights: float | None) -> None:
         try:
             eventually(lambda: self.bars() == list(heights))
         except AssertionError:
-            pytest.fail(f"the chart never had {heights}: {self.bars()}")
+            pytest.fail(f"the chart never had {heights}: {self.bars()}\n{self.text('body')}")
 
     def find(self, selector: str) -> Any:
         return self.browser.find_element("css selector", selector)
@@ -196,7 +200,7 @@ def test_the_editor_says_what_took_effect_and_shows_a_large_result_at_once(node:
     page.shows("#outcome", "Failed after 2 of the statements (INSERT 0 1, SELECT 1): division by zero")
     page.run_sql(f"INSERT INTO {meters.table} SELECT m, '{at(2)}' FROM generate_series(1, 1000000000) AS m")
     eventually(lambda: meters.count() > 1)
-    page.find("#stop").click()
+    page.press("#stop")
     page.shows("#outcome", "Cancelled. Records that had been written stay")
 
     page.run_sql("SELECT * FROM generate_series(1, 100000000000)")
@@ -205,7 +209,7 @@ def test_the_editor_says_what_took_effect_and_shows_a_large_result_at_once(node:
     page.shows("#outcome", "division by zero")
     page.run_sql("SELECT repeat('x', 500) || 'end'")
     page.shows("#answer", "x…")
-    page.find("#answer summary").click()
+    page.press("#answer summary")
     page.shows("#answer", "x" * 500 + "end")
 
 
@@ -373,7 +377,7 @@ def test_numbers_in_json_are_shown_as_numbers(node: Node, page: Page) -> None:
     page.run_sql("""SELECT '{"a": 9007199254740993, "b": 1.50}'::jsonb, '"1.50"'::jsonb""")
     page.shows("#answer", '{"a":9007199254740993,"b":1.50}\t"1.50"')
     page.shows("#aside", "late")
-    page.find("#aside summary").click()
+    page.press("#aside summary")
     page.shows("#aside", '"kw":1.500')
 
 
@@ -384,7 +388,7 @@ def test_what_is_being_read_does_not_stay_under_another_table(node: Node, page: 
     page.browser.get(node.url)
     page.shows("#aside", "invalid")
     page.shows("#rows", "2.000")
-    page.find("#aside summary").click()
+    page.press("#aside summary")
     page.browser.execute_script("""getSelection().selectAllChildren(document.querySelector('#rows td'));
                                    const choice = document.querySelector('#table');
                                    choice.value = arguments[0];

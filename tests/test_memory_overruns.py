@@ -116,11 +116,11 @@ def test_a_merge_of_long_texts_takes_a_small_part_of_the_smallest_node(make_clus
     node.sql("CALL pause_merges('10 minutes')")
     note = " || ".join(f"md5((g * 20 + {part})::text)" for part in range(19))
     for second in range(0, 100, 10):
-        flushed = node.metric("millrace_lsm_flushed_bytes_total")
         insert(node, 12000, note, second)
         node.sql(f"CALL seal('t', to_timestamp({second + 10}))")
-    eventually(lambda: node.metric("millrace_lsm_flushed_bytes_total") > flushed
-               and node.metric("millrace_lsm_memory_bytes") < 8 << 20)
+    # The merge could take the memory of rows that are flushed meanwhile, unseen.
+    eventually(lambda: node.metric("millrace_lsm_flushed_bytes_total")
+               and node.metric("millrace_lsm_memory_bytes") < 1 << 20)
     assert node.process
     Path(f"/proc/{node.process.pid}/clear_refs").write_text("5")
     before = peak_mib(node)

@@ -301,6 +301,11 @@ void EncodedColumn::prefetch(size_t begin, size_t end) const {
   millrace::prefetch(strings_.chars.data(), strings_.chars.size());
 }
 
+size_t EncodedColumn::chars() const {
+  const auto* decoded = std::get_if<Column>(&slots_);
+  return (decoded != nullptr ? decoded->strings : strings_).chars.size();
+}
+
 Column EncodedColumn::slice(size_t begin, size_t end) const {
   if (const auto* decoded = std::get_if<Column>(&slots_)) return decoded->slice(begin, end);
   const auto* narrow = std::get_if<PackedIntegers<int32_t>>(&slots_);

@@ -36,6 +36,8 @@ class EncodedColumn {
   EncodedColumn(Type type, size_t rows, Bytes encoded);
   Column slice(size_t begin, size_t end) const;
   void prefetch(size_t begin, size_t end) const;
+  // Of its dictionary, if it has one.
+  size_t chars() const;
 
   explicit EncodedColumn(Column decoded) : type_(decoded.type), slots_(std::move(decoded)) {}
 

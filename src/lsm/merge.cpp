@@ -21,7 +21,7 @@ Merge::Piece Merge::Piece::copy(std::span<const uint32_t> order) const {
   for (uint32_t column = 0; column < block->columns.size(); ++column)
     rows.columns.push_back(read(column).take(all));
   return {std::make_shared<Block>(Block{std::vector<EncodedColumn>(rows.columns.begin(), rows.columns.end()),
-                                        project(rows, order)}),
+                                        project(rows, order), block->row_bytes}),
           0, size()};
 }
 
@@ -33,10 +33,11 @@ void Merge::Input::read_block(Merge& merge) {
     page_ = reader_.page(*root_, pages_read_++);
     blocks_read_ = 0;
   }
-  Block block{.keys = {.rows = page_->rows[blocks_read_]}};
+  Block block{.keys = {.rows = page_->rows[blocks_read_]}, .row_bytes = slot_bytes(merge.shape_.types)};
   block.columns.reserve(merge.shape_.types.size());
   for (const Type type : merge.shape_.types)
     block.columns.push_back(reader_.open(*page_, blocks_read_, block.columns.size(), type));
+  for (const EncodedColumn& column : block.columns) block.row_bytes += column.chars() / block.keys.rows;
   for (const uint32_t column : merge.order_) {
     block.keys.columns.push_back(block.columns[column].slice(0, block.keys.rows));
     block.columns[column] = EncodedColumn(block.keys.columns.back());
@@ -46,11 +47,12 @@ void Merge::Input::read_block(Merge& merge) {
   at_end_ = ++blocks_read_ == page_->size() && pages_read_ == root_->size();
 }
 
-std::optional<Merge::Key> Merge::Input::look_ahead(size_t rows, Merge& merge) {
+std::optional<Merge::Key> Merge::Input::look_ahead(size_t rows, size_t bytes, Merge& merge) {
   for (size_t i = 0;; rows -= held_[i++].size()) {
     if (i == held_.size() && at_end_) return std::nullopt;
     if (i == held_.size()) read_block(merge);
     const Piece& piece = held_[i];
+    rows = std::min(rows, bytes / piece.block->row_bytes + 1);
     if (rows <= piece.size() || i + 1 == merge.blocks_ahead_max())
       return Key{&piece.block->keys, piece.begin + std::min(rows, piece.size()) - 1};
   }
@@ -87,7 +89,7 @@ std::vector<Merge::Piece> Merge::take_pieces() {
   const size_t share = kStepBlocks * writer_.block_rows() / inputs_.size() + 1;
   std::optional<Key> limit;
   for (Input& input : inputs_) {
-    const std::optional<Key> next = input.look_ahead(share, *this);
+    const std::optional<Key> next = input.look_ahead(share, step_bytes() / inputs_.size(), *this);
     if (next && (!limit || compare_keys(*next->keys, next->row, *limit->keys, limit->row) < 0)) limit = next;
   }
   std::vector<Piece> pieces;
@@ -100,9 +102,15 @@ size_t Merge::step() {
   // Inputs whose keys do not interleave take turns, each with no more than its share.
   std::vector<Piece> pieces;
   size_t rows = 0;
+  size_t bytes = 0;
   for (const size_t until = blocks_read_ + inputs_.size() + step_blocks_;
-       !inputs_.empty() && rows < kStepBlocks / 2 * writer_.block_rows() && blocks_read_ < until;) {
-    for (Piece& piece : take_pieces()) rows += pieces.emplace_back(std::move(piece)).size();
+       !inputs_.empty() && rows < kStepBlocks / 2 * writer_.block_rows() && bytes < step_bytes() / 2 &&
+       blocks_read_ < until;) {
+    for (Piece& piece : take_pieces()) {
+      rows += piece.size();
+      bytes += piece.size() * piece.block->row_bytes;
+      pieces.push_back(std::move(piece));
+    }
   }
   RowSource source{.in_time_order = in_time_order_};
   std::vector<Rows> kept;  // Of each piece, if some rows have expired.

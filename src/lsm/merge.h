@@ -23,6 +23,7 @@ class Merge {
   struct Block {
     std::vector<EncodedColumn> columns;
     Batch keys;
+    size_t row_bytes;  // Decoded, on average.
   };
 
   // A row of a block.
@@ -48,9 +49,9 @@ class Merge {
     Input(ComponentPtr component, size_t read_bytes) : reader_(std::move(component), read_bytes) {}
 
     bool is_used_up() const { return at_end_ && held_.empty(); }
-    // The key of the last of its next `rows` rows, or of an earlier one if they are long. Nothing if they are
-    // all that it has left.
-    std::optional<Key> look_ahead(size_t rows, Merge& merge);
+    // The key of the last of its next `rows` rows, or of an earlier one if they take over `bytes`. Nothing if
+    // they are all that it has left.
+    std::optional<Key> look_ahead(size_t rows, size_t bytes, Merge& merge);
     // Hands over the rows that are not after `limit`, which is not after what look_ahead() returned.
     void take_through(std::optional<Key> limit, std::vector<Piece>& pieces);
 
@@ -66,6 +67,7 @@ class Merge {
     std::vector<Piece> held_;  // What is left of the blocks that have been read.
   };
 
+  size_t step_bytes() const { return std::max<size_t>(step_blocks_, 1) * kBlockBytesMax; }
   size_t blocks_ahead_max() const;
   // Some of the rows that come next.
   std::vector<Piece> take_pieces();
