@@ -9,5 +9,7 @@
   Partitions that wait their turn are not looked at, and a second reading takes 256 KiB of a partition at a time; 128 KiB was slower.
 - **Left.** The link is now busy with useful work throughout, but a second reading fetches past what it checks. The tester's case saved 85% in the 110 s that it
   allows, having fetched 342 MiB. `test_a_backlog_is_fetched_little_more_than_twice` is expected to fail.
+- **Tried in vain.** Letting the second reading fetch only when its queue is empty (`queued.min.messages=1`). The test's backlog of 12.2 MB then took 27.2 MB against 26.6, and 26 s against 3.
+  A fetch has no end offset, so the last one of each check overshoots in any case.
 - **Cost.** After that, a broker that dies is noticed later.
 - **Test.** `test_a_slow_broker_is_read`.

@@ -6,6 +6,7 @@ As a real one, it answers a fetch with several batches.
 
 import io
 import socketserver
+import ssl
 import struct
 import threading
 import time
@@ -73,9 +74,11 @@ class Request(io.BytesIO):
 class ChangingBroker(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
-    def __init__(self, batch_size: int | None = None) -> None:
+    def __init__(self, batch_size: int | None = None, tls: ssl.SSLContext | None = None) -> None:
         """Without a `batch_size`, messages have the format from before Kafka 0.11."""
         super().__init__(("127.0.0.1", 0), Connection)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
         self.port: int = self.socket.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
         self.topics: dict[str, list[list[str]]] = {}  # The messages of each partition.
@@ -192,7 +195,7 @@ class Connection(socketserver.StreamRequestHandler):
     server: ChangingBroker
 
     def handle(self) -> None:
-        with suppress(ConnectionError):
+        with suppress(ConnectionError, ssl.SSLError):
             while size := self.rfile.read(4):
                 request = Request(self.rfile.read(int.from_bytes(size, "big")))
                 key, _, number = request.numbers("hhi")

@@ -52,3 +52,9 @@ def test_mistakes_are_thrown(example: Path, shared_cluster: Cluster, columns: st
                         WITH (event_time = 'ts', partitions = 2)""")
     with start(example, meters, 2) as sender:
         assert sender.communicate(timeout=60)[0].startswith(message) and sender.returncode == 1
+
+
+def test_warnings_stay_out_of_the_programs_output(example: Path, shared_cluster: Cluster) -> None:
+    ended = subprocess.run([example, shared_cluster[0].http_address, "readings", "1"], capture_output=True,
+                           text=True, timeout=120)
+    assert ended.stdout == "" and "cannot link to" in ended.stderr

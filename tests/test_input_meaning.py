@@ -179,13 +179,13 @@ def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_clust
     assert meters.node.sql(f"SELECT (until - ts)::text FROM {meters.table}") == [("00:15:00",)] * 2
 
 
-@pytest.mark.xfail(reason="uploads-5: a delay of 61 minutes looks like the usual one", raises=AssertionError)
 def test_another_timestamp_that_is_an_hour_off_its_usual_distance_is_not_misplaced(
         shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN received timestamptz")
     rows = "meter,ts,received\n1,2025-10-26 00:00,2025-10-26 00:01\n2,2025-10-26 01:59,2025-10-26 02:00\n"
-    meters.post(rows, "text/csv", zone="Europe/Berlin")
+    reply = meters.post(rows, "text/csv", zone="Europe/Berlin")
+    assert reply.status == 400 and "comes twice" in str(reply.json())
     assert meters.node.sql(f"SELECT 1 FROM {meters.table} WHERE received = '2025-10-26 00:00Z'") == []
 
 

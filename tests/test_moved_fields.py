@@ -87,8 +87,42 @@ def test_a_null_word_with_an_exponent_is_not_restated_as_a_value(shared_cluster:
     assert restated_number(meters, "9.9E37", "float8", null="9.9E37") == (None, 1)
 
 
-@pytest.mark.xfail(reason="results-4: the open column does not keep how a JSON number was spelt",
-                   raises=AssertionError)
 def test_a_number_with_an_exponent_is_restated_into_text_as_it_was_spelt(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
     assert restated_number(meters, "1e3", "text") == ("1e3", 1)
+
+
+def test_each_late_record_keeps_its_own_spellings(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    spellings = ["1e3", "1000", "1E+3", "-0.0", "10e2"]
+    sent = [(meter, spellings[meter % 5], spellings[meter % 3]) for meter in range(200) if meter % 7]
+    body = "".join(f'{{"meter": {meter}, "ts": "{NINE if meter % 7 else "never"}", '
+                   f'"f": {spellings[meter % 5]}, "g": {spellings[meter % 3]}}}\n' for meter in range(200))
+
+    def send() -> int:
+        return int(meters.post(body, "application/x-ndjson", on_error="aside").json()["duplicate"])
+
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    send()
+    for column in "fg":
+        meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN {column} text")
+    send()
+    assert len(meters.aside()) == 200
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    assert meters.node.sql(f"SELECT meter, f, g FROM {meters.table} ORDER BY 1") == sent
+    assert send() == len(sent)
+
+
+def test_an_empty_open_column_is_not_null(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    bodies = [f'{{"meter": 1, "ts": "{NINE}"{rest}}}' for rest in ("", ', "extra": {}')]
+    replies = [meters.post(body, "application/x-ndjson", on_error="aside").json() for body in bodies]
+    assert (replies[0]["saved"], replies[1]["duplicate"]) == (1, 0)
+
+
+def test_a_field_is_not_read_by_the_only_convention_that_fits(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters.post(f"meter,ts,f\n1,{NINE},1.250\n", "text/csv")
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN f int")
+    reply = meters.post(f"meter,ts,f\n1,{NINE},1250\n", "text/csv", on_error="aside").json()
+    assert [aside["reason"] for aside in reply["aside"]] == ["conflict"]

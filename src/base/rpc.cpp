@@ -1,13 +1,12 @@
 #include "base/rpc.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "base/handle.h"
+#include "base/log.h"
 
 namespace millrace {
 namespace {
@@ -139,7 +138,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     pieces.insert(pieces.end(), tail.begin(), tail.end());
     const Pieces message(pieces.data(), pieces.size());
     if (const Result<> fits = check_size("message", size_of(message)); !fits)
-      return spdlog::warn("sending nothing to {}: {}", to, fits.error().message());
+      return logger().warn("sending nothing to {}: {}", to, fits.error().message());
     if (lane == Lane::kApart && !network_.self().empty()) lane = Lane::kOrdinary;
     if (to != network_.self()) return network_.send(to, message, lane);
     later([whole = joined(message)](Impl& self) { self.receive(self.network_.self(), whole); });
@@ -292,7 +291,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
       dispatch(from, header, in.bytes(in.remaining()));
     } catch (const Error& error) {
       ++runtime_.metrics()["rpc_messages_refused_total"];
-      spdlog::warn("dropped a message from {}: {}", from, error.message());
+      logger().warn("dropped a message from {}: {}", from, error.message());
     }
   }
 
@@ -336,7 +335,7 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
                   fail(sqlstate::kUnavailable, "node {} belongs to another cluster", from));
     }
     if (runtime_.metrics()["rpc_foreign_messages_total"]++ % 1000 > 0) return;
-    spdlog::warn("ignoring node {}, which belongs to another cluster", from);
+    logger().warn("ignoring node {}, which belongs to another cluster", from);
   }
 
   void dispatch(const Address& from, Header header, Bytes body) {

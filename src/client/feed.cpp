@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "base/log.h"
 #include "catalog/remote_table.h"
 #include "client/rows.h"
 #include "feed/client.h"
@@ -145,8 +146,10 @@ class Feed::Impl {
   std::jthread loop_;
 };
 
-Feed::Feed(const Options& options, const std::string& table, const std::string& name)
-    : impl_(with_public_errors([&] { return std::make_unique<Impl>(options, table, name); })) {}
+Feed::Feed(const Options& options, const std::string& table, const std::string& name) {
+  leave_default_logger();
+  impl_ = with_public_errors([&] { return std::make_unique<Impl>(options, table, name); });
+}
 
 Feed::~Feed() = default;
 

@@ -45,9 +45,10 @@ Request::~Request() {
   if (channel_ && number_) channel_->abandon(*number_);
 }
 
-Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Origin origin) {
+Task<std::vector<Outcome>> Request::write(Batch records, Duration patience, Origin origin,
+                                          format::Spellings spellings) {
   check_records(*table_, records);
-  co_return co_await send(std::move(records), std::nullopt, patience, origin);
+  co_return co_await send(std::move(records), std::nullopt, patience, origin, std::move(spellings));
 }
 
 Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_rows, Duration patience,
@@ -64,7 +65,7 @@ Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, D
 }
 
 Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
-                                         Origin origin) {
+                                         Origin origin, format::Spellings spellings) {
   const std::shared_ptr<Channel> channel = channel_;
   const Instant deadline = channel->router().runtime().now() + patience;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
@@ -73,8 +74,11 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   if (number_) keep_hold(rows.rows);
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
-  std::vector<Outcome> outcomes =
-      co_await sender_.send({{{channel->feed()}}, std::move(rows), aside_as}, deadline, origin);
+  std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{channel->feed()}},
+                                                         .rows = std::move(rows),
+                                                         .aside_as = aside_as,
+                                                         .spellings = std::move(spellings)},
+                                                        deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
   if (!number_ || aside_as) co_return outcomes;

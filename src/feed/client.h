@@ -68,7 +68,8 @@ class Request {
   // Rows are kUnacknowledged if their partition did not answer within `patience`. Throws, before sending
   // anything, if a column that is NOT NULL or in the key has a NULL; and if the table is dropped. A write of
   // no rows says that input is coming which cannot be sent yet, and keeps the watermark waiting for it.
-  Task<std::vector<Outcome>> write(Batch records, Duration patience, Origin origin = {});
+  Task<std::vector<Outcome>> write(Batch records, Duration patience, Origin origin = {},
+                                   format::Spellings spellings = {});
 
   // Sets aside rows that could not be parsed, given their raw bytes: each is kInvalid or kUnacknowledged. If
   // some have a field that is no column, this throws if the table has gained one.
@@ -97,7 +98,7 @@ class Request {
   Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose);
 
   Task<std::vector<Outcome>> send(Batch rows, std::optional<Outcome> aside_as, Duration patience,
-                                  Origin origin = {});
+                                  Origin origin = {}, format::Spellings spellings = {});
   void keep_hold(size_t rows);
 
   std::shared_ptr<Channel> channel_;  // Null once finished.

@@ -52,7 +52,8 @@ Batch copy_of(const Batch& batch, size_t begin, size_t end) {
 // Its frames, and what its rows add if all are set aside.
 size_t entry_bytes_max(const partition::TableDef& table, const Shipment& write) {
   return framed_string_bytes_max(write.rows, table.partitions.size()) + write.feeds.bytes() +
-         write.rows.rows * aside_bytes_per_row(table);
+         write.rows.rows * aside_bytes_per_row(table) +
+         partition::aside_bytes_of(write.spellings, write.reading);
 }
 
 // The median of a few rows, which wrong clocks and delayed records hardly move.
@@ -107,6 +108,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     }
     request.frames = frames.share();
     request.feeds = write.feeds.take(rows);
+    request.spellings = write.spellings.take(rows);
     return request;
   };
   const auto timeout = [&] { return std::clamp<Duration>(deadline - router.runtime().now(), 300ms, 30s); };
@@ -152,12 +154,15 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
   }
   const size_t half = rows.rows / 2;
   const partition::FeedNames feeds = write.feeds;
+  const format::Spellings spellings = std::move(write.spellings);
   write.rows = copy_of(rows, 0, half);
   write.feeds = feeds.slice(0, half);
+  write.spellings = spellings.slice(0, half);
   co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half), needed);
   if (needed || router.runtime().now() >= deadline) co_return;
   write.rows = copy_of(rows, half, rows.rows);
   write.feeds = feeds.slice(half, rows.rows);
+  write.spellings = spellings.slice(half, rows.rows);
   co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half), needed);
 }
 

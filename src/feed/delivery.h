@@ -18,6 +18,7 @@ struct Shipment {
   std::optional<partition::Epoch> epoch;
   Duration gathered_for{};
   Bytes reading;
+  format::Spellings spellings;
   bool is_restored = false;
 
   bool unparsed() const { return aside_as == partition::Outcome::kInvalid; }

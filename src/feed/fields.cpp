@@ -4,15 +4,16 @@
 
 namespace millrace::feed {
 
-Batch match_fields_again(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
+Batch match_fields_again(Batch rows, const format::Spellings& spellings,
+                         const partition::TableDef& read_under, const partition::TableDef& now,
                          const format::FieldReading& reading) {
   const std::optional<uint32_t> open = read_under.options.open_column;
   if (!open) return rows;
   if (open != now.options.open_column) throw columns_changed(now);
   if (now.schema.size() == read_under.schema.size() || rows.rows == 0) return rows;
 
-  format::MovedFields::Moved moved = format::MovedFields(now.schema, *open).move(rows, [&](size_t) {
-    return format::Matching{read_under.schema.size(), reading};
+  format::MovedFields::Moved moved = format::MovedFields(now.schema, *open).move(rows, [&](size_t row) {
+    return format::Matching{read_under.schema.size(), reading, spellings[row]};
   });
   // The reader will then say which line is at fault, or set it aside.
   if (moved.has_left) throw columns_changed(now);

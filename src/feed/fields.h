@@ -3,6 +3,7 @@
 #pragma once
 
 #include "format/readers/field_reading.h"
+#include "format/readers/spellings.h"
 #include "partition/table.h"
 
 namespace millrace::feed {
@@ -12,7 +13,8 @@ inline constexpr std::string_view kUnknownField = "42703";
 
 // The rows that reading the same input under `now` would have given: a column that has been added takes its
 // field out of the open column. Throws columns_changed() if only the input itself could tell.
-Batch match_fields_again(Batch rows, const partition::TableDef& read_under, const partition::TableDef& now,
+Batch match_fields_again(Batch rows, const format::Spellings& spellings,
+                         const partition::TableDef& read_under, const partition::TableDef& now,
                          const format::FieldReading& reading);
 
 // Asks a sender to send its input again.

@@ -42,9 +42,10 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
                            [&](uint32_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
     }
     const Duration timeout = std::clamp<Duration>(deadline - runtime.now(), 300ms, kPatience + 1s);
-    auto call = router.rpc().call(
-        std::move(relay),
-        RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch, write.reading}, timeout);
+    auto call = router.rpc().call(std::move(relay),
+                                  RelayRows{table.id, write.feeds[0], write.rows.take(rows), write.epoch,
+                                            write.reading, write.spellings.take(rows)},
+                                  timeout);
     const Result<Delivery> reply = co_await call;
     if (!reply && reply.error().is(sqlstate::kUnavailable)) co_return std::unexpected(reply.error());
     partition::Redirects left;
@@ -83,6 +84,7 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   if (runtime.network().credentials(caller.address) != nullptr)
     std::ranges::for_each(request.rows.columns, format::check_values);
   partition::check_feed_name(request.feed);
+  request.spellings.check(request.rows.rows);
   // It would have the other passengers refused with it.
   if (request.epoch.value_or(table->epoch) < table->epoch)
     co_return {std::vector(request.rows.rows, Outcome::kUnacknowledged), table->epoch};
@@ -93,7 +95,8 @@ Task<RelayRows::Reply> Relay::answer(Caller caller, RelayRows request) {
   if (charge_.bytes() >= runtime.memory().limit_bytes() / 20 ||
       (waiting_.contains(party) && waiting_[party].size() == kRequestsMax))
     throw Error(sqlstate::kBusy, "this node has no room to relay more rows");
-  const size_t bytes = request.rows.memory_bytes() + request.reading.size();
+  const size_t bytes = request.rows.memory_bytes() + request.reading.size() +
+                       partition::aside_bytes_of(request.spellings, request.reading);
   charge_.set(charge_.bytes() + bytes);
   const std::shared_ptr<void> charged = on_release([this, bytes] { charge_.set(charge_.bytes() - bytes); });
   pacer_.hear(caller.address, request.rows.rows);
@@ -127,7 +130,9 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
     table = router_.table(table->id);  // It may have gained columns that later passengers have.
     BatchBuilder rows(types_of(table->schema));
     partition::FeedNames feeds{.names = {}};
+    format::Spellings spellings;
     for (const Passenger& passenger : passengers) {
+      spellings.append(passenger.request.spellings, rows.size());
       rows.append(passenger.request.rows);
       const auto name = std::ranges::find(feeds.names, passenger.request.feed);
       feeds.of_row.resize(rows.size(), name - feeds.names.begin());
@@ -138,7 +143,8 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
                    .rows = rows.view(),
                    .epoch = passengers.front().request.epoch,
                    .gathered_for = is_slow(*table) ? 0ms : pacer_.period(),
-                   .reading = passengers.front().request.reading};
+                   .reading = passengers.front().request.reading,
+                   .spellings = std::move(spellings)};
     const auto [outcomes, epoch_needed] =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {

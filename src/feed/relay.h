@@ -19,9 +19,10 @@ struct RelayRows {
   partition::TableId table;
   std::string feed;
   Batch rows;
-  // Both as in WriteRows.
+  // These as in WriteRows.
   std::optional<partition::Epoch> epoch;
   Bytes reading;
+  format::Spellings spellings;
 
   Permission permission() const { return {Right::kWrite, table}; }
 };

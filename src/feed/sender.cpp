@@ -17,6 +17,7 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
   const Rows refused =
       rows_where(outcomes.size(), [&](size_t row) { return outcomes[row] == Outcome::kUnacknowledged; });
   write.rows = write.rows.take(refused);
+  write.spellings = write.spellings.take(refused);
   const std::vector<Outcome> later = co_await send(std::move(write), deadline, origin);
   for (size_t i = 0; i < refused.size(); ++i) outcomes[refused[i]] = later[i];
   co_return std::move(outcomes);
@@ -29,7 +30,8 @@ Shipment Sender::as_of_now(Shipment write, Origin origin) const {
   if (current_->options.open_column && !write.unparsed()) write.reading = reading_of(origin).pack();
   if (current_ == read_under_) return write;
   if (!write.unparsed()) {
-    write.rows = match_fields_again(std::move(write.rows), *read_under_, *current_, reading_of(origin));
+    write.rows = match_fields_again(std::move(write.rows), write.spellings, *read_under_, *current_,
+                                    reading_of(origin));
   } else if (origin.has_unknown_fields && (current_->schema.size() > read_under_->schema.size() ||
                                            current_->options.open_column.has_value())) {
     throw columns_changed(*current_);

@@ -4,12 +4,14 @@
 #include <absl/strings/str_split.h>
 #include <librdkafka/rdkafka.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <syslog.h>
 
 #include <array>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "runtime/descriptor.h"
 
 namespace millrace::kafka {
 namespace {
@@ -45,6 +47,18 @@ void set(const Config& config, const Properties& properties) {
       throw Error(sqlstate::kInvalidParameter, "CONNECTION has a value that {} cannot take", name);
     }
   }
+}
+
+// Before 2.8.0, librdkafka takes a whole chain of certificates only from a file. That must last until the
+// consumer is made.
+std::unique_ptr<Descriptor> move_certificates_to_file(Properties& properties) {
+  const auto chain = properties.extract("ssl.certificate.pem");
+  if (!chain) return nullptr;
+  auto file = std::make_unique<Descriptor>(::memfd_create("certificates", MFD_CLOEXEC));
+  if (::write(file->number(), chain.mapped().data(), chain.mapped().size()) != std::ssize(chain.mapped()))
+    throw_io_error("keep", "ssl.certificate.pem");
+  properties["ssl.certificate.location"] = fmt::format("/proc/self/fd/{}", file->number());
+  return file;
 }
 
 void expect_success(rd_kafka_resp_err_t code, std::string_view what) {
@@ -124,7 +138,8 @@ std::span<const rd_kafka_topic_partition_t> entries_of(const PartitionList& list
 
 void Consumer::check(const Properties& properties) { set(Config(rd_kafka_conf_new()), properties); }
 
-Consumer::Consumer(const Properties& properties, Purpose purpose, size_t queue_bytes) {
+Consumer::Consumer(Properties properties, Purpose purpose, size_t queue_bytes) {
+  const std::unique_ptr<Descriptor> certificates = move_certificates_to_file(properties);
   Config config(rd_kafka_conf_new());
   set(config, {{"client.id", "millrace"},
                {"enable.auto.commit", "false"},

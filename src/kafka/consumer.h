@@ -36,7 +36,7 @@ class Consumer {
     kLooking,  // For read_again(), which would lose a reader its place.
   };
 
-  Consumer(const Properties& properties, Purpose purpose, size_t queue_bytes);
+  Consumer(Properties properties, Purpose purpose, size_t queue_bytes);
   Consumer(const Consumer&) = delete;
   ~Consumer();
 

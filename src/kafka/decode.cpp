@@ -68,6 +68,7 @@ class Decoder {
     while (std::optional<format::Records> run = reader.next()) runs.push_back(std::move(*run));
     std::optional<Error> of_a_long_one;  // Whose raw text may be cut.
     for (format::Records& run : runs) {
+      decoded_.spellings.append(run.spellings, records_.size());
       if (run.batch.rows > 0) records_.append(run.batch);
       for (format::InvalidRecord& record : run.invalid) {
         if (syntax == format::Syntax::kJson && record.raw.size() + 4 > format::kRecordBytesMax) {

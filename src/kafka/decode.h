@@ -7,6 +7,7 @@ namespace millrace::kafka {
 
 struct Decoded {
   Batch records;  // In the order of the messages.
+  format::Spellings spellings;
   std::vector<std::string> invalid;
   std::string last_cause;  // Why the last of `invalid` is.
 };

@@ -380,7 +380,7 @@ Task<> Reader::deliver(Load load) {
 
 Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
   Position& position = positions_.at(parcel.partition);
-  auto& [records, invalid, last_cause] = parcel.decoded;
+  auto& [records, spellings, invalid, last_cause] = parcel.decoded;
   if (records.rows > 0 || !invalid.empty()) {
     position.last_message_at = runtime_.now();
     feed::Request request =
@@ -389,7 +389,8 @@ Task<> Reader::deliver(partition::TablePtr table, Parcel parcel) {
       status_.last_invalid = fmt::format("{}: {}", feed_of(parcel.partition), last_cause);
       co_await request.write_invalid(std::move(invalid), feed::Request::kForever, true);
     }
-    if (records.rows > 0) co_await request.write(std::move(records), feed::Request::kForever);
+    if (records.rows > 0)
+      co_await request.write(std::move(records), feed::Request::kForever, {}, std::move(spellings));
     const feed::Tally tally = request.tally();
     if (tally[Outcome::kUnacknowledged] > 0) throw Error(sqlstate::kUnavailable, "rows are unacknowledged");
     co_await request.finish();

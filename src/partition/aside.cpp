@@ -65,7 +65,8 @@ Batch records_in(const Batch& stored) {
   return {{stored.columns.begin() + kFirstOfTable, stored.columns.end()}, stored.rows};
 }
 
-// A record has no raw text. In its place, one with open fields has how its fields were matched to columns.
+// A record has no raw text. In its place, one with open fields has how its fields were matched to columns:
+// this in Base64, and then the lines of its spellings.
 struct StoredMatching {
   uint32_t columns = 0;
   Bytes reading;
@@ -76,12 +77,14 @@ format::MovedFields::Moved move_fields(const format::MovedFields& fields, const 
   std::map<std::string_view, format::Matching> known;
   return fields.move(records, [&](size_t row) {
     if (matchings.is_null(row)) return format::Matching();
-    const std::string_view text = matchings.string(row);
+    const std::string_view whole = matchings.string(row);
+    const std::string_view text = whole.substr(0, whole.find('\n'));
     const auto [entry, is_new] = known.try_emplace(text);
     if (std::string bytes; is_new && absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
       const auto stored = from_stored<StoredMatching>(Bytes::copy_of(bytes));
       entry->second = {stored.columns, format::FieldReading::unpack(stored.reading.view())};
     }
+    entry->second.spellings = whole.substr(text.size());
     return entry->second;
   });
 }
@@ -124,7 +127,7 @@ AsideWriter::AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_a
       rows_(aside_shape(table).types) {}
 
 void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
-                             const Bytes& reading) {
+                             const Bytes& reading, std::string_view spellings) {
   const auto has = [&](size_t i) { return i < records.columns.size() && !records.columns[i].is_null(row); };
   for (uint32_t i = 0; i < table_columns_; ++i)
     has(i) ? rows_[kFirstOfTable + i].append(records.columns[i], row, row + 1)
@@ -132,7 +135,7 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
   if (open_column_ && has(*open_column_)) {
     const auto columns = static_cast<uint32_t>(records.columns.size());
     const Bytes matching = to_stored(StoredMatching{columns, reading});
-    rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}));
+    rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}).append(spellings));
   } else {
     rows_[kRaw].add_null();
   }

@@ -21,7 +21,7 @@ class AsideWriter {
   AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at);
 
   void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
-                  const Bytes& reading);
+                  const Bytes& reading, std::string_view spellings);
   void add_unparsed(std::string_view raw, std::string_view feed);
   Batch finish() const { return rows_.view(); }
 

@@ -32,7 +32,8 @@ void set_aside(const Part& part, AsideWriter& aside) {
     if (outcome == Outcome::kInvalid) {
       aside.add_unparsed(record.cells[0].text, write.feeds[row]);
     } else {
-      aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row], write.rows.reading);
+      aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row], write.rows.reading,
+                       write.spellings[row]);
     }
   }
 }

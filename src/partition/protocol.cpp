@@ -43,6 +43,13 @@ size_t aside_bytes_per_row(const TableDef& table) {
   return bytes;
 }
 
+// Each has its own copy of the reading, in Base64.
+size_t aside_bytes_of(const format::Spellings& spellings, const Bytes& reading) {
+  size_t bytes = 0;
+  for (const auto& [row, text] : spellings.of_row) bytes += text.size() + 2 * reading.size() + 64;
+  return bytes;
+}
+
 std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed) {
   constexpr std::array<uint32_t, 1> kRawText = {0};
   const std::vector<uint64_t> hashes = unparsed ? hash_rows(rows, kRawText) : hash_rows(rows, table.hash_key);

@@ -1,6 +1,7 @@
 // Requests to partitions' leaders.
 #pragma once
 
+#include "format/readers/spellings.h"
 #include "partition/feed_names.h"
 #include "partition/router.h"
 #include "partition/view.h"
@@ -36,6 +37,7 @@ struct WriteRows {
   std::optional<Timestamp> event_time;  // Typical of the batch's rows.
   Duration age{};                       // Since the first try.
   Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
+  format::Spellings spellings;
   bool is_restored = false;  // The values were stored before, and are taken whatever they are.
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
@@ -66,6 +68,8 @@ void check_columns(const TableDef& table, std::span<const Type> types, std::span
 
 // What a row that is set aside adds to a log entry at worst, beyond its strings.
 size_t aside_bytes_per_row(const TableDef& table);
+// What rows that have spellings add to that, in all.
+size_t aside_bytes_of(const format::Spellings& spellings, const Bytes& reading);
 
 // The partition of each row. Only the columns of the key are read.
 std::vector<PartitionId> partitions_of(const TableDef& table, const Batch& rows, bool unparsed);

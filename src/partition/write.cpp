@@ -47,16 +47,20 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
     : rows(checked_rows(table, request, std::move(frames))),
       types(std::move(request.types)),
       feeds(std::move(request.feeds)),
+      spellings(std::move(request.spellings)),
       aside_as(request.aside_as),
       // A client's right was checked by this node's catalog.
       epoch(std::min(request.epoch.value_or(table.epoch), table.epoch)),
       entry_bytes_per_row(aside_bytes_per_row(table)),
+      entry_bytes_of_spellings(aside_bytes_of(spellings, request.reading)),
       numbers(lsm::consecutive(rows.size())),
       verdicts(rows.size()),
       outcomes{std::vector(rows.size(), Outcome::kUnacknowledged)},
       answer(std::move(answer)) {
   require(request.reading.size() <= format::FieldReading::kPackedBytesMax, "the conventions are too long");
   rows.reading = std::move(request.reading);
+  spellings.check(rows.size());
+  require(entry_bytes_of_spellings <= WriteRows::kBytesMax, "the spellings are too long");
   std::ranges::for_each(feeds.names, check_feed_name);
   require(feeds.covers(rows.size()), "a row lacks its feed");
   if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);

@@ -27,11 +27,13 @@ struct Write {
   lsm::Arrival rows;
   std::vector<Type> types;
   FeedNames feeds;
+  format::Spellings spellings;
   std::optional<Outcome> aside_as;  // As in WriteRows.
   Epoch epoch;                      // The oldest under which it was parsed or authorised.
   bool restated = false;            // They are late records, which the seal does not keep out.
   Timestamp earliest = kEndOfTime;  // Of the rows that are to be judged.
   size_t entry_bytes_per_row;       // Beyond its frame, at worst.
+  size_t entry_bytes_of_spellings;
 
   Rows numbers;  // Of all the rows. Each Part is a stretch of these, which it may reorder.
   std::vector<lsm::Verdict> verdicts;
@@ -47,7 +49,8 @@ struct Part {
 
   const RowFrame& packed() const { return write->rows.frames()[frame]; }
   size_t entry_bytes_max() const {
-    return packed().bytes().size() + rows.size() * write->entry_bytes_per_row;
+    return packed().bytes().size() + rows.size() * write->entry_bytes_per_row +
+           write->entry_bytes_of_spellings;
   }
 
   // Moves the rows that `test` selects into a part of their own. Both keep their order.

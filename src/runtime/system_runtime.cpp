@@ -1,6 +1,5 @@
 #include "runtime/system_runtime.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -8,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <random>
 
+#include "base/log.h"
 #include "runtime/cpu_meter.h"
 #include "runtime/posix_disk.h"
 #include "runtime/post_queue.h"
@@ -126,8 +126,8 @@ void SystemRuntime::submit(Priority priority, Callback work, Callback done) {
 size_t SystemRuntime::worker_count() const { return parts_->threads; }
 
 void SystemRuntime::halt(std::string_view why) {
-  spdlog::critical("stopping: {}", why);
-  spdlog::default_logger()->flush();
+  logger().critical("stopping: {}", why);
+  logger().flush();
   _exit(EXIT_FAILURE);
 }
 

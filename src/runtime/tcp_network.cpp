@@ -1,13 +1,12 @@
 #include "runtime/tcp_network.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "runtime/endpoint.h"
 #include "runtime/link.h"
 #include "runtime/socket_owner.h"
@@ -236,7 +235,7 @@ class TcpNetwork final : public Network {
     if (notable) {
       warn(fmt::format("cannot link to {}: {}", peer, why));
     } else {
-      spdlog::debug("lost the link to {}: {}", peer, why);
+      logger().debug("lost the link to {}: {}", peer, why);
     }
     drop_peer(peer);
   }
@@ -253,7 +252,7 @@ class TcpNetwork final : public Network {
     const auto now = std::chrono::steady_clock::now();
     if (now < next_warning_at_) return;
     next_warning_at_ = now + 10s;
-    spdlog::warn("{}", text);
+    logger().warn("{}", text);
   }
 
   asio::io_context& io_;

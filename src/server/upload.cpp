@@ -29,7 +29,9 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
   std::vector<Outcome> outcomes(records.size(), Outcome::kUnacknowledged);
   if (patience <= Duration::zero()) co_return outcomes;
   const feed::Origin origin{.is_csv = records.from_csv};
-  if (records.invalid.empty()) co_return co_await request_.write(std::move(records.batch), patience, origin);
+  if (records.invalid.empty())
+    co_return co_await request_.write(std::move(records.batch), patience, origin,
+                                      std::move(records.spellings));
 
   Signal wake(runtime_);
   const bool has_unknown_fields = std::ranges::any_of(
@@ -37,7 +39,8 @@ Task<std::vector<Outcome>> Upload::send(format::Records records, Duration patien
       [](const format::InvalidRecord& record) { return record.cause.is(feed::kUnknownField); });
   Running invalid(request_.write_invalid(raw_rows_of(records), patience, has_unknown_fields), wake);
   if (records.batch.rows > 0) {
-    const std::vector<Outcome> valid = co_await request_.write(records.batch, patience, origin);
+    const std::vector<Outcome> valid =
+        co_await request_.write(records.batch, patience, origin, std::move(records.spellings));
     for (size_t row = 0; row < valid.size(); ++row) {
       outcomes[records.row_number(row) - records.first_row] = valid[row];
     }

@@ -87,10 +87,8 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   };
   const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
   const bool is_a_zones = minutes(to) >= 60 && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
-  // With the load's own offset, the start of a span is the same time. With another, a span over midnight is
-  // the likelier.
+  // With the load's own offset, the start of a span is the same time.
   const auto may_be_span = [&] {
-    if (values.zone == absl::UTCTimeZone()) return minutes(to) > minutes(from);
     return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);
   };
   const bool is_iso = colon >= 3 && text[colon - 3] == 'T';
@@ -153,6 +151,7 @@ void Cells::add_undeclared(std::string_view name, std::string_view json) {
   print_json_string(undeclared_, name);
   undeclared_.put(':');
   undeclared_.append(json);
+  note_spelling(spellings_, name, json);
 }
 
 void Cells::add_part(size_t part, std::string_view text) {
@@ -209,6 +208,7 @@ void Cells::end_unusual_record(std::string_view raw) {
     fault_ = Error(sqlstate::kLimitExceeded, "the record is longer than 1 MiB");
   if (!parts_.empty()) join_parts();
   if (!undeclared_.empty()) fill_open_column();
+  if (!spellings_.empty()) records_.spellings.of_row[size()] = spellings_;
   if (!fault_) return;
   std::ranges::fill(std::span(cells_).subspan(rows_ * width_, width_), std::string_view());
   faults_.emplace(rows_, Fault{std::move(*fault_), std::nullopt});
@@ -256,7 +256,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };
     if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);
-    if (is_event_time && local_times_) local_times_->check_exists(cell, time);
+    if (local_times_) local_times_->check_exists(cell, time, !is_event_time);
     out.add(time);
   } else if (column == options_.open_column) {
     out.add_string(normalize_jsonb_fields(cell));
@@ -402,10 +402,12 @@ void Cells::observe_other_times(size_t row, std::optional<int64_t> event_time) {
     const std::string_view text = cells_[row * width_ + column];
     if (text.data() == nullptr) continue;
     const int64_t time = builder_[column].borrow().as<int64_t>()[in_step];
+    const auto series = [&] { return series_of(row); };
+    if (event_time) other_times_.note_event_time(column, *event_time, series);
     if (other_times_.is_in_doubt(column, text, time)) {
       other_doubts_.push_back(located(row, column, {.row = records_.first_row + in_step}));
     } else if (event_time) {
-      other_times_.note_distance(column, time, *event_time);
+      other_times_.note_distance(column, time, *event_time, series);
     }
   }
 }
@@ -464,6 +466,7 @@ Records Cells::take() {
       }
     }
     records_.batch = records_.batch.take(valid);
+    records_.spellings = records_.spellings.take(valid);
   }
   return std::exchange(records_, {.first_row = records_.first_row + std::exchange(converted_rows_, 0)});
 }

@@ -36,7 +36,7 @@ class Cells {
   // What it holds from one step to the next.
   size_t remembered_bytes() const {
     return (local_times_ ? local_times_->memory_bytes() : 0) +
-           (unzoned_times_ ? unzoned_times_->memory_bytes() : 0);
+           (unzoned_times_ ? unzoned_times_->memory_bytes() : 0) + other_times_.memory_bytes();
   }
   // Null unless event times are in a zone other than UTC.
   LocalTimes* local_times() { return local_times_ ? &*local_times_ : nullptr; }
@@ -55,6 +55,7 @@ class Cells {
     const auto record = std::span(cells_).subspan(rows_ * width_, width_);
     std::ranges::fill(record, std::string_view());
     undeclared_.truncate(0);
+    spellings_.clear();
     parts_.clear();
     fault_.reset();
     return record;
@@ -187,6 +188,7 @@ class Cells {
 
   // Of the record that has been begun.
   Buffer undeclared_;
+  std::string spellings_;
   std::string joined_;
   std::vector<std::string_view> parts_;  // By source, once it has one.
   std::optional<Error> fault_;

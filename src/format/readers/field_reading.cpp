@@ -30,6 +30,17 @@ std::vector<FieldReading> readings_for(Type type) {
   return all;
 }
 
+// Nothing if no load could read it, or if `is_disputed` is set.
+std::optional<Column> agreed_value(const OpenField& field, Type type, bool& is_disputed) {
+  std::optional<Column> agreed;
+  for (const FieldReading& reading : readings_for(type)) {
+    const std::optional<Column> value = reading.read(field, type);
+    is_disputed |= value && agreed && !equal_values(*value, 0, *agreed, 0);
+    if (value) agreed = value;
+  }
+  return is_disputed ? std::nullopt : agreed;
+}
+
 }  // namespace
 
 Bytes FieldReading::pack() const {
@@ -89,13 +100,10 @@ bool may_be_spelling_of(std::string_view text, const OpenField& field) try {
 }
 
 std::optional<Column> read_in_any_load(const OpenField& field, Type type) {
-  std::optional<Column> agreed;
-  for (const FieldReading& reading : readings_for(type)) {
-    const std::optional<Column> value = reading.read(field, type);
-    if (value && agreed && !equal_values(*value, 0, *agreed, 0)) return std::nullopt;
-    if (value) agreed = value;
-  }
-  return agreed;
+  bool is_disputed = false;
+  // That only 1250 fits an integer does not show that "1.250" meant it.
+  if (is_number(type)) agreed_value(field, {TypeId::kNumeric}, is_disputed);
+  return agreed_value(field, type, is_disputed);
 }
 
 }  // namespace millrace::format

@@ -83,6 +83,7 @@ void HeldRecords::place(
   records.rest_on_others = true;
   if (refused.empty()) return;
   records.batch = records.batch.take(valid);
+  records.spellings = records.spellings.take(valid);
   std::ranges::move(refused, std::back_inserter(records.invalid));
   std::ranges::sort(records.invalid, {}, &InvalidRecord::row);
 }

@@ -118,9 +118,10 @@ const std::optional<ClockChange>& ClockChanges::near(int64_t micros) {
   return change_;
 }
 
-void LocalTimes::check_exists(std::string_view text, int64_t micros) {
+void LocalTimes::check_exists(std::string_view text, int64_t micros, bool may_be_end) {
   const std::optional<ClockChange>& change = changes_.near(micros);
   if (!change || micros < change->at || micros >= change->at - change->back_by) return;
+  if (may_be_end && micros == change->at) return;
   const std::optional<absl::Time> wall = wall_time(text, values_);
   if (wall && values_.zone.At(absl::UTCTimeZone().At(*wall).cs).kind == absl::TimeZone::TimeInfo::SKIPPED) {
     throw Error(kDatetimeOverflow, "there is no \"{}\" in {}, since the clocks went forward{}", excerpt(text),

@@ -61,8 +61,9 @@ class LocalTimes {
   LocalTimes(const Options& values, const Conventions& conventions)
       : values_(values), conventions_(conventions) {}
 
-  // Throws if the clocks skipped the time. `text` was parsed as `micros`, here and below.
-  void check_exists(std::string_view text, int64_t micros);
+  // Throws if the clocks skipped the time. One that `may_be_end` of an interval can be the time at which they
+  // went forward, which is one instant by either offset. `text` was parsed as `micros`, here and below.
+  void check_exists(std::string_view text, int64_t micros, bool may_be_end);
   // Takes each row in turn, also one that is invalid for another cause. `series` gives a hash. Returns a
   // doubt, to be completed and added, if the time is one of two.
   std::optional<Doubt> observe(uint64_t row, std::string_view text, int64_t micros,

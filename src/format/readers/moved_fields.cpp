@@ -6,6 +6,7 @@
 #include "column/kernels.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "format/readers/spellings.h"
 #include "format/scan.h"
 
 namespace millrace::format {
@@ -25,6 +26,17 @@ bool for_each_field(std::string_view open, absl::FunctionRef<void(const OpenFiel
     visit({name, json, is_string ? std::optional(field.value().get_string().value()) : std::nullopt});
   }
   return true;
+}
+
+// Nothing if the column rejects it, or its value is unclear.
+std::optional<Column> read_as_matched(OpenField field, Type type, const Matching& matching) {
+  if (!matching.reading) {
+    const bool may_be_respelt = type.id == TypeId::kText && may_be_spelling_of(field.json, field);
+    return may_be_respelt ? std::nullopt : read_in_any_load(field, type);
+  }
+  const std::optional<std::string_view> spelling = find_spelling(matching.spellings, field.name);
+  if (spelling && may_be_spelling_of(*spelling, field)) field.json = *spelling;
+  return matching.reading->read(field, type);
 }
 
 }  // namespace
@@ -76,9 +88,7 @@ MovedFields::Moved MovedFields::move(const Batch& records,
     const auto take = [&](const OpenField& field) {
       const size_t column = empty_column_for(field, row).value_or(open_column_);
       if (column != open_column_ && column >= matching.columns) {
-        const Type type = schema_[column].type;
-        const auto value =
-            matching.reading ? matching.reading->read(field, type) : read_in_any_load(field, type);
+        const std::optional<Column> value = read_as_matched(field, schema_[column].type, matching);
         if (value && moved.emplace(column, *value).second) return;
         result.has_left = true;
       }
@@ -107,7 +117,7 @@ MovedFields::Moved MovedFields::move(const Batch& records,
 
 // The open column of `row`, without the fields that `other` has in columns. Those leave `unexplained`.
 std::string MovedFields::unmoved_fields(Row row, Row other, const FieldReading& reading,
-                                        std::vector<size_t>& unexplained) const {
+                                        std::vector<size_t>& unexplained, bool& has_moved) const {
   if (row.is_null(open_column_)) return "{";
   const std::string_view text = row.batch.columns[open_column_].string(row.number);
   std::string unmoved = "{";
@@ -115,6 +125,7 @@ std::string MovedFields::unmoved_fields(Row row, Row other, const FieldReading& 
     const std::optional<size_t> column = empty_column_for(field, row);
     if (column && other.has(*column, schema_[*column].type, field, reading)) {
       std::erase(unexplained, *column);
+      has_moved = true;
     } else {
       unmoved += fmt::format("{}:{},", to_json_string(field.name), field.json);
     }
@@ -136,8 +147,11 @@ bool MovedFields::same_record(const Batch& a, size_t a_row, const Batch& b, size
     }
   }
   const FieldReading load = FieldReading::unpack(reading).value_or(FieldReading());
-  const std::string of_first = unmoved_fields(first, second, load, unexplained);
-  const std::string of_second = unmoved_fields(second, first, load, unexplained);
+  bool has_moved = false;
+  const std::string of_first = unmoved_fields(first, second, load, unexplained, has_moved);
+  const std::string of_second = unmoved_fields(second, first, load, unexplained, has_moved);
+  // NULL is the same as an object only if that has been emptied.
+  if (!has_moved && first.is_null(open_column_) != second.is_null(open_column_)) return false;
   return unexplained.empty() && equal_json(of_first, of_second);
 }
 

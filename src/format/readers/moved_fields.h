@@ -12,6 +12,7 @@ namespace millrace::format {
 struct Matching {
   size_t columns = 0;  // That the table had.
   std::optional<FieldReading> reading;
+  std::string_view spellings;  // The record's own. They are known if `reading` is.
 };
 
 // Immutable, and safe on any thread.
@@ -38,7 +39,7 @@ class MovedFields {
 
   std::optional<size_t> empty_column_for(const OpenField& field, Row row) const;
   std::string unmoved_fields(Row row, Row other, const FieldReading& reading,
-                             std::vector<size_t>& unexplained) const;
+                             std::vector<size_t>& unexplained, bool& has_moved) const;
 
   Schema schema_;
   size_t open_column_;

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "column/column.h"
 #include "format/readers/conventions.h"
+#include "format/readers/spellings.h"
 #include "format/readers/spool.h"
 
 namespace millrace::format {
@@ -72,7 +73,8 @@ struct EmptyRows {
 // A run of consecutive records.
 struct Records {
   uint64_t first_row = 1;
-  Batch batch;  // The valid ones, with every column of the schema.
+  Batch batch;          // The valid ones, with every column of the schema.
+  Spellings spellings;  // Of `batch`.
   std::vector<InvalidRecord> invalid;
   std::vector<EmptyRows> empty_rows;
   bool from_csv = false;

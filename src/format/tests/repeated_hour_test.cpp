@@ -143,14 +143,46 @@ Loaded load_with_another_time(const Export& form, const std::function<int64_t()>
   return load(csv, 200, true);
 }
 
-TEST(RepeatedHour, AnotherTimeIsPlacedByItsDistanceFromTheEventTime) {
-  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
+TEST(RepeatedHour, AnotherTimeThatBoundsAnIntervalIsPlaced) {
   for (const Export& form : exports()) {
     for (const int64_t distance : {-form.step, int64_t{0}, form.step})
       EXPECT_EQ(load_with_another_time(form, [&] { return distance; }).right, form.night().size())
           << distance;
-    EXPECT_EQ(load_with_another_time(form, [&] { return random() % 300; }).right, form.night().size());
   }
+}
+
+TEST(RepeatedHour, AnotherTimeIsNotPlacedByTheDelayOfOtherRows) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): repeatable.
+  for (const Export& form : exports()) {
+    const Night night = form.night();
+    for (size_t slow = 0; slow < night.size(); ++slow) {
+      for (const int64_t spread : {1, 200}) {
+        size_t row = 0;
+        const Loaded loaded = load_with_another_time(
+            form, [&] { return 60 + random() % spread + (row++ == slow ? kHour : 0); });
+        ASSERT_EQ(loaded.wrong, 0) << form.step << ' ' << slow;
+        ASSERT_EQ(loaded.right + loaded.refused, night.size());
+      }
+    }
+  }
+}
+
+TEST(RepeatedHour, AnIntervalThatIsCutShortLeavesTheOthersPlaced) {
+  const Export form{900, 50, true, false};
+  size_t row = 0;
+  const Loaded loaded = load_with_another_time(form, [&] {
+    ++row;
+    return row % 100 == 1 && row < 300 ? row : 900;
+  });
+  EXPECT_EQ(loaded.right, form.night().size());
+}
+
+TEST(RepeatedHour, AnotherTimeThatSpringSkipsIsRefusedUnlessItIsTheChange) {
+  const Loaded loaded = load(
+      "meter,ts,truth,other\n1,2025-03-30 01:45,1743296400,2025-03-30 02:00:00\n"
+      "2,2025-03-30 01:45,0,2025-03-30 02:30:00\n",
+      200, true);
+  EXPECT_EQ(std::tuple(loaded.right, loaded.refused), std::tuple(1, 1));
 }
 
 TEST(RepeatedHour, ADayThatEndsWithTheHourHasTwentyFiveHours) {
