@@ -6,4 +6,4 @@
 - **Cause.** 0.3.0 mended these for stored plans too.
 - **Fix.** None is possible for all users. A plan does not say whether 0.3.0 has run it, so going back would change the finals that 0.3.0 has published.
 - **Cost.** None.
-- **Test.** None: it needs the earlier programs.
+- **Test.** Expected to fail: test_a_final_of_0_2_that_prints_a_negative_zero_stays, on data that 0.2.0 stored.

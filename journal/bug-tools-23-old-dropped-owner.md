@@ -5,4 +5,4 @@
 - **Cause.** 0.3.0 kept no trace of a dropped owner, so the view is stored exactly as one that an administrator made.
 - **Fix.** None is possible, short of ending every grant on every administrator's view. The changelog says what to look for.
 - **Cost.** None.
-- **Test.** None: the two cases cannot be told apart.
+- **Test.** Expected to fail: test_a_grant_ends_with_an_owner_that_0_3_dropped, on data that 0.3.0 stored.

@@ -6,4 +6,4 @@
 - **Fix.** The statement warns, and says to rename the roll-up and create another. So does the manual. Its saved windows are finals, so it cannot take new
   meanings itself. See [K17](bug-K17-old-meanings-unseen.md).
 - **Cost.** None.
-- **Test.** `DefinitionTest.ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsStatement`.
+- **Test.** `DefinitionTest.ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsStatement`, whose last check is expected to fail.

@@ -1,12 +1,12 @@
-"""Three nodes' data directories as a release wrote them, and what they must hold.
+"""Three nodes' data directories and their backup as a release wrote them, and what they must hold.
 
-Run this file for each release that changes a format, and commit the archive that it adds to tests/stored/.
+Run this file for each release that changes a format, and commit the archives that it adds to tests/stored/.
 The archives of earlier releases stay, so what is written here may be added to but not changed.
 """
 
 import tarfile
 import tempfile
-from contextlib import suppress
+from contextlib import closing, suppress
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -19,6 +19,7 @@ from psycopg.types.json import Jsonb
 from cluster import Cluster, Node, Port, eventually, millrace
 
 ARCHIVES = Path(__file__).with_name("stored")
+BACKUPS = ARCHIVES / "backups"
 # A node's name is its address, and is stored. These ports are outside the range that other tests draw from.
 NODE_PORTS = [21997, 21998, 21999]
 ADMIN = {"user": "root", "password": "his"}
@@ -143,29 +144,55 @@ def fill(cluster: Cluster) -> None:
     send(node, ONLY_LOGGED, **ADMIN)
 
 
+def archive_in(folder: Path, suffix: str = "") -> Path:
+    return folder / f"{millrace('--version').stdout.split()[1]}{suffix}.tar.xz"
+
+
+def pack(directories: list[Path], archive: Path) -> None:
+    archive.parent.mkdir(exist_ok=True)
+    with tarfile.open(archive, "w:xz") as packed:
+        for directory in directories:
+            packed.add(directory, directory.name)
+    print(f"Wrote {archive}, of {archive.stat().st_size:,} bytes")
+
+
+def unpack(archive: Path, directory: Path) -> None:
+    with tarfile.open(archive) as packed:
+        packed.extractall(directory)
+
+
 def kill_and_pack(cluster: Cluster, folder: Path, suffix: str = "") -> None:
     for node in cluster.nodes:
         if node.process:
             node.pause()
     for node in cluster.nodes:
         node.kill()
-    archive = folder / f"{millrace('--version').stdout.split()[1]}{suffix}.tar.xz"
-    folder.mkdir(exist_ok=True)
-    with tarfile.open(archive, "w:xz") as packed:
-        for node in cluster.nodes:
-            packed.add(node.data, node.data.name)
-    print(f"Wrote {archive}, of {archive.stat().st_size:,} bytes")
+    pack([node.data for node in cluster.nodes], archive_in(folder, suffix))
+
+
+def run_as_admin(cluster: Cluster, command: str, *arguments: object) -> None:
+    password = cluster.directory / "password"
+    password.write_text(ADMIN["password"])
+    cluster.run(command, *arguments, "--user", ADMIN["user"], "--password-file", password)
+
+
+def resume(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.start()
+    run_as_admin(cluster, "status", "--wait", 120)
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = cluster_in(Path(directory))
-        try:
+    if not archive_in(ARCHIVES).exists():
+        with tempfile.TemporaryDirectory() as directory, closing(cluster_in(Path(directory))) as cluster:
             cluster.form()
             fill(cluster)
             kill_and_pack(cluster, ARCHIVES)
-        finally:
-            cluster.close()
+    with tempfile.TemporaryDirectory() as directory, closing(cluster_in(Path(directory))) as cluster:
+        unpack(archive_in(ARCHIVES), cluster.directory)
+        resume(cluster)
+        run_as_admin(cluster, "backup", cluster.directory / "backup")
+        pack([cluster.directory / "backup"], archive_in(BACKUPS))
 
 
 if __name__ == "__main__":

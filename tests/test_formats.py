@@ -1,10 +1,9 @@
 """Data that a release stored stays readable, and data from a newer release is refused."""
 
 import struct
-import tarfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from datetime import timedelta
 from pathlib import Path
 
@@ -13,8 +12,9 @@ import pytest
 
 import stored_cluster as stored
 import stored_move
+import stored_struck
 from checksum import crc32c
-from cluster import Cluster, eventually, millrace
+from cluster import Cluster, Node, eventually, millrace
 from stored_cluster import ADMIN, READER, Row
 
 NEWER = 1000
@@ -27,15 +27,15 @@ def archive(request: pytest.FixtureRequest) -> Path:
 
 @pytest.fixture
 def unpacked(archive: Path, tmp_path: Path) -> Iterator[Cluster]:
-    with tarfile.open(archive) as packed:
-        packed.extractall(tmp_path)
+    stored.unpack(archive, tmp_path)
     cluster = stored.cluster_in(tmp_path)
     yield cluster
     cluster.close()
 
 
 def test_there_is_an_archive() -> None:
-    assert list(stored.ARCHIVES.glob("*.tar.xz")) and list(stored_move.ARCHIVES.glob("*.tar.xz"))
+    for folder in stored.ARCHIVES, stored.BACKUPS, stored_move.ARCHIVES:
+        assert list(folder.glob("*.tar.xz"))
 
 
 def expected_windows() -> list[Row]:
@@ -59,14 +59,7 @@ def check_views_since_0_3(ask: Callable[[str], list[Row]]) -> None:
     assert ask("SELECT * FROM named_sites ORDER BY 1") == [("north",), ("south",)]
 
 
-def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
-    for node in unpacked.nodes:
-        node.start()
-    password = unpacked.directory / "password"
-    password.write_text(ADMIN["password"])
-    unpacked.run("status", "--wait", 120, "--user", ADMIN["user"], "--password-file", password)
-    node = unpacked[1]
-
+def check_whole(node: Node, archive: Path) -> None:
     def ask(statement: str) -> list[Row]:
         return node.sql(statement, **ADMIN)
 
@@ -94,10 +87,24 @@ def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
     assert ask("SELECT count(*) FROM readings") == [(len(stored.RECORDS) + 1,)]
 
 
+def test_a_stored_cluster_opens_whole(unpacked: Cluster, archive: Path) -> None:
+    stored.resume(unpacked)
+    check_whole(unpacked[1], archive)
+
+
+@pytest.mark.parametrize("archive", sorted(stored.BACKUPS.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable[..., Cluster],
+                                           tmp_path: Path) -> None:
+    stored.unpack(archive, tmp_path)
+    cluster = make_cluster()
+    cluster.form()
+    cluster.run("restore", tmp_path / "backup")
+    check_whole(cluster[1], archive)
+
+
 @pytest.mark.parametrize("archive", sorted(stored_move.ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
 def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_path: Path) -> None:
-    with tarfile.open(archive) as packed:
-        packed.extractall(tmp_path)
+    stored.unpack(archive, tmp_path)
     with closing(stored_move.cluster_in(tmp_path)) as cluster:
         # The founders, which have let groups go, get the chance to elect leaders among themselves.
         for node in cluster.nodes[:3]:
@@ -116,6 +123,28 @@ def test_a_cluster_that_was_killed_during_a_move_opens_whole(archive: Path, tmp_
         cluster[1].sql(f"CALL seal('t', '{stored_move.SEAL}')")
         finals = f"SELECT * FROM counts WHERE window_end <= '{stored_move.SEAL}' ORDER BY window_end"
         assert cluster[2].sql(finals) == stored_move.FINALS
+
+
+@contextmanager
+def struck_by(release: str, directory: Path) -> Iterator[Node]:
+    stored.unpack(stored_struck.ARCHIVES / f"{release}.tar.xz", directory)
+    with closing(stored.cluster_in(directory, stored_struck.NODE_PORTS)) as cluster:
+        stored.resume(cluster)
+        yield cluster[0]
+
+
+@pytest.mark.xfail(reason="sql-33: a plan does not say whether 0.3.0 ran it", raises=pytest.fail.Exception)
+def test_a_final_of_0_2_that_prints_a_negative_zero_stays(tmp_path: Path) -> None:
+    with struck_by("0.2.0", tmp_path) as node:
+        [(printed,)] = eventually(lambda: node.sql(stored_struck.FINAL, **ADMIN))
+    if printed != stored_struck.ZERO:
+        pytest.fail(f"the final was {stored_struck.ZERO!r}, and is {printed!r}")
+
+
+@pytest.mark.xfail(reason="tools-23: 0.3.0 kept no trace of a dropped owner", raises=pytest.fail.Exception)
+def test_a_grant_ends_with_an_owner_that_0_3_dropped(tmp_path: Path) -> None:
+    with struck_by("0.3.0", tmp_path) as node, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        node.sql("TABLE his", **READER)
 
 
 def as_newer_document(old: bytes) -> bytes:

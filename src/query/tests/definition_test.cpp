@@ -1,4 +1,6 @@
 // What must hold of the catalog holds whatever else is committed meanwhile, and on every node.
+#include <gtest/gtest-spi.h>
+
 #include "query/bind/stored_query.h"
 #include "query/tests/statement_test.h"
 
@@ -195,6 +197,10 @@ TEST_F(DefinitionTest, ARollupThatAnOlderReleaseStoredKeepsItsMeaningAndItsState
   EXPECT_THAT(cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v WITH (retention = '1 year')" + query),
               testing::Contains(HasSubstr("keeps an earlier release's meanings of jsonb equality")));
   EXPECT_THAT(cluster.sql(other, "SELECT n FROM v"), ElementsAre("2"));
+  // Expected to fail, as tools-29: the same statement should mean the same for every view.
+  const auto of_old = cluster.sql(other, "SELECT n FROM v");
+  const auto of_new = cluster.sql(other, "SELECT n FROM model");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(of_old, of_new), "Expected equality");
 }
 
 TEST_F(DefinitionTest, AViewThatAnOlderReleaseStoredKeepsItsRulesForPatterns) {
