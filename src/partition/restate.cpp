@@ -21,6 +21,7 @@ struct Target {
   PartitionId partition;
   Leader& leader;
   std::vector<TimeRange>& changed;
+  bool was_interrupted;
 };
 
 Task<> save(Target target, Batch late, Column matchings, std::string feed) {
@@ -51,8 +52,8 @@ Task<> save(Target target, Batch late, Column matchings, std::string feed) {
       const Timestamp time = timestamp(late.columns[table->event_time].as<int64_t>()[rows[i]]);
       if (outcomes[i] == Outcome::kUnacknowledged) {
         unanswered.push_back(rows[i]);
-      } else if (outcomes[i] != Outcome::kExpired) {
-        // Also a duplicate, which a try that was interrupted may have moved.
+      } else if (outcomes[i] != Outcome::kExpired || target.was_interrupted) {
+        // A try that was interrupted may have moved what is now a duplicate, or too old to be looked up.
         target.changed.push_back({time, time + 1us});
       }
     }
@@ -98,6 +99,7 @@ Task<> save(Target target, LateRecords late) {
 
 Task<> restate_partition(TableContext& context, PartitionId partition, Leader& leader, const Store& store,
                          Signal& applied, uint32_t number, TimeRange period) {
+  const bool was_interrupted = store.header().restating.has_value();
   leader.amend([&](Header& header) { header.restating = period; });
   while (store.header().restating != period) co_await applied.wait();
 
@@ -111,7 +113,7 @@ Task<> restate_partition(TableContext& context, PartitionId partition, Leader& l
       return read_late_records(*table, view, period, from, kChunkBytes);
     });
     from = late.rest_from;
-    co_await save({context, partition, leader, changed}, std::move(late));
+    co_await save({context, partition, leader, changed, was_interrupted}, std::move(late));
     coalesce(changed);
   }
 

@@ -54,6 +54,16 @@ inline uint32_t last_restatement_sparing(TimeRange range, const partition::Marks
   return last;
 }
 
+// Whether a finished restatement after the one numbered `restated` may have changed records of `range`.
+inline bool is_changed_after(uint32_t restated, TimeRange range, const partition::Marks& marks) {
+  return std::ranges::any_of(marks.recent_restatements, [&](const partition::Restatement& restatement) {
+    return restatement.done && restatement.number > restated &&
+           (restatement.cause == partition::Restatement::Cause::kLoss ||
+            std::ranges::any_of(restatement.changed,
+                                [&](TimeRange changed) { return changed.overlaps(range); }));
+  });
+}
+
 // Whether panes with that many restatements can give finals. Nobody knows what a loss takes until it is done.
 inline bool is_in_step(uint32_t restated, const partition::Marks& marks) {
   return restated == marks.restatements_done() &&

@@ -70,6 +70,7 @@ class Recomputation {
   Task<> load(TimeRange needed, const partition::Marks& marks);
   Task<std::optional<std::vector<PackedPane>>> pull_part(SharedPaneSet set, TimeRange part,
                                                          const partition::Marks& marks);
+  Task<bool> was_spared(TimeRange part) const;
   void leave_out(std::vector<partition::PartitionId> missing);
 
   const Context& context_;
@@ -91,7 +92,8 @@ class Recomputation {
   Ranking::Progress ranked_;  // The same for a top.
   bool should_skip_ = true;
   bool is_slow_ = false;
-  Duration chunk_span_;  // Of window ends. It grows for as long as the panes stay small.
+  bool meets_restatements_ = false;  // That its marks do not know of.
+  Duration chunk_span_;              // Of window ends. It grows for as long as the panes stay small.
   Duration pull_span_ = kEndOfTime - Timestamp();
   Charge charge_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/handle.h"
 #include "window/marks.h"
 
 namespace millrace::window {
@@ -102,6 +103,7 @@ Task<> ViewSubscription::move_to(SharedView successor) {
     if (cursor_.through > kUsableTime.begin)
       replaced_from_ = view_->windows.first_ending_after(cursor_.through).begin;
   }
+  restated_history_ = nullptr;
   stage_ = Stage::kStarting;
   view_ = std::move(successor);
 }
@@ -124,11 +126,10 @@ Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
 // False if there is nothing to do until the channel changes.
 Task<bool> ViewSubscription::step() {
   const Bulletin& bulletin = channel_->bulletin();
-  if (cursor_.restated < bulletin.restated()) {
-    const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
-    if (marks.restatements_done() <= cursor_.restated)
-      throw Error(sqlstate::kUnavailable, "the table's clock is behind");
-    co_await send_restated(marks.restatement_after(cursor_.restated));
+  if (cursor_.restated >= bulletin.restated()) {
+    finals_wait_since_.reset();
+  } else if (!is_overtaking()) {
+    co_await catch_up_with_restatements();
     co_return true;
   }
   if (cursor_.restated > bulletin.restated()) co_return false;
@@ -145,10 +146,66 @@ Task<bool> ViewSubscription::step() {
   co_return true;
 }
 
+// Restatements come first, but take turns with new finals once those have waited. A loss may void finals, so
+// none overtakes it.
+Task<> ViewSubscription::catch_up_with_restatements() {
+  const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  if (marks.restatements_done() <= cursor_.restated)
+    throw Error(sqlstate::kUnavailable, "the table's clock is behind");
+  lossless_through_ = cursor_.restated;
+  for (const partition::Restatement& restatement : marks.recent_restatements) {
+    if (restatement.number <= cursor_.restated) continue;
+    if (!restatement.done || restatement.cause == partition::Restatement::Cause::kLoss) break;
+    lossless_through_ = restatement.number;
+  }
+  if (finals_are_due()) {
+    finals_wait_since_.reset();
+    overtaking_until_ = context_.runtime.now() + kTurn;
+  }
+  if (is_overtaking()) co_return;
+  overtaking_until_ = {};
+
+  std::optional<Result<>> outcome;
+  Signal ended(context_.runtime);
+  const auto send = [&]() -> Task<> {
+    try {
+      co_await send_restated(marks.restatement_after(cursor_.restated));
+      outcome.emplace();
+    } catch (const Error& error) {
+      outcome = std::unexpected(error);
+    }
+    ended.notify();
+  };
+  TaskScope sending;
+  sending.spawn(send());
+  while (!outcome) {
+    if (finals_are_due() && !is_posting_) co_return;
+    co_await ended.wait_until(context_.runtime.now() + kTurn / 10);
+  }
+  or_throw(std::move(*outcome));
+}
+
+bool ViewSubscription::is_overtaking() const {
+  const Bulletin& bulletin = channel_->bulletin();
+  return cursor_.through < bulletin.through() && bulletin.restated() <= lossless_through_ &&
+         context_.runtime.now() < overtaking_until_;
+}
+
+bool ViewSubscription::finals_are_due() {
+  if (cursor_.through >= channel_->bulletin().through() || lossless_through_ <= cursor_.restated)
+    return false;
+  if (!finals_wait_since_) finals_wait_since_ = context_.runtime.now();
+  return context_.runtime.now() >= *finals_wait_since_ + kTurn;
+}
+
+Cursor ViewSubscription::cursor_after_final(Timestamp end) const {
+  return {cursor_.view, end, cursor_.restated, cursor_.restating_through};
+}
+
 Task<> ViewSubscription::send_live(SharedEdition final) {
   const Timestamp end = final->result.window.end;
   try {
-    co_await send_closed(final, {cursor_.view, end, cursor_.restated}, Priority::kPane);
+    co_await send_closed(final, cursor_after_final(end), Priority::kPane);
   } catch (const Error&) {
     unpaged_through_ = end;
     throw;
@@ -156,8 +213,13 @@ Task<> ViewSubscription::send_live(SharedEdition final) {
 }
 
 Task<> ViewSubscription::send_history(Timestamp through) {
-  const auto cursor_after = [&](Timestamp end) { return Cursor{cursor_.view, end, cursor_.restated}; };
-  if (co_await send_all(cursor_.through, through, {cursor_.restated}, retained_from_, cursor_after))
+  const auto cursor_after = [&](Timestamp end) { return cursor_after_final(end); };
+  const auto should_yield = [&] {
+    return cursor_.restated < channel_->bulletin().restated() && !is_overtaking();
+  };
+  std::shared_ptr<History> history;
+  if (co_await send_all(history, cursor_.through, through, {cursor_.restated}, retained_from_, cursor_after,
+                        should_yield))
     advance(through);
 }
 
@@ -178,8 +240,11 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     const auto cursor_after = [&](Timestamp end) {
       return Cursor{cursor_.view, cursor_.through, cursor_.restated, end};
     };
-    if (!co_await send_all(ends.begin - 1us, ends.end - 1us, terms, retained_from, cursor_after)) co_return;
+    if (!co_await send_all(restated_history_, ends.begin - 1us, ends.end - 1us, terms, retained_from,
+                           cursor_after, [&] { return finals_are_due(); }))
+      co_return;
   }
+  restated_history_ = nullptr;
   if (is_loss) co_await withdraw_after(restatement.watermark);
   cursor_ = {cursor_.view, cursor_.through, restatement.number};
 }
@@ -205,13 +270,14 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
 
 // False if it gave up its turn early, because the subscriber stalled or others wait. The cursor says where.
 // It fails if retention has cut into a window that starts at or after `retained_from`.
-Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
-                                      Timestamp retained_from,
-                                      std::function<Cursor(Timestamp end)> cursor_after) {
+Task<bool> ViewSubscription::send_all(std::shared_ptr<History>& history, Timestamp after, Timestamp through,
+                                      History::Terms terms, Timestamp retained_from,
+                                      std::function<Cursor(Timestamp end)> cursor_after,
+                                      std::function<bool()> should_yield) {
   Turns::Turn turn = co_await outbox_.backlog().take_turn();
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
-  for (std::shared_ptr<History> history; after < through;) {
+  while (after < through) {
     if (!history || !history->can_go_on_from(after, terms))
       history = channel_->history(after, through, terms);
     if (after == history->windows().through()) {
@@ -238,6 +304,7 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
       history->abandon();
       throw;
     }
+    if (should_yield()) co_return false;
     if (!turn) turn = co_await outbox_.backlog().take_turn();
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
@@ -248,6 +315,8 @@ Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, Histor
 }
 
 Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority) {
+  is_posting_ = true;
+  const auto posted = on_release([this] { is_posting_ = false; });
   const WindowResult& result = edition->result;
   retained_from_ = std::min(retained_from_, result.window.begin);
   const auto sent = provisional_.find(result.window.end);

@@ -41,14 +41,19 @@ class ViewSubscription {
   Task<> move_to(SharedView successor);
   Task<Timestamp> before_newest_final(Timestamp watermark);
   Task<bool> step();
+  Task<> catch_up_with_restatements();
+  bool is_overtaking() const;
+  bool finals_are_due();
+  Cursor cursor_after_final(Timestamp end) const;
   Task<> send_live(SharedEdition final);
   Task<> send_history(Timestamp through);
   Task<> send_restated(partition::Restatement restatement);
   // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
   TimeRange worth_announcing(TimeRange ends) const;
   Task<> withdraw_after(Timestamp watermark);
-  Task<bool> send_all(Timestamp after, Timestamp through, History::Terms terms, Timestamp retained_from,
-                      std::function<Cursor(Timestamp end)> cursor_after);
+  Task<bool> send_all(std::shared_ptr<History>& history, Timestamp after, Timestamp through,
+                      History::Terms terms, Timestamp retained_from,
+                      std::function<Cursor(Timestamp end)> cursor_after, std::function<bool()> should_yield);
   Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
   Task<> send_pages(Delivery delivery);
   Task<Posted> post(Delivery delivery, Priority priority, bool more_follows = false);
@@ -76,6 +81,12 @@ class ViewSubscription {
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
+  bool is_posting_ = false;                // A closed window, which must not be left half sent.
+  // While it lacks restatements.
+  std::shared_ptr<History> restated_history_;  // It reads on while finals overtake.
+  uint32_t lossless_through_ = 0;              // None of those up to this one is a loss.
+  std::optional<Instant> finals_wait_since_;
+  Instant overtaking_until_;
   uint32_t revision_max_ = 0;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.
   Timestamp reported_through_ = kBeginningOfTime;

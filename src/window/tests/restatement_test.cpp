@@ -1,10 +1,12 @@
-// The race between a restatement's panes and the news that it is done.
+// What readers get while restatements run, overlap, or are interrupted.
 #include "partition/clock/client.h"
 #include "window/merging/protocol.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
 namespace {
+
+constexpr Timestamp kStart = sim::World::kStart;
 
 class Restatements : public ClusterTest {
  public:
@@ -97,6 +99,81 @@ TEST_F(Restatements, ANodeThatHasNotHeardOfTheEndDoesNotCallTheNewWindowsFinal) 
 
 TEST_F(Restatements, NorDoesItPublishThemAsFinal) {
   expect_no_final_from_a_follower(&Restatements::status_published_by);
+}
+
+TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
+  form();
+  const TestView& view = create({.window = {1s, 1s}});
+  write({}, kStart);
+  const std::unique_ptr<Subscription> first =
+      nodes[0].windows->subscribe({.views = {view.def}, .finals_only = true, .from = kStart});
+  Told& subscriber = told[view.def->id];
+  const auto read_for_a_second = [&] {
+    for (const EventPtr& event : world->run(first->next())) subscriber.take(*event, 0);
+    world->run_for(1s);
+  };
+  read_for_a_second();
+  std::vector<Record> late(10'000);
+  for (Timestamp time = kStart - 3h; Record& record : late) record.time = time += 1s;
+  write(late, {});
+  world->run(partition::restate(*router, table->id, {.end = kStart}));
+  std::ranges::copy(late, std::back_inserter(records));
+  for (Timestamp time = kStart; time < kStart + 15s; time += 1s) {
+    write(std::vector<Record>{{1, time}}, time + 1s);
+    read_for_a_second();
+    if (time >= kStart + 5s) EXPECT_GT(subscriber.final_through, time - 5s);
+  }
+  EXPECT_LT(subscriber.closed().size(), late.size());
+
+  subscribe(1, {.views = {view.def}, .finals_only = true, .after = {subscriber.cursor}});
+  world->run_for(20s);
+  expect_finals(view);
+}
+
+TEST_F(Restatements, ThoseOfOtherPeriodsDoNotKeepALargeWindowFromBeingRecomputed) {
+  costs = {.cores = 4, .counted = {{"window_records_scanned_total", 2us}}};
+  form(3, 1, {}, size_t{8} << 20);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  std::vector<Record> some(2000, {.time = kStart - 15s});
+  for (int64_t meter = 0; meter < 96'000; write(some, {})) {
+    for (Record& record : some) record.meter = meter++;
+  }
+  write({}, kStart);
+  TaskScope restating;
+  const auto restate_often = [&]() -> Task<> {
+    while (true) co_await partition::restate(*router, table->id, {kStart - 2h, kStart - 1h});
+  };
+  for (int caller = 0; caller < 4; ++caller) restating.spawn(restate_often());
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  world->run_for(30s);
+  expect_finals(view);
+}
+
+class InterruptedAfterMilliseconds : public Restatements, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, InterruptedAfterMilliseconds, testing::Range(0, 100, 4));
+
+// In some of these it has been moved. The long window keeps it stored.
+TEST_P(InterruptedAfterMilliseconds, ARecordThatIsTooOldAtTheSecondTryIsRestatedIfTheFirstMovedIt) {
+  form(3, 1, {.retention = 1h});
+  create({.window = {24h, 24h}});
+  const TestView& view = create({.window = {10s, 10s}});
+  const Timestamp edge = kStart - 1h + 30s;
+  write(std::vector<Record>{{1, edge}}, kStart - 1min);
+  write(std::vector<Record>{{2, edge}}, {});
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  expect_finals(view);
+
+  for (const Node& node : nodes) node.machine->disk_faults.latency = 5ms;
+  TaskScope restating;
+  restating.spawn(partition::restate(*router, table->id, {edge, edge + 1s}));
+  world->run_for(GetParam() * 1ms);
+  restating.cancel();
+  for (const Node& node : nodes) node.machine->kill();
+  world->run_for(1min);
+  for (size_t node = 0; node < nodes.size(); ++node) start(node);
+  subscribe(0, {.views = {view.def}, .finals_only = true, .after = {told[view.def->id].cursor}});
+  world->run_for(20s);
+  EXPECT_EQ(told[view.def->id].closed().at(edge + 10s), lines_of(read(1, {.view = view.def}).at(0).rows));
 }
 
 }  // namespace
