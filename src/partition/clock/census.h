@@ -34,6 +34,8 @@ class Census {
   // unless there is only one.
   std::optional<ClusterTime> cluster_time(Instant now, size_t clocks = 3) const;
   std::vector<PartitionId> unavailable(Instant now) const;
+  // Every partition is known to have logged a seal this late.
+  Timestamp sealed_through() const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
   // As in ClockReading.
@@ -48,6 +50,7 @@ class Census {
   struct Partition {
     Instant led_at;
     uint32_t restated;
+    Timestamp seal = kBeginningOfTime;
   };
   struct Slowed {
     Instant heard_at;

@@ -60,6 +60,7 @@ struct NodeReport {
   // Just past the newest record of `leads` that is to be deleted, or a little later.
   Timestamp expiring_end = kBeginningOfTime;
   Timestamp cutoff = kBeginningOfTime;  // The latest that `leads` have logged.
+  Timestamp seal = kEndOfTime;          // The earliest.
   std::vector<Slowdown> slowdowns;
 };
 

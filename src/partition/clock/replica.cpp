@@ -138,6 +138,7 @@ std::optional<Moment> ClockReplica::moment() const {
                 .cluster_time = time->time,
                 .options = table_->options,
                 .partitions_available = term_->census.unavailable(now).empty(),
+                .sealed_through = term_->census.sealed_through(),
                 .time_is_sure = time->sure,
                 .time_may_be_ahead = time->may_be_ahead,
                 .time_doubt = time->doubt,

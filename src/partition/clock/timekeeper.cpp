@@ -512,7 +512,9 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
 
 // A watermark whose finals there has been time to publish. Call it once a `step`.
 Timestamp Timekeeper::published_through(const Moment& moment, Duration step) {
-  const std::optional<Timestamp> watermark = record_.marks.watermark;
+  std::optional<Timestamp> watermark = record_.marks.watermark;
+  // A partition on a full disk has a leader, and still may log no seal.
+  if (moment.sealed_through < record_.marks.seal()) watermark = moment.sealed_through;
   if (watermark) recent_watermarks_.emplace_back(moment.now, *watermark);
   Timestamp published = kBeginningOfTime;
   while (!recent_watermarks_.empty() && moment.now - recent_watermarks_.front().first >= kPublishingTime) {

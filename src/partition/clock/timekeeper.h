@@ -66,6 +66,7 @@ struct Moment {
   Timestamp cluster_time;
   TableOptions options;
   bool partitions_available = true;
+  Timestamp sealed_through = kEndOfTime;  // See Census.
   bool time_is_sure = true;
   bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
   Duration time_doubt{};

@@ -344,6 +344,19 @@ TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   EXPECT_EQ(marks().expiring_before, at(701));
 }
 
+TEST_F(TimekeeperTest, RetentionWaitsForAPartitionThatLogsNoSeal) {
+  moment_.options.retention = 1min;
+  moment_.views = {1, "load", 5min};
+  moment_.sealed_through = at(1'000);
+  for (int i = 0; i < 20; ++i, pass(10s)) state("north", 1'000 + 100 * i);
+  EXPECT_EQ(marks().expiring_before, at(700));
+  moment_.sealed_through = at(2'900);
+  for (int i = 0; i < 2; ++i, pass(10s)) state("north", 2'900);
+  EXPECT_EQ(marks().expiring_before, at(700));
+  state("north", 2'900);
+  EXPECT_EQ(marks().expiring_before, at(2'600));
+}
+
 // Its record is of 0.2.0, which kept the longest window that a view of the table had ever had.
 class UpgradedTimekeeperTest : public TimekeeperTest {
  protected:
