@@ -21,4 +21,5 @@
 
   Only a counter that no image includes would do, as in a TPM. `recover --accept-loss` is how an operator says that it is the first history.
 - **Cost.** None.
-- **Test.** test_writes_go_on_after_a_reboot_while_another_node_is_down, which is expected to fail. OldDisk.AnOldDiskWaitsAfterAReboot holds that an old disk is not trusted.
+- **Test.** test_writes_go_on_after_a_reboot_while_another_node_is_down, which is expected to fail. Reboots.ASoundDiskCannotBeToldFromAnOldOneWhileAnotherReplicaIsMissing
+  runs both histories. It finds the two survivors' disks equal byte for byte, and shows that going on loses a saved command in one and nothing in the other. The next test shows that waiting keeps it.
