@@ -18,7 +18,7 @@ from functools import cache
 from checksum import crc32c
 
 UNKNOWN_TOPIC, OUT_OF_RANGE, DENIED, UNSUPPORTED_VERSION = 3, 1, 29, 35
-PRODUCE, FETCH = 0, 1
+PRODUCE, FETCH, LIST_OFFSETS = 0, 1, 2
 
 
 def text(value: str) -> bytes:
@@ -86,6 +86,7 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
         self.batch_size = batch_size
         self.first: dict[str, int] = {}  # By topic: retention has deleted the messages before this offset.
         self.damage: dict[int, int] = {}  # By a batch's offset: the place of a byte that is wrong.
+        self.open_from: dict[int, int] = {}  # By partition: the offset at which a transaction is open.
         self.missing_as = UNKNOWN_TOPIC  # What it says of a topic that it lacks.
         self.lagging_answers = 0  # So many fetches of a message find the high watermark before it.
         self.seconds_per_answer = 0.0  # For a fetch that has messages.
@@ -99,7 +100,8 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
             9: (1, self.committed), 10: (0, lambda _: b"\0\0" + self.itself()), 18: (0, self.versions)}
         if batch_size:
             # librdkafka reads that format only from a broker that could also be sent it.
-            self.answers |= {PRODUCE: (3, lambda _: b""), FETCH: (4, self.fetch)}
+            self.answers |= {PRODUCE: (3, lambda _: b""), FETCH: (4, self.fetch),
+                             LIST_OFFSETS: (2, self.list_offsets)}
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
     def close(self) -> None:
@@ -146,13 +148,13 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
                      else 0 if self.first.get(topic, 0) <= offset <= len(log) else OUT_OF_RANGE)
             if self.lagging_answers and offset < len(log):
                 self.lagging_answers, log = self.lagging_answers - 1, log[:offset]
+            end, log = -1 if error else len(log), log[:self.open_from.get(number)]
             starts = range(offset // size * size, len(log), size) if not error and offset < len(log) else ()
             data = b"".join(self.stored(log, start) for start in starts)[:bytes_max]
             self.bytes_served += len(data)
             self.served = len(log) if data else self.served
             time.sleep(self.seconds_per_answer if data else 0)
-            end = -1 if error else len(log)
-            transactions = struct.pack(">qi", end, 0) if self.batch_size else b""
+            transactions = struct.pack(">qi", min(end, len(log)), 0) if self.batch_size else b""
             return struct.pack(">hq", error, end) + transactions + struct.pack(">i", len(data)) + data
 
         _, wait_millis, _, *limits = request.numbers("iiiib" if self.batch_size else "iii")
@@ -164,11 +166,13 @@ class ChangingBroker(socketserver.ThreadingTCPServer):
     def list_offsets(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:
             log, at_end = self.log(topic, number), request.numbers("q") == (-1,)
-            offset = len(log or []) if at_end else self.first.get(topic, 0)
+            readable = (log or [])[:self.open_from.get(number) if committed_only else None]
+            offset = len(readable) if at_end else self.first.get(topic, 0)
             return struct.pack(">hqq", UNKNOWN_TOPIC if log is None else 0, -1, offset)
 
-        request.numbers("i")
-        return request.by_partition(answer)
+        committed_only = request.numbers("ib" if self.batch_size else "i")[1:] == (1,)
+        throttled = struct.pack(">i", 0) if self.batch_size else b""
+        return throttled + request.by_partition(answer)
 
     def commit(self, request: Request) -> bytes:
         def answer(topic: str, number: int) -> bytes:

@@ -169,6 +169,32 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
     assert meters.count() == (1 if way == "query" else 2)
 
 
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "UTC", "America/New_York"])
+def test_a_time_that_names_its_zone_is_right_or_refused(shared_cluster: Cluster, zone: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    times = [f"{hour:02}:{minute:02}:00" for hour in (1, 2, 2, 3) for minute in (0, 15, 30, 45)]
+    rows = "".join(f"7,2025-10-26 {time} Europe/Berlin,{step}\n" for step, time in enumerate(times))
+    spring = "8,2025-03-30 02:30:00 Europe/Berlin,0\n"
+    reply = meters.post("meter,ts,kw\n" + spring + rows, "text/csv", zone=zone, on_error="aside").json()
+    saved = 16 if zone == "Europe/Berlin" else 8
+    assert [aside["reason"] for aside in reply["aside"]] == ["invalid"] * (17 - saved)
+    assert meters.node.sql(f"""SELECT ts = timestamptz '2025-10-25 23:00Z' + kw::int * interval '15 minutes',
+                               count(*) FROM {meters.table} GROUP BY 1""") == [(True, saved)]
+
+
+@pytest.mark.parametrize("time", ["2025-10-26 02:30 Europe/Berlin", "2025-03-30 02:30 Europe/Berlin"])
+def test_insert_refuses_an_unclear_time_that_names_its_zone(shared_cluster: Cluster, time: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    into = f"INSERT INTO {meters.table} (meter, ts) VALUES "
+    with meters.node.connect() as connection:
+        for values, parameters in ((f"(1, '{time}')", None), (",".join([f"(1, '{time}')"] * 200), None),
+                                   ("(1, %s)", [time]), ("(1, %s::text::timestamptz)", [time])):
+            with pytest.raises(psycopg.DataError, match="write it with its offset"):
+                connection.execute((into + values).encode(), parameters)
+    meters.node.sql(f"{into} (1, '2025-10-26 03:30 Europe/Berlin'), (2, '2025-10-26 02:30 CEST')")
+    assert meters.count() == 2
+
+
 def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN until timestamptz")
@@ -209,6 +235,8 @@ def test_the_watermark_is_not_moved_to_the_later_of_two_times(shared_cluster: Cl
         with pytest.raises(psycopg.DataError, match="comes twice"):
             connection.execute(f"CALL seal('{meters.table}', '2025-10-26 02:45')".encode())
     assert meters.watermark() == "2025-10-26T00:30:00Z"
+    meters.send(feed="north", progress="2025-10-26 02:40 Europe/Berlin")
+    assert meters.watermark() == "2025-10-26T00:40:00Z"
 
 
 @pytest.mark.xfail(reason="clients-K1: with no zone, a second reading passes as a resend",

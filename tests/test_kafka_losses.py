@@ -199,6 +199,21 @@ def test_a_high_watermark_that_steps_back_is_no_loss(topic: Topic) -> None:
     assert topic.readers("last_loss") == {(None,)}
 
 
+def test_a_partition_behind_an_open_transaction_is_not_idle(topic: Topic) -> None:
+    held = topic.messages(10)
+    topic.broker.open_from[1] = 0
+    topic.make(topic.messages(100), held)
+    topic.node.sql(f"""CREATE SUBSCRIPTION {topic.table} CONNECTION 'bootstrap.servers={topic.broker.address}'
+                       PUBLICATION {topic.table}
+                       WITH (table = '{topic.table}', readers = 1, idle_after = '1 second')""")
+    topic.await_commit(100)
+    await_stored_bookmarks(topic)  # That takes longer than `idle_after`.
+    eventually(lambda: topic.readers("lag") == {(10,)}, 20)
+    assert topic.watermark() is None
+    topic.broker.open_from.clear()
+    eventually(lambda: topic.count() == 110)
+
+
 def test_a_reader_that_starts_again_leaves_a_silent_feed_alone(cluster: Cluster) -> None:
     with closing(ChangingBroker(10)) as broker:
         topic = Topic(cluster[0], broker)

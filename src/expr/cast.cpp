@@ -67,7 +67,9 @@ Expr convert(Expr value, Type to, const Context& context) {
   }
   const bool reads_date = value.type == kText && is_time(to);
   const bool zoned = reads_date || value.type == kTimestamp || to == kTimestamp;
-  if (context.refuses_unclear_times && to == kTimestamp && value.type != kDate && context.zone != "UTC") {
+  // A text may name a zone of its own.
+  const bool may_be_unclear = reads_date || (value.type != kDate && context.zone != "UTC");
+  if (context.refuses_unclear_times && to == kTimestamp && may_be_unclear) {
     const Type from = value.type;
     value = make_call("clear time", from, moved(value));
     value.args.push_back(text(context.zone));

@@ -37,6 +37,8 @@ Int128 parse_uuid(std::string_view text);
 int64_t parse_timestamp(std::string_view text, const Options& options = {});
 // Only its usual case: YYYY-MM-DD HH:MM:SS[.ffffff][Z|+HH[:MM]], with a T or a space.
 std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::TimeZone& zone);
+// The zone that a timestamp names, as in "2027-01-05 10:00 Europe/Berlin", unless it says what the offset is.
+std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder order);
 // A timestamp without time zone: any zone in the text is ignored.
 int64_t parse_local_timestamp(std::string_view text, DateOrder order);
 // Days since the Unix epoch.

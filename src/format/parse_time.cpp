@@ -58,6 +58,7 @@ class DateTimeText {
     return date - kEpochDay;
   }
 
+  const std::optional<absl::TimeZone>& zone() const { return zone_; }
   int64_t local_micros() const { return days() * kMicrosPerDay + time_ + fraction_; }
 
   int64_t micros(const absl::TimeZone& default_zone) const {
@@ -420,6 +421,13 @@ int64_t parse_timestamp(std::string_view text, const Options& options) {
     }
   }
   return DateTimeText(text, "timestamp with time zone", options.date_order).micros(options.zone);
+}
+
+std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder order) {
+  if (std::ranges::none_of(text, [](char c) { return is_letter(c); }) ||
+      parse_iso_timestamp(text, absl::UTCTimeZone()) || is_number(trim(text)))
+    return std::nullopt;
+  return DateTimeText(text, "timestamp with time zone", order).zone();
 }
 
 int64_t parse_local_timestamp(std::string_view text, DateOrder order) {

@@ -158,6 +158,7 @@ Consumer::Consumer(Properties properties, Purpose purpose, size_t queue_bytes) {
     set(config, {{"fetch.wait.max.ms", "10"},
                  {"queued.min.messages", "1000"},
                  {"max.partition.fetch.bytes", "262144"}});
+  if (purpose == Purpose::kGauging) set(config, {{"isolation.level", "read_uncommitted"}});
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(
       config.get(), [](const rd_kafka_t* handle, int level, const char* /*facility*/, const char* text) {
@@ -210,6 +211,17 @@ Offsets Consumer::first_offsets(const std::vector<TopicPartition>& partitions) {
 
 Offsets Consumer::end_offsets(const std::vector<TopicPartition>& partitions) {
   return offsets_at(partitions, RD_KAFKA_OFFSET_END);
+}
+
+Offsets Consumer::high_watermarks(const std::vector<TopicPartition>& partitions) {
+  // Nothing else takes its errors off the queue.
+  while (Message(rd_kafka_consumer_poll(handle_, 0))) {
+  }
+  // A consumer that does not fetch might not learn of new partitions and leaders for minutes.
+  std::set<std::string> topics;
+  for (const TopicPartition& partition : partitions) topics.insert(partition.topic);
+  for (const std::string& topic : topics) std::ignore = list_partitions(topic);
+  return end_offsets(partitions);
 }
 
 Offsets Consumer::offsets_at(const std::vector<TopicPartition>& partitions, int64_t end) {

@@ -34,6 +34,7 @@ class Consumer {
   enum class Purpose : uint8_t {
     kReading,  // Holds about `queue_bytes` that poll() has not taken yet.
     kLooking,  // For read_again(), which would lose a reader its place.
+    kGauging,  // For high_watermarks().
   };
 
   Consumer(Properties properties, Purpose purpose, size_t queue_bytes);
@@ -45,6 +46,8 @@ class Consumer {
   // Wait. For each partition, the offset of its oldest message, and the one that its next will have.
   Offsets first_offsets(const std::vector<TopicPartition>& partitions);
   Offsets end_offsets(const std::vector<TopicPartition>& partitions);
+  // Waits. The ends, counting what an open transaction keeps from readers, as end_offsets() may not.
+  Offsets high_watermarks(const std::vector<TopicPartition>& partitions);
 
   // Waits. The group's, for those that have one.
   Bookmarks committed(const std::vector<TopicPartition>& partitions);

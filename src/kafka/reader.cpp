@@ -84,6 +84,7 @@ Task<> Reader::run() {
     if (consumer_) committed_.merge(consumer_->take_committed());
     consumer_.reset();
     scout_.reset();
+    gauge_.reset();
     discovered_.clear();
     unmarked_.clear();
     positions_.clear();
@@ -94,10 +95,12 @@ Task<> Reader::run() {
 Task<> Reader::connect_and_read() {
   const Properties properties = connection_();
   starts_at_latest_ = properties.at(catalog::SourceDef::kOffsetReset) == "latest";
-  std::tie(consumer_, scout_) = co_await blocking(runtime_, [properties, bytes = queue_bytes(runtime_)] {
-    return std::pair(open_consumer(properties, Consumer::Purpose::kReading, bytes),
-                     open_consumer(properties, Consumer::Purpose::kLooking, bytes));
-  });
+  std::tie(consumer_, scout_, gauge_) =
+      co_await blocking(runtime_, [properties, bytes = queue_bytes(runtime_)] {
+        return std::tuple(open_consumer(properties, Consumer::Purpose::kReading, bytes),
+                          open_consumer(properties, Consumer::Purpose::kLooking, bytes),
+                          open_consumer(properties, Consumer::Purpose::kGauging, bytes));
+      });
   co_await both(runtime_, both(runtime_, keep_watching(), note_bookmarks()), keep_reading());
 }
 
@@ -434,8 +437,8 @@ Task<> Reader::watch() {
   }
   const auto mine = std::views::keys(positions_);
   const Offsets ends =
-      co_await blocking(runtime_, [consumer = consumer_, partitions = std::vector(mine.begin(), mine.end())] {
-        return consumer->end_offsets(partitions);
+      co_await blocking(runtime_, [gauge = gauge_, partitions = std::vector(mine.begin(), mine.end())] {
+        return gauge->high_watermarks(partitions);
       });
 
   status_.lag = 0;
@@ -449,7 +452,8 @@ Task<> Reader::watch() {
     const Duration quiet = runtime_.now() - position.last_message_at;
     position.is_behind = acknowledged < end;
     if (position.is_behind) {
-      // It waits its turn behind other partitions' backlogs, which must not count as silence.
+      // It waits its turn behind other partitions' backlogs, or for a transaction, which must not count as
+      // silence.
       if (quiet >= kWatchPeriod) reports.push_back(report(partition, {Progress::Kind::kUnchanged}));
     } else if (settings_.idle_after && quiet >= *settings_.idle_after && furthest &&
                progress[feed_of(partition)] < furthest) {

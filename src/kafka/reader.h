@@ -91,6 +91,7 @@ class Reader {
 
   std::shared_ptr<Consumer> consumer_;
   std::shared_ptr<Consumer> scout_;      // Reads again what the other has read.
+  std::shared_ptr<Consumer> gauge_;      // Asks where the logs end.
   Instant sweep_at_;                     // When it next looks in the partitions that have not moved.
   std::set<TopicPartition> replaced_;    // To be read from the beginning, whatever is committed.
   std::set<TopicPartition> discovered_;  // Of all readers.

@@ -253,6 +253,7 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
   } else if (type.id == TypeId::kTimestamp) {
     if (options_.syntax < Syntax::kCopyCsv) refuse_span_of_time(cell, options_.values);
     const int64_t time = parse_timestamp(cell, options_.values);
+    if (options_.event_time) refuse_unclear_time_of_other_zone(cell, options_.values, options_.conventions);
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };
     if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);

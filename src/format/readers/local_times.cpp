@@ -14,12 +14,16 @@ namespace {
 
 constexpr size_t kKeysSeenMax = 1'800'000;
 
-// What the clock on the wall showed. Nothing if the text has a zone of its own, or is only a date.
+// What the clock on the wall showed. Nothing if the text has an offset, names another zone, or is only a
+// date.
 std::optional<absl::Time> wall_time(std::string_view text, Options values) {
+  const bool names_the_zone =
+      values.zone != absl::UTCTimeZone() && zone_named_in(text, values.date_order) == values.zone;
   values.zone = absl::UTCTimeZone();
-  const int64_t micros = parse_timestamp(text, values);
+  const int64_t micros =
+      names_the_zone ? parse_local_timestamp(text, values.date_order) : parse_timestamp(text, values);
   values.zone = absl::FixedTimeZone(3600);
-  if (parse_timestamp(text, values) == micros) return std::nullopt;
+  if (!names_the_zone && parse_timestamp(text, values) == micros) return std::nullopt;
   if (micros % kMicrosPerDay == 0 && !text.contains(':')) return std::nullopt;
   return absl::FromUnixMicros(micros);
 }
@@ -89,12 +93,26 @@ void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone) {
               kind == absl::TimeZone::TimeInfo::REPEATED ? "comes twice" : "is skipped", zone_name(zone));
 }
 
-void refuse_unclear_time(std::string_view text, const Options& values) {
+void refuse_unclear_time(std::string_view text, Options values) {
+  values.zone = zone_named_in(text, values.date_order).value_or(values.zone);
   if (values.zone == absl::UTCTimeZone()) return;
   if (const std::optional<absl::Time> wall = wall_time(text, values)) refuse_unclear_time(*wall, values.zone);
 }
 
-int64_t parse_earliest(std::string_view text, const Options& values) {
+void refuse_unclear_time_of_other_zone(std::string_view text, const Options& values,
+                                       const Conventions& conventions) {
+  const std::optional<absl::TimeZone> zone = zone_named_in(text, values.date_order);
+  if (!zone || zone == values.zone) return;
+  try {
+    refuse_unclear_time(text, values);
+  } catch (const Error& error) {
+    throw Error(error.code(), "{}{}", error.message(),
+                conventions.advise("to have it placed by the rows around it", "zone", zone_name(*zone)));
+  }
+}
+
+int64_t parse_earliest(std::string_view text, Options values) {
+  values.zone = zone_named_in(text, values.date_order).value_or(values.zone);
   const int64_t micros = parse_timestamp(text, values);
   const std::optional<absl::Time> wall = wall_time(text, values);
   if (!wall) return micros;

@@ -13,16 +13,19 @@
 
 namespace millrace::format {
 
-// Whether a valid timestamp has a time of day, and names no zone.
+// Whether a valid timestamp has a time of day, and names no zone but that of `values`.
 bool is_local_time(std::string_view text, const Options& values);
 
 // These throw at a local time that the zone has twice or never, for values that have no neighbours to place
 // them.
 void refuse_unclear_time(absl::Time wall, const absl::TimeZone& zone);
-void refuse_unclear_time(std::string_view text, const Options& values);
+void refuse_unclear_time(std::string_view text, Options values);
+// Only if the text names a zone, and that is not the input's.
+void refuse_unclear_time_of_other_zone(std::string_view text, const Options& values,
+                                       const Conventions& conventions);
 
 // The earliest instant that a local time may mean. Any other timestamp is parsed as usual.
-int64_t parse_earliest(std::string_view text, const Options& values);
+int64_t parse_earliest(std::string_view text, Options values);
 
 // In microseconds.
 struct ClockChange {
