@@ -5,4 +5,4 @@
 - **Cause.** That fix let them go whenever an alteration might be a repeated change of the retention. That test is for waiting, and is true of any that changes nothing.
 - **Fix.** They go only when the retention has another value.
 - **Cost.** To end the hold and keep the same retention, change it and change it back.
-- **Test.** None in the suite, since it takes a table of 0.2.0 with a dropped view. The tester's case was run again on that release's data.
+- **Test.** DroppedViews.OnlyAnotherRetentionLetsTheirRecordsGo, which fails without the fix. The tester's case was run again on that release's data.

@@ -150,7 +150,9 @@ def test_up_refuses_other_ports_than_its_cluster_has(tmp_path: Path) -> None:
     assert f"--base-port {ports[0].number}" in refused.stderr
 
 
-def test_a_whole_set_of_replicas_cannot_move_at_once(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("knows_its_name", [True, False])
+def test_a_whole_set_of_replicas_cannot_move_at_once(make_cluster: Callable[..., Cluster],
+                                                     knows_its_name: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters = Meters(cluster[0], partitions=2, view=False)
@@ -161,6 +163,8 @@ def test_a_whole_set_of_replicas_cannot_move_at_once(make_cluster: Callable[...,
     for node in holders:
         node.kill()
 
+    if not knows_its_name:   # As 0.3.0 left it.
+        (holders[0].data / "identity").unlink()
     moved = Node(holders[0].data, ["--threads", 2, "--memory", "1GiB", "--join", cluster.addresses])
     done = millrace("node", *moved.arguments, check=False, timeout=30)
     assert done.returncode == 1 and "move one node at a time" in done.stderr, done.stderr

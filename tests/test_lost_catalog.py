@@ -1,6 +1,7 @@
 """After `millrace recover` has lost the catalog's last changes, nodes that still have them come back."""
 
 import re
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -127,6 +128,44 @@ def test_nothing_expires_until_a_retention_that_may_be_stale_is_set_again(
     eventually(lambda: survivor.sql("SELECT count(*) FROM t") == [(0,)])
 
 
+def test_a_clock_that_empty_nodes_resume_deletes_nothing_before_the_catalog_answers(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    form_with_shims(cluster)
+    cluster.await_health()
+    status = cluster.run("status").stdout
+    keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
+    survivor, *wiped = holders = [node for node in cluster.nodes if node not in keepers]
+    for table in (f"t{number}" for number in range(12)):
+        survivor.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                         WITH (event_time = 'ts', partitions = 1, retention = '3 seconds')""")
+        held = survivor.sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{table}'")
+        if set(held) == {(node.address,) for node in holders}:
+            break
+    else:
+        pytest.fail("every table is on the catalog's nodes")
+    survivor.sql(f"INSERT INTO {table} SELECT generate_series(1, 100), now() + '5 minutes'")
+    cluster.await_health()
+    cluster.restart()   # So that the survivor surely has the records.
+    survivor.kill()
+    keepers[0].sql(f"ALTER TABLE {table} SET (retention = '7 days')")
+    for node in cluster.nodes:
+        node.wipe() if node in wiped else node.kill()
+    set_shims(cluster.nodes, "clock_shift_s", 420)
+    for node in holders:
+        node.start()
+
+    def count() -> Any:
+        reply = survivor.http("/v1/sql", f"SELECT count(*) FROM {table}")
+        return reply.json()["rows"] if reply.status == 200 else None
+
+    eventually(lambda: count() == [[0]]
+               or "held back by the catalog" in cluster.run("status", check=False).stdout)
+    for node in keepers:
+        node.start()
+    assert eventually(count) == [[100]]
+
+
 def test_the_catalog_keeps_what_any_running_node_knows(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(4)
     cluster.form()
@@ -176,3 +215,37 @@ def test_retention_is_in_doubt_too_when_empty_nodes_resume_the_catalog(cluster: 
         node.wipe()
     cluster.restart()
     eventually(lambda: f"is run on each: table {meters.table}." in cluster.run("recover").stdout, 20)
+
+
+@pytest.mark.parametrize("others_run", [False, True])
+def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Callable[..., Cluster],
+                                                              tmp_path: Path, others_run: bool) -> None:
+    cluster = make_cluster(4)
+    cluster.form()
+    cluster.await_health()
+    status = cluster.run("status").stdout
+    keepers = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)]
+    old, empty, behind = keepers
+    [other] = (node for node in cluster.nodes if node not in keepers)
+    kept = Meters(other, ", retention = '1 day'", view=False)
+    old.kill()
+    shutil.copytree(old.data, tmp_path / "old")
+    old.start()
+    cluster.await_health()
+    behind.kill()
+    older = Meters(other, view=False)
+    for node in [] if others_run else [other]:
+        node.kill()
+    for node in old, empty:
+        node.wipe()
+    shutil.move(tmp_path / "old", old.data)
+    for node in keepers:
+        node.start()
+
+    behind.sql("CREATE TABLE newer (n int); INSERT INTO newer VALUES (7)")
+    for node in [] if others_run else [other]:
+        node.start()
+    eventually(lambda: other.sql("SELECT n FROM newer") == [(7,)])
+    eventually(lambda: f"table {kept.table}." in cluster.run("recover", "--accept-loss", check=False).stdout)
+    for node in cluster.nodes:
+        assert tables(node) == tables(behind) and ((older.table,) in tables(node)) == others_run

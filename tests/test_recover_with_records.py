@@ -254,9 +254,7 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         assert len(told["rows"]) == left
 
 
-@pytest.mark.parametrize("disks_lost, is_one_old", [(2, False), (3, False), pytest.param(
-    2, True, marks=pytest.mark.xfail(reason="losses-2: an old disk looks like a sound one after a reboot",
-                                     raises=pytest.fail.Exception, strict=True))])
+@pytest.mark.parametrize("disks_lost, is_one_old", [(2, False), (3, False), (2, True)])
 def test_views_follow_a_partition_that_empty_nodes_have_resumed(
         make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool) -> None:
     cluster = make_cluster(6)
@@ -278,6 +276,8 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(
         meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
         told = next_with(messages, window_end=at(10))
         assert len(told["rows"]) == METERS
+        if is_one_old:
+            await_landmarks(meters)
         for node in holders[:disks_lost]:
             node.wipe()
         if is_one_old:
@@ -294,6 +294,117 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(
             told = message if message["window_end"] == at(10) else told
         if len(told["rows"]) != left:
             pytest.fail("the subscriber keeps records that are lost")
+
+
+def save_disk(cluster: Cluster, node: Node) -> Callable[[], None]:
+    """Returns what stops the node, and puts its present disk back."""
+    node.kill()
+    copy = shutil.copytree(node.data, node.data.with_suffix(".old"))
+    node.start()
+    cluster.await_health()
+
+    def put_back() -> None:
+        node.wipe()
+        shutil.move(copy, node.data)
+    return put_back
+
+
+def await_landmarks(meters: Meters) -> None:
+    """Until the clock has recorded how far the partitions are, which a restatement of nothing takes too."""
+    meters.node.sql(f"CALL restate('{meters.table}', '{at(-2)}', '{at(-1)}')")
+
+
+@pytest.mark.parametrize("all_restart", [False, True])
+@pytest.mark.parametrize("with_clock", [False, True])
+def test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed(
+        make_cluster: Callable[..., Cluster], with_clock: bool, all_restart: bool) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = '1 year')")
+    cluster.await_health()
+    held = cluster[0].sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{meters.table}' "
+                          f"AND partition_id = {0 if with_clock else 1}")
+    behind, *old = holders = [node for node in cluster.nodes if (node.address,) in held]
+    meters.node = next(node for node in cluster.nodes if node not in holders)
+    put_backs = [save_disk(cluster, node) for node in old]
+    behind.kill()
+    write(meters, range(1))
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        cursor = next_with(messages, window_end=at(10))["cursor"]
+    eventually(lambda: meters.node.sql(f"SELECT 1 FROM millrace.views WHERE saved_through = '{at(10)}'"))
+    await_landmarks(meters)
+
+    for put_back in put_backs:
+        put_back()
+    if all_restart:
+        cluster.restart()
+    for node in [] if all_restart else holders:
+        node.start()
+    cluster.await_health()
+    left = meters.count()
+    assert 0 < left < METERS
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    eventually(lambda: meters.node.sql(f"SELECT count(*) FROM {meters.view}") == [(left,)], 30)
+    with subscribe(meters.node, view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
+        while len(next_with(messages, window_end=at(10))["rows"]) != left:
+            pass
+    eventually(lambda: any(node.metric("millrace_raft_losses_unaccepted_total") for node in cluster.nodes))
+
+
+@pytest.mark.xfail(reason="losses-2: the cluster is bit for bit as it was before",
+                   raises=pytest.fail.Exception, strict=True)
+def test_a_subscriber_is_told_when_no_node_remembers_what_was_lost(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], partitions=1)
+    put_backs = [save_disk(cluster, node) for node in cluster.nodes[:2]]
+    cluster[2].kill()
+    meters.save(reading(1, 1), feed="north", progress=at(10))
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        cursor = next_with(messages, window_end=at(10))["cursor"]
+    for put_back in put_backs:
+        put_back()
+    cluster.restart()
+    meters.save(reading(1, 11), feed="north", progress=at(20))
+    assert meters.count() == 1
+    with subscribe(meters.node, view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
+        if next_with(messages, type="window")["window_end"] != at(10):
+            pytest.fail("the subscriber keeps a record that is lost")
+
+
+def test_a_reboot_of_all_nodes_is_taken_for_no_loss(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], ", retention = '100 years'")
+    write(meters, range(3))
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        cursor = next_with(messages, window_end=at(10))["cursor"]
+    await_landmarks(meters)
+    for node in cluster.nodes:
+        node.kill()
+        node.forget_witness()
+    cluster.restart()
+    cluster.await_health()
+    meters.save(reading(1, 11))
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(20)}')")
+    with subscribe(meters.node, view=meters.view, emit="final", after=cursor) as messages:
+        assert next_with(messages, type="window")["window_end"] == at(20)
+    assert not any(node.metric("millrace_raft_losses_unaccepted_total") for node in cluster.nodes)
+    assert "Nothing expires" not in cluster.run("recover").stdout
+
+
+def test_recover_fails_while_a_group_has_no_replica_left(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2, view=False)
+    cluster.await_health()
+    held = meters.node.sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    survivor = next(node for node in cluster.nodes if (node.address,) in held)
+    for node in cluster.nodes:
+        if node is not survivor:
+            node.kill()
+    done = cluster.run("recover", "--accept-loss", check=False)
+    assert "have resumed" in done.stdout and "still have no replica" in done.stdout, done
+    assert done.returncode == 1
 
 
 def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cluster: Cluster) -> None:

@@ -36,9 +36,22 @@ struct SavedTable {
   }
 };
 
+// See partition::ClockRecord::keeps_for_dropped_view().
+struct DroppedViews {
+  // They end a manifest, and the earliest manifests of layout 3 end before them.
+  static DroppedViews decode(Reader& in) {
+    if (in.remaining() == 0) return {};
+    return {millrace::decode<std::map<partition::TableId, Duration>>(in)};
+  }
+
+  std::map<partition::TableId, Duration> window_sizes;
+};
+
 struct Manifest {
   catalog::State catalog;
   std::map<partition::TableId, SavedTable> tables;
+  Since<3> since_3;
+  DroppedViews dropped_views;
 };
 
 inline std::string partition_path(partition::TableId table, size_t partition) {

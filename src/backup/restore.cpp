@@ -74,6 +74,7 @@ class TableRestorer {
     co_await restore_views();
     partition::TableOptions never_idle = original_.options;
     never_idle.idle_advance.reset();
+    co_await restore_dropped_view(never_idle);
     co_await set_options(never_idle);
 
     feed::Request aside = feeds_.begin(table_, kFeed, {.is_restored = true});
@@ -118,6 +119,15 @@ class TableRestorer {
     co_await partition::expire(router_, table_->id, saved_.cutoff);
     target_.report(fmt::format("Table {}: {} records", original_.name,
                                request.tally()[Outcome::kSaved] + request.tally()[Outcome::kDuplicate]));
+  }
+
+  // The clock keeps such records only under a retention, which must not delete them first.
+  Task<> restore_dropped_view(partition::TableOptions options) {
+    const auto dropped = manifest_.dropped_views.window_sizes.find(original_.id);
+    if (dropped == manifest_.dropped_views.window_sizes.end()) co_return;
+    options.retention_in_doubt = true;
+    co_await set_options(options);
+    co_await partition::keep_for_dropped_view(router_, table_->id, dropped->second);
   }
 
   Task<> refresh() {

@@ -22,8 +22,11 @@ class TableSaver {
   TableSaver(Rpc& rpc, partition::TablePtr table)
       : runtime_(rpc.runtime()), table_(std::move(table)), router_(rpc, [this](auto) { return table_; }) {}
 
-  Task<SavedTable> run() {
-    marks_ = (co_await partition::read_clock(router_, table_->id)).marks;
+  Task<SavedTable> run(DroppedViews& dropped_views) {
+    const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
+    if (clock.kept_for_dropped_view > 0s)
+      dropped_views.window_sizes[table_->id] = clock.kept_for_dropped_view;
+    marks_ = clock.marks;
     saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing};
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
@@ -106,7 +109,7 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
   const auto saved_windows = std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
   for (const partition::TablePtr& table : tables) {
     TableSaver saver(rpc, table);
-    const SavedTable& saved = manifest.tables[table->id] = co_await saver.run();
+    const SavedTable& saved = manifest.tables[table->id] = co_await saver.run(manifest.dropped_views);
     report(fmt::format("Table {}: {} records, and {} set aside", table->name,
                        saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
   }

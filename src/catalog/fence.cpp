@@ -78,8 +78,7 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
   if (!may_change_retention(*old, *table)) co_return;
   if (!(co_await await(partition::ReadLevel{.retention_epoch = table->epoch}, kPatience)).empty())
     throw unfinished(*table, std::array{partition::kClock});
-  const bool is_older_than_0_3 = table->first_lineages.empty();
-  if (is_older_than_0_3 && old->options.retention != table->options.retention)
+  if (old->options.retention != table->options.retention)
     co_await partition::forget_dropped_views(router, table->id);
 }
 

@@ -25,6 +25,15 @@ std::vector<Address> peers_of(const Address& node, const State& state) {
   return {peers.begin(), peers.end()};
 }
 
+// Up to 0.3.0 a directory did not record its name, so it may be that of any of these.
+std::vector<Address> all_holders(const State& state) {
+  std::vector<Address> holders;
+  for (const NodeDef& node : state.nodes) {
+    if (state.replicas_on(node.address) > 0) holders.push_back(node.address);
+  }
+  return holders;
+}
+
 // Those of `nodes` that do not run in the cluster.
 Task<std::vector<Address>> missing_of(Rpc& rpc, uint64_t cluster, std::vector<Address> nodes) {
   std::set<Address> missing;
@@ -68,26 +77,26 @@ Task<> check_name(Runtime& runtime, std::vector<Address> join) {
   Rpc rpc(runtime);  // It names no cluster, so copies cannot vouch for each other.
   bool is_named = false;
   // Under a new name it gives up its replicas, so their groups must be able to do without them.
-  const std::vector<Address> peers = identity ? peers_of(identity->node, state) : std::vector<Address>();
+  const std::vector<Address> peers = identity ? peers_of(identity->node, state) : all_holders(state);
   std::vector<Address> missing;
   for (const Instant deadline = runtime.now() + kJoinPatience; !join.empty() && runtime.now() < deadline;) {
     is_named = (co_await missing_of(rpc, cluster, join)).size() < std::set(join.begin(), join.end()).size();
     if (is_named) missing = co_await missing_of(rpc, cluster, peers);
-    if (is_named && missing.empty()) co_return;
+    if (is_named && missing.size() <= (identity ? 0 : 1)) co_return;
     co_await sleep(runtime, kRetryPause);
   }
+  const std::string owner = identity ? "node " + identity->node : "another node";
   if (is_named) {
-    throw Error(
-        sqlstate::kInvalidParameter,
-        "the data directory is that of node {}. Under another name it gives up its replicas, which it "
-        "cannot while {} is down. Start it under its own name, and move one node at a time",
-        identity->node, fmt::join(missing, " or "));
+    throw Error(sqlstate::kInvalidParameter,
+                "the data directory is that of {}. Under another name it gives up its replicas, which it "
+                "cannot while {} is down. Start it under its own name, and move one node at a time",
+                owner, fmt::join(missing, " or "));
   }
   throw Error(
       sqlstate::kInvalidParameter,
       "the data directory is that of {}, not of {}. Start it under its own name; or, to move it, name a "
       "running node of its cluster in --join. To try a copy beside the original, restore a backup",
-      identity ? "node " + identity->node : "another node", self);
+      owner, self);
 }
 
 }  // namespace millrace::catalog

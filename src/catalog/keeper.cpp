@@ -1,5 +1,7 @@
 #include "catalog/keeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/fence.h"
 #include "partition/placement.h"
 
@@ -11,6 +13,7 @@ constexpr const char* kPath = "catalog-replica";
 constexpr size_t kOutcomesKept = 4096;
 // Between two rounds of updates, so that a burst of changes costs the cluster a bounded number of messages.
 constexpr Duration kPausePerNode = 100us;
+constexpr Duration kGatherPatience = 500ms;
 
 consensus::GroupOptions options_in(const State& state) {
   auto options = partition::group_options(state.keepers, state.keeper_history, state.first_lineages);
@@ -60,9 +63,14 @@ Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
   const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
   if (const auto* proposal = std::get_if<1>(&decoded))
     return to_bytes(apply_once(proposal->first, proposal->second));
+  const auto after = [&](const auto& leap) {
+    return std::make_shared<const State>(resumed(*stored_.state, leap));
+  };
   const auto* resumption = std::get_if<Resumption>(&decoded);
-  const StatePtr whole = resumption ? std::make_shared<const State>(resumed(*stored_.state, *resumption))
-                                    : std::get<StatePtr>(decoded);
+  const auto* precaution = std::get_if<Precaution>(&decoded);
+  const StatePtr whole = resumption   ? after(*resumption)
+                         : precaution ? after(*precaution)
+                                      : std::get<StatePtr>(decoded);
   if (!stored_.state || stored_.state->version < whole->version) copy_.advance(stored_.state = whole);
   return {};
 }
@@ -93,28 +101,62 @@ void Keeper::on_leading(bool leading) {
   if (leading) leading_.spawn(lead());
 }
 
-bool Keeper::has_resumed() const {
-  const consensus::Term loss = group().members().last_loss;
-  if (Resumption::is_due_after_upgrade(*stored_.state)) return false;
-  return loss == 0 || (!stored_.state->losses.empty() && stored_.state->losses.back().term == loss);
+void Keeper::hear_of_loss(consensus::Term term) {
+  if (!leading() || !Precaution::is_all_that_followed(*stored_.state, term, group().members().last_loss))
+    return;
+  spdlog::error("the catalog has lost changes, since most of its replicas came back with old or empty disks");
+  ++rpc_.runtime().metrics()["raft_losses_unaccepted_total"];
+  proven_loss_ = term;
+  copy_.advanced().notify();
 }
 
-// A leader's log is behind its copy in a new cluster, and after `recover` has accepted a loss. If it is
-// because a newer leader exists, these proposals cannot commit.
+std::optional<consensus::Term> Keeper::pending_loss() const {
+  const State& state = *stored_.state;
+  const consensus::Term accepted = group().members().last_loss;
+  if (accepted != 0 && std::ranges::count(state.losses, accepted, &Loss::term) == 0) return accepted;
+  if (Resumption::is_due_after_upgrade(state)) return 0;
+  if (Precaution::is_all_that_followed(state, proven_loss_, accepted)) return proven_loss_;
+  return std::nullopt;
+}
+
+// What is newer in a node's copy would be given up by skipping ahead.
+Task<> Keeper::gather_copies() {
+  const StatePtr state = copy_.newest();
+  co_await for_each_index(rpc_.runtime(), state->nodes.size(), state->nodes.size(), [&](size_t i) -> Task<> {
+    const Address& node = state->nodes[i].address;
+    if (node == rpc_.self()) co_return;
+    const auto reply = co_await rpc_.call(node, Consult{rpc_.self(), state->version}, kGatherPatience);
+    if (reply) copy_.absorb(reply->update);
+  });
+}
+
+// A leader's log is behind its copy in a new cluster, and after a loss. If it is because a newer leader
+// exists, these proposals cannot commit.
 Task<> Keeper::catch_up() {
   Runtime& runtime = rpc_.runtime();
+  bool has_gathered = false;
+  bool was_behind = false;
   while (!is_current() || !has_resumed()) {
     Command command = copy_.newest();
-    if (is_current())
-      command = Resumption::after(*stored_.state, group().members().last_loss, runtime.wall_time(),
-                                  runtime.random());
+    if (!is_current()) {
+      was_behind |= stored_.state != nullptr;
+    } else if (!std::exchange(has_gathered, true)) {
+      co_await gather_copies();
+      continue;
+    } else if (const std::optional<consensus::Term> loss = pending_loss()) {
+      command = Resumption::after(*stored_.state, *loss, runtime.wall_time(), runtime.random());
+    } else {
+      command = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
+    }
     if (!co_await group_.propose(to_stored(command))) co_await sleep(runtime, 100ms);
   }
+  if (was_behind) hear_of_loss(group().term());
 }
 
 Task<> Keeper::lead() {
   for (uint64_t sent = copy_.newest()->version;;) {
     co_await catch_up();
+    if (!has_resumed()) continue;
     if (sent == copy_.newest()->version) {
       co_await copy_.advanced().wait();
       continue;

@@ -26,6 +26,8 @@ class Keeper : private consensus::SmallMachine {
   Task<Result<std::optional<Error>>> propose(Proposal proposal);
   // Whether the log may yet commit a proposal whose sender has been told that it is in doubt.
   bool has_overdue_proposal() const;
+  // A node has had changes that the catalog went on without, in `term`.
+  void hear_of_loss(consensus::Term term);
 
  private:
   struct Stored {
@@ -34,7 +36,7 @@ class Keeper : private consensus::SmallMachine {
   };
 
   // The first state is logged too, so that the log alone can rebuild a replica.
-  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption>;
+  using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution>;
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
@@ -43,8 +45,10 @@ class Keeper : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
-  // Whether the state allows for the last loss that the group has accepted.
-  bool has_resumed() const;
+  // The term of a loss that the state does not allow for yet.
+  std::optional<consensus::Term> pending_loss() const;
+  bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }
+  Task<> gather_copies();
   Task<> catch_up();
   Task<> lead();
 
@@ -52,6 +56,7 @@ class Keeper : private consensus::SmallMachine {
   Copy& copy_;
   Announcer& announcer_;
   Stored stored_;
+  consensus::Term proven_loss_ = 0;
   std::multimap<uint64_t, Instant> pending_;  // The expiries of this leader's proposals, by id.
   consensus::SmallGroup group_;
   TaskScope leading_;

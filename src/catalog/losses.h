@@ -4,6 +4,9 @@
 // ids that they can have used. Such a node is sent the whole state when it returns, and keeps what it holds
 // beyond that as leftovers. Since no such node may ever return, each retention is in doubt until it is set
 // again.
+//
+// Keepers whose disks are old look like ones that have rebooted. So the catalog skips ahead after those too,
+// as a precaution, and counts a loss once a node turns out to have had a version that it skipped.
 #pragma once
 
 #include "catalog/state.h"
@@ -26,8 +29,25 @@ struct Resumption {
   uint32_t skipped = 0;  // Ids, and each table's versions and epochs.
 };
 
-// Deterministic.
+// The first entry after an election that may have lost some, though nothing shows it. The tables stay as they
+// are.
+struct Precaution {
+  static Precaution in(const State& state, consensus::Term term, Timestamp now, uint64_t random);
+
+  // For the leader of `term`.
+  static bool is_due(const State& state, consensus::Term term);
+  // Whether one was taken in `term`, and no resumption has followed from it. `last_loss` is the group's.
+  static bool is_all_that_followed(const State& state, consensus::Term term, consensus::Term last_loss);
+
+  Resumption skip;
+};
+
+// Both are deterministic.
 State resumed(State state, const Resumption& resumption);
+State resumed(State state, const Precaution& precaution);
+
+// The term in which the catalog went on without some of the changes that `before` has, or zero.
+consensus::Term left_behind_in(const State& before, const State& after);
 
 // A table whose replicas this node held by a definition that the catalog has lost.
 struct Leftover {

@@ -60,6 +60,7 @@ struct Consult {
   Address from;
   uint64_t version = 0;
   std::optional<Proposal> proposal;
+  consensus::Term left_behind_in = 0;  // See the function of that name.
 };
 
 // Answered once the node has acted on this version. Fails if it cannot get it.

@@ -91,7 +91,10 @@ void ReplicatedService::publish(StatePtr state) {
     secured->secured = true;
     state = secured;
   }
-  if (state->losses != state_->losses) was_member_ = false;  // Its joining may be among what was lost.
+  if (const consensus::Term term = left_behind_in(*state_, *state); term != 0) {
+    left_behind_in_ = term;
+    was_member_ = false;  // Its joining may be among what was lost.
+  }
   state_ = state;
   if (state->cluster != 0) record_identity(state->cluster);
   try {
@@ -250,8 +253,8 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     // Machines' clocks run at slightly different rates.
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
-    const Result<Consult::Reply> reply =
-        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal}, patience);
+    const Result<Consult::Reply> reply = co_await rpc_.call(
+        asked, Consult{rpc_.self(), copy_.newest()->version, proposal, left_behind_in_}, patience);
     if (reply && reply->time) {
       leader_time_ = *reply->time;
       leader_time_heard_at_ = runtime_.now();
@@ -302,6 +305,7 @@ Task<Consult::Reply> ReplicatedService::answer(Consult request) {
 }
 
 Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
+  if (keeper_ && request.left_behind_in != 0) keeper_->hear_of_loss(request.left_behind_in);
   if (!keeper_ || !keeper_->leading()) {
     steward_.reset();
     co_return fail(sqlstate::kUnavailable, "this node does not lead the catalog");

@@ -109,6 +109,7 @@ class ReplicatedService final : public Service {
   bool has_synced_ = false;
   bool is_down_ = false;
   bool was_member_ = false;
+  consensus::Term left_behind_in_ = 0;
   bool syncing_ = false;
   std::vector<Future<Result<>>> sync_waiters_;
 

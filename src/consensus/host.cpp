@@ -85,6 +85,7 @@ class Host::Impl {
   }
 
   void note_voters_current_at(Instant time) { services_.voters_current_at = time; }
+  Instant voters_current_at() const { return services_.voters_current_at; }
   std::vector<Address> peers_in_touch() const { return peers_.in_touch(); }
   bool is_full() const { return services_.room >= Room::kReserve; }
 
@@ -326,6 +327,8 @@ std::vector<GroupId> Host::groups_needing_floors() const {
 }
 
 void Host::note_voters_current_at(Instant time) { impl_->note_voters_current_at(time); }
+
+Instant Host::voters_current_at() const { return impl_->voters_current_at(); }
 
 Signal& Host::voters_doubted() { return impl_->voters_doubted; }
 

@@ -82,7 +82,8 @@ class Host {
   // once that is after its election, since by older word it could bring back a node that has been let go.
   // Until the first call, the word counts as current.
   void note_voters_current_at(Instant time);
-  // Notified while a leader waits for that.
+  Instant voters_current_at() const;
+  // Notified while a leader waits for such word.
   Signal& voters_doubted();
 
   // The nodes that share a group with this one, and have spoken lately.

@@ -100,6 +100,7 @@ class Replica final : public Group, private Surroundings {
 
   const Address& self() const override { return services_.rpc.self(); }
   Instant now() const override { return runtime_.now(); }
+  Timestamp wall_time() const override { return runtime_.wall_time(); }
   uint64_t random() override { return runtime_.random(); }
   bool hears(const Address& peer) const override { return services_.peers.hears(peer); }
   Fitness fitness() const override;

@@ -27,6 +27,10 @@ inline constexpr Lineage kNoLineage = 0;
 // disks that have since been lost, one after the other.
 inline constexpr Duration kAnswerLifetime = 3s;
 
+// An election that may have lost entries skips at least so many terms. The lost ones may have had terms that
+// no voter knows of, and if one were used again, they would pass for the new leader's.
+inline constexpr Term kTermsSkippedInDoubt = Term{1} << 20;
+
 struct GroupId {
   uint32_t table = 0;
   uint32_t index = 0;

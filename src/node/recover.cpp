@@ -327,14 +327,15 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
     if (must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
   co_await rebuild_yielding(client, stuck);
-  const std::vector<Stuck> left = (co_await investigate(client, kResumeWait)).stuck;
+  const Findings after = co_await investigate(client, kResumeWait);
+  const std::vector<Stuck>& left = after.stuck;
   for (const Stuck& group : left) fmt::print(out, "{} is still waiting.\n", group.name);
   if (!lost_tables.empty()) fmt::print(out, "The records of the lost tables have been deleted.\n");
   if (left.empty() && !stuck.empty()) fmt::print(out, "All {} groups have resumed.\n", stuck.size());
-  if (!unreachable.empty())
-    fmt::print(out, "{} other groups still have no replica that answers.\n", unreachable.size());
+  if (!after.unreachable.empty())
+    fmt::print(out, "{} other groups still have no replica that answers.\n", after.unreachable.size());
   name_retentions_in_doubt(state, out);
-  co_return left.empty() && all_told ? 0 : 1;
+  co_return left.empty() && after.unreachable.empty() && all_told ? 0 : 1;
 }
 
 }  // namespace millrace::node

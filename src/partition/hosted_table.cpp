@@ -60,7 +60,7 @@ void HostedTable::update(TablePtr table) {
     clock_replica_->follow_table(table);
   } else {
     clock();
-    clock_replica_ = std::make_shared<ClockReplica>(groups_, context_.pacer, poll_, table);
+    clock_replica_ = std::make_shared<ClockReplica>(groups_, router_, context_.pacer, poll_, table);
   }
 
   shard_groups_.resize(table->shards.size());
@@ -140,6 +140,9 @@ NodeReport HostedTable::describe() const {
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
     report.cutoff = std::max(report.cutoff, header.cutoff);
+    report.last_seal = std::max(report.last_seal, header.seal);
+    report.last_restated = std::max(report.last_restated, header.restated);
+    report.logs.push_back(replica->leading());
     if (header.cutoff >= edge) continue;
     if (const auto expiring = replica->store().records().snapshot().extent({header.cutoff, edge}))
       report.expiring_end = std::max(report.expiring_end, expiring->end);

@@ -111,6 +111,7 @@ Task<std::optional<View>> Replica::read(ReadLevel level, Instant deadline) {
 void Replica::apply(consensus::LogIndex index, Bytes command) {
   if (leader_) {
     leader_->commit(index);
+    leading_.last_command = index;
   } else {
     store_.follow(index, from_bytes<Entry>(std::move(command)));
   }
@@ -146,11 +147,15 @@ Task<> Replica::announce_own_loss() {
 }
 
 Task<> Replica::take_over() {
+  // The term's first entry has been applied, and is no command.
+  leading_ = {partition_, group_->term(), group_->members().last_loss, group_->applied() - 1};
   try {
     co_await store_.catch_up();
   } catch (const Error&) {
     co_return;  // The replica is being rebuilt, and another will lead.
   }
+  leading_.first_seal = store_.header().seal;
+  leading_.first_restated = store_.header().restated;
   leader_ = std::make_unique<Leader>(context_, *group_, store_);
   follow_clock();
   changed_.notify();

@@ -15,6 +15,8 @@ class Replica : private consensus::StateMachine {
   const Store& store() const { return store_; }
   // Null unless this replica leads.
   Leader* leader() const { return leader_.get(); }
+  // Only while it does.
+  const Leading& leading() const { return leading_; }
   Address leader_hint() const { return group_->leader().value_or(""); }
 
   // Each is called when what it names has changed.
@@ -60,6 +62,7 @@ class Replica : private consensus::StateMachine {
   bool installing_ = false;  // The store takes no other change meanwhile.
   Signal changed_;           // On every entry applied, and every change of leadership.
   std::unique_ptr<Leader> leader_;
+  Leading leading_;
   Instant loss_announced_until_ = Instant::min();
   TaskScope announcing_;
   TaskScope taking_over_;

@@ -47,6 +47,24 @@ TEST(Losses, AnUpgradeComparesTheCopiesOnceAndDoubtsNoRetention) {
   EXPECT_EQ(carried_over({}, with_table("older"), state, kNode).at(1).fate_in(state), Fate::kSharesId);
 }
 
+TEST(Losses, APrecautionBecomesALossOnlyThroughANodeThatWasAhead) {
+  constexpr consensus::Term kTerm = 3 * consensus::kTermsSkippedInDoubt;
+  State own = with_table("t");
+  EXPECT_FALSE(Precaution::is_due(own, 1'000));
+  ASSERT_TRUE(Precaution::is_due(own, kTerm));
+  State state = resumed(own, Precaution::in(own, kTerm, Timestamp(), 0));
+  EXPECT_FALSE(Precaution::is_due(state, kTerm + 1'000));
+  EXPECT_EQ(state.tables, own.tables);
+  EXPECT_EQ(left_behind_in(own, state), 0);
+
+  ++own.version;
+  EXPECT_EQ(left_behind_in(own, state), kTerm);
+  EXPECT_TRUE(Precaution::is_all_that_followed(state, kTerm, 0));
+  EXPECT_FALSE(Precaution::is_all_that_followed(state, kTerm, kTerm));
+  state = resumed(state, Resumption::after(state, kTerm, Timestamp(), 0));
+  EXPECT_FALSE(Precaution::is_all_that_followed(state, kTerm, 0));
+}
+
 TEST(Losses, OnlyANodeThatWasAheadBringsBackALongerRetention) {
   State kept = with_table("t");
   const auto brief = std::make_shared<partition::TableDef>(*kept.tables.at("t"));

@@ -18,9 +18,6 @@ constexpr unsigned kDoublingsMax = 4;
 // For a vote that has just been sent to be counted, and confirmed if it is late.
 constexpr Duration kCountPatience = 300ms;
 constexpr Duration kUnfitDelay = 1s;
-// Replicas that are given up may have used terms that no survivor knows of. If one were used again, their
-// entries would pass for the new leader's.
-constexpr Term kTermsSkippedAtLoss = Term{1} << 20;
 
 Duration up_to(Duration limit, uint64_t random) { return Duration(random % limit.count()); }
 
@@ -90,8 +87,7 @@ void Raft::stand(Candidacy candidacy) {
   if (!has_majority()) return;
   if (candidacy == Candidacy::kReal) {
     world_.count("raft_elections_total");
-    const bool after_loss = forced_members_ || stands_after_loss_;
-    adopt_term(term() + (after_loss ? kTermsSkippedAtLoss + world_.random() % kTermsSkippedAtLoss : 1));
+    adopt_term(forced_members_ || stands_in_doubt_ ? term_past_all_lost() : term() + 1);
     log_.set_vote(world_.self());
     wait_until_ = world_.now() + election_patience();
     bid_.emplace();
@@ -122,6 +118,7 @@ void Raft::handle(const Address& from, VoteRequest& request) {
     if (leadership_) leadership_->poke(from);
     return;
   }
+  if (request.trial && request.last > log_.last() && !bid_) take_back(from);
   if (!may_support(request) || would_undo_recovery(from, request.last)) {
     stand_soon();
     return;
@@ -184,6 +181,7 @@ void Raft::tally(const Address& voter, Lineage lineage) {
   const auto has_voted = [&](const Address& node) { return supporters_.contains(node); };
   if (quorum.value() == 0 || !std::ranges::all_of(awaited_holders_, has_voted)) return;
   if (candidacy_ != Candidacy::kTrial) return win();
+  stands_in_doubt_ = doubts_most_logs();
   stands_after_loss_ = has_lost_most_logs();
   if (!stands_after_loss_ || world_.prepare_for_loss()) stand(Candidacy::kReal);
 }
@@ -204,6 +202,7 @@ void Raft::win() {
     log_.append({term(), Entry::Kind::kMembership, to_stored(members())});
   Membership first = members();
   if (std::exchange(stands_after_loss_, false)) first.last_loss = term();
+  stands_in_doubt_ = false;
   leadership_.emplace(world_, log_, first, lineage());
   leader_ = world_.self();
   elected_at_ = majority_at_ = world_.now();

@@ -21,13 +21,38 @@ void Raft::carry_on_with(std::vector<Address> survivors) {
   if (leader_) return;
   withdraw();
   forced_members_ = Membership{.voters = std::move(survivors)};
+  forced_at_ = world_.now();
   stand_soon();
+}
+
+// If not all the survivors were told, they may elect nobody. The group can then go on with a voter that is
+// back.
+void Raft::take_back(const Address& voter) {
+  constexpr Duration kPatience = 10s;
+  if (!forced_members_ || forced_members_->votes(voter) || world_.now() - forced_at_ < kPatience) return;
+  forced_members_.reset();
+  withdraw();
 }
 
 void Raft::carry_on_alone(bool keep_log) {
   adopt_term(term() + 1);
   if (!keep_log) log_.reset({});
   carry_on_with({world_.self()});
+}
+
+// So it is after most of the voters have rebooted, and just so if their disks are old. Only those outside the
+// group can tell, by what they have seen of it.
+bool Raft::doubts_most_logs() const {
+  const Membership& members = this->members();
+  const auto is_recognised = [&](const auto& vote) { return members.recognises(vote.first, vote.second); };
+  return (log_.last_index() > 0 || !members.lineages.empty()) &&
+         std::cmp_less(std::ranges::count_if(supporters_, is_recognised), majority_of(members.voters.size()));
+}
+
+// The time puts it past an earlier leap that was lost too.
+Term Raft::term_past_all_lost() {
+  const Term by_time = std::max<int64_t>(micros(world_.wall_time()), 0);
+  return std::max(term() + kTermsSkippedInDoubt, by_time) + world_.random() % kTermsSkippedInDoubt;
 }
 
 // All the voters are a quorum whatever their disks, so the group goes on when empty nodes replace most of it.

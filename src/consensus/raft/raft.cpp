@@ -115,7 +115,7 @@ void Raft::follow(const Address& leader, Stamp stamp) {
   withdraw();
   elections_failed_ = 0;
   wait_until_ = {};
-  stands_after_loss_ = false;
+  stands_in_doubt_ = stands_after_loss_ = false;
   forced_members_.reset();
 }
 

@@ -110,7 +110,10 @@ class Raft {
 
   // losses.cpp
   void take_new_lineage();
+  void take_back(const Address& voter);
+  bool doubts_most_logs() const;
   bool has_lost_most_logs() const;
+  Term term_past_all_lost();
   bool contradicts_committed(EntryId id) const;
   bool was_given_up_for(const Entry& entry, LogIndex index) const;
   bool was_given_up_before(const Base& base) const;
@@ -122,6 +125,7 @@ class Raft {
   std::vector<Address> wanted_voters_;
   std::vector<Address> holders_;              // See GroupOptions.
   std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
+  Instant forced_at_;
   bool diverged_ = false;
 
   std::optional<Address> leader_;
@@ -140,7 +144,8 @@ class Raft {
   std::optional<Bid> bid_;
   Lineages supporters_;
   std::set<Address> empty_supporters_;  // In the last trial.
-  bool stands_after_loss_ = false;      // One that no operator has accepted.
+  bool stands_in_doubt_ = false;
+  bool stands_after_loss_ = false;  // One that no operator has accepted.
   std::vector<Address> awaited_holders_;
   Instant stood_at_;
   Instant stand_at_;

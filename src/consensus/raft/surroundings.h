@@ -22,6 +22,7 @@ class Surroundings {
 
   virtual const Address& self() const = 0;
   virtual Instant now() const = 0;
+  virtual Timestamp wall_time() const { return {}; }
   virtual uint64_t random() = 0;
   // Whether the peer's node has been heard from lately, about any group.
   virtual bool hears(const Address& peer) const = 0;

@@ -110,6 +110,23 @@ TEST_F(Clauses, ASurvivorThatGoesOnAloneSupportsNoneThatItHasGivenUp) {
   EXPECT_TRUE(world.sent_to<VoteGrant>("b").empty());
 }
 
+// "b" was never told, and so waits for the vote of "c", which has the best log.
+TEST_F(Clauses, TheSurvivorOfAnInterruptedRecoveryVotesForAVoterThatIsBack) {
+  raft.carry_on_with({"a", "b"});
+  receive("c", 1, VoteRequest{.last = {1, 5}, .trial = true});
+  EXPECT_TRUE(world.sent_to<VoteGrant>("c").empty());
+  wait(10s);
+  receive("c", 1, VoteRequest{.last = {1, 5}, .trial = true});
+  receive("c", 2, VoteRequest{.last = {1, 5}});
+  EXPECT_EQ(world.sent_to<VoteGrant>("c").size(), 2);
+}
+
+TEST_F(Clauses, AnElectionByVotersWhoseDisksMayBeOldSkipsTheTermsThatTheyMayHaveForgotten) {
+  wait(1s);
+  for (const char* voter : {"b", "c"}) receive(voter, 0, VoteGrant{1, true, kSecond});
+  EXPECT_GE(raft.term(), kTermsSkippedInDoubt);
+}
+
 // As after a crash between giving up its log and leading.
 TEST_F(Clauses, AReplicaWithFilesAndNoLogSupportsNoneThatLacksWhatTheyHold) {
   world.stored = 5;

@@ -66,6 +66,10 @@ Task<> forget_dropped_views(Router& router, TableId table) {
   co_await command(router, table, ClockCommand::ForgetDroppedViews{});
 }
 
+Task<> keep_for_dropped_view(Router& router, TableId table, Duration window_size) {
+  co_await command(router, table, ClockCommand::KeepForDroppedView{window_size});
+}
+
 Task<> note_saved(Router& router, TableId table, TableId saved_in, SavedWindows saved) {
   co_await command(router, table, ClockCommand::NoteSaved{saved_in, saved});
 }

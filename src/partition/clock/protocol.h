@@ -5,6 +5,7 @@
 #include <set>
 
 #include "partition/agents.h"
+#include "partition/clock/landmarks.h"
 #include "partition/clock/reading.h"
 #include "partition/clock/sample.h"
 #include "partition/view.h"
@@ -59,8 +60,11 @@ struct NodeReport {
   Epoch epoch = 0;  // The table's, in the same catalog as `views`.
   // Just past the newest record of `leads` that is to be deleted, or a little later.
   Timestamp expiring_end = kBeginningOfTime;
-  Timestamp cutoff = kBeginningOfTime;  // The latest that `leads` have logged.
-  Timestamp seal = kEndOfTime;          // The earliest.
+  Timestamp cutoff = kBeginningOfTime;     // The latest that `leads` have logged.
+  Timestamp seal = kEndOfTime;             // The earliest.
+  Timestamp last_seal = kBeginningOfTime;  // The latest, and likewise the next.
+  uint32_t last_restated = 0;
+  std::vector<Leading> logs;  // Of `leads`.
   std::vector<Slowdown> slowdowns;
 };
 
@@ -138,8 +142,11 @@ struct ClockCommand {
     Timestamp before;
   };
   struct ForgetDroppedViews {};  // See ClockRecord::keeps_for_dropped_view().
+  struct KeepForDroppedView {
+    Duration window_size;
+  };
   using Action = std::variant<Read, OpenFeed, CloseFeed, RetireFeeds, FollowViews, Seal, Restate, Expire,
-                              Lose, NoteSaved, NoteOutlived, ForgetDroppedViews>;
+                              Lose, NoteSaved, NoteOutlived, ForgetDroppedViews, KeepForDroppedView>;
 
   struct Answer {
     ClockReading reading;

@@ -108,6 +108,7 @@ struct ClockReading {
   std::vector<std::string> holding_feeds;
   // What keeps records that are past the table's retention, such as "view daily". Empty if nothing does.
   std::string retention_held_by;
+  Duration kept_for_dropped_view{};  // The length of its windows. See ClockRecord::keeps_for_dropped_view().
   // Partitions for which no node has lately claimed to lead a majority.
   std::vector<PartitionId> unavailable;
   // Only for those who asked, and not for followers: each feed's longest wait at any node, the longest first.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "partition/branches.h"
+#include "partition/clock/client.h"
 #include "partition/clock/poll.h"
 #include "partition/pacer.h"
 #include "partition/placement.h"
@@ -27,8 +28,10 @@ Duration round_period(const TableDef& table) { return std::max<Duration>(cost_of
 
 }  // namespace
 
-ClockReplica::ClockReplica(consensus::Host& groups, Pacer& pacer, ClockPoll& poll, TablePtr table)
+ClockReplica::ClockReplica(consensus::Host& groups, Router& router, Pacer& pacer, ClockPoll& poll,
+                           TablePtr table)
     : groups_(groups),
+      router_(router),
       pacer_(pacer),
       poll_(poll),
       runtime_(groups.runtime()),
@@ -73,7 +76,7 @@ void ClockReplica::on_leading(bool leading) {
   changed_.notify();
   if (!leading) return;
   const Instant now = runtime_.now();
-  term_ = std::make_shared<Term>(Census(table_->partitions.size(), now), Timekeeper(committed_, now));
+  term_ = std::make_shared<Term>(Census(table_->partitions.size(), now), Timekeeper(committed_, now), now);
   poll_clocks();
   tasks_.spawn(keep_time());
 }
@@ -96,6 +99,9 @@ Task<> ClockReplica::keep_time() {
     if (!now) continue;
 
     term.timekeeper.advance(*now);
+    // On a full disk, a record that has changed would hold up those who need no change.
+    if (group_->group().has_room() && (!term.timekeeper.has_found_loss() || co_await report_loss()))
+      term.timekeeper.record_findings(*now);
     term.timekeeper.note_restated(term.census);
     ClockRecord record = term.timekeeper.record();
     record.version = std::max(record.version, committed_.version);
@@ -109,6 +115,23 @@ Task<> ClockReplica::keep_time() {
     // Or callers that poll would keep every node of a large cluster busy.
     if (moves) co_await sleep(runtime_, began_at + cost_of_move(*table_) / 4 - runtime_.now());
   }
+}
+
+// Returns whether it is one, and all who must know of it first do.
+Task<bool> ClockReplica::report_loss() {
+  if (!co_await group_->group().read_index()) co_return false;
+  try {
+    // As `recover` would have: all windows that still have their records are saved again.
+    if (table_->rollup) co_await announce_loss(router_, views_.saves_windows_of, Header{});
+  } catch (const Error& error) {
+    spdlog::warn("{} waits to announce a loss: {}", table_->name, error.message());
+    co_return false;
+  }
+  spdlog::error(
+      "{} has lost saved writes, since most of a group's replicas came back with old or empty disks",
+      table_->name);
+  ++runtime_.metrics()["raft_losses_unaccepted_total"];
+  co_return true;
 }
 
 Task<bool> ClockReplica::commit_soon(std::shared_ptr<Term> term) {
@@ -144,7 +167,8 @@ std::optional<Moment> ClockReplica::moment() const {
                 .time_doubt = time->doubt,
                 .views = views_,
                 .last_loss = group_->group().members().last_loss,
-                .saves_windows = table_->rollup.has_value()};
+                .saves_windows = table_->rollup.has_value(),
+                .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {
@@ -164,6 +188,7 @@ ClockReading ClockReplica::reading(const Moment& moment) const {
     if (reading.holding_feeds.size() == kHoldingFeedsNamed) break;
   }
   reading.retention_held_by = term_->timekeeper.retention_held_by(moment);
+  if (committed_.keeps_for_dropped_view()) reading.kept_for_dropped_view = committed_.window_size_max;
   if (!moment.partitions_available) reading.unavailable = term_->census.unavailable(moment.now);
   return reading;
 }
@@ -189,6 +214,8 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   if (!knew_time) poll_clocks();
   term->census.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
+  if (request.known_version > committed_.version)
+    term->timekeeper.hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
     term->census.hear(report, runtime_.now());
     term->timekeeper.hear_of_node(report);

@@ -12,7 +12,7 @@ class Pacer;
 // Its requests throw Error if they are refused. It must outlive them, but destroy() ends them soon.
 class ClockReplica : private consensus::SmallMachine {
  public:
-  ClockReplica(consensus::Host& groups, Pacer& pacer, ClockPoll& poll, TablePtr table);
+  ClockReplica(consensus::Host& groups, Router& router, Pacer& pacer, ClockPoll& poll, TablePtr table);
 
   void follow_table(TablePtr table);
   void follow_views(ViewDemands views) { views_ = std::move(views); }
@@ -28,6 +28,7 @@ class ClockReplica : private consensus::SmallMachine {
   struct Term {
     Census census;
     Timekeeper timekeeper;
+    Instant began_at;
     // Rounds of advancing and committing that have begun, that have ended, and that somebody waits for.
     uint64_t rounds_begun = 0;
     uint64_t rounds_ended = 0;
@@ -41,6 +42,7 @@ class ClockReplica : private consensus::SmallMachine {
   void on_leading(bool leading) override;
 
   Task<> keep_time();
+  Task<bool> report_loss();
   // Each gives nothing, or false, if `term` ends first.
   Task<std::optional<Moment>> await_moment(std::shared_ptr<Term> term);
   Task<bool> commit_soon(std::shared_ptr<Term> term);
@@ -55,6 +57,7 @@ class ClockReplica : private consensus::SmallMachine {
   }
 
   consensus::Host& groups_;
+  Router& router_;
   Pacer& pacer_;
   ClockPoll& poll_;
   Runtime& runtime_;

@@ -99,6 +99,8 @@ Timekeeper::Timekeeper(ClockRecord record, Instant now)
       holds_renewed_at_(record_.unnamed ? now + kHoldRenewal : now),
       holds_(record_.holding_senders, now),
       delivered_at_(now),
+      landmarks_(record_.landmarks),
+      landmarks_recorded_at_(now),
       expired_at_(now),
       restatements_seen_(record_.marks.restatements_done()) {
   // Nothing tells how long the clock had no leader, so a long outage is taken for a leap too.
@@ -286,10 +288,39 @@ void Timekeeper::hear_of_node(const NodeReport& report) {
   Marks& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
   raise_cutoff(report.cutoff);
+  has_gone_back_ |=
+      landmarks_.raise(report.last_seal > marks.seal() ? report.last_seal : kBeginningOfTime,
+                       report.last_restated > marks.restatements_issued() ? report.last_restated : 0);
+  for (const Leading& leading : report.logs) {
+    if (landmarks_.follow(leading)) continue;
+    const ClockCommand::Lose others = partitions_lost_.value_or(ClockCommand::Lose{});
+    partitions_lost_ = {std::min(others.seal, leading.first_seal),
+                        std::min(others.restated, leading.first_restated)};
+  }
   // Its retention may be too short. With the newest catalog an epoch is lower only after an accepted loss.
   if (report.epoch < marks.retention_epoch && report.views.catalog_version < record_.catalog_version) return;
   marks.retention_epoch = report.epoch;
   raise_cutoff(std::min(report.expiring_end, marks.expiring_before));
+}
+
+void Timekeeper::hear_of_later_reading(uint64_t version) {
+  has_gone_back_ |= version > record_.version;
+  record_.version = std::max(record_.version, version);
+}
+
+bool Timekeeper::has_found_loss() const {
+  return partitions_lost_ || (has_gone_back_ && !is_taking_precaution());
+}
+
+void Timekeeper::record_findings(const Moment& moment) {
+  // Or every write would cost a log entry here.
+  constexpr Duration kPeriod = 1s;
+  if (!partitions_lost_ && !has_gone_back_ && moment.now - landmarks_recorded_at_ < kPeriod) return;
+  if (std::exchange(has_gone_back_, false) && !is_taking_precaution()) add_precaution(moment);
+  if (const auto lost = std::exchange(partitions_lost_, std::nullopt))
+    add_loss(lost->seal, lost->restated, moment);
+  record_.landmarks = landmarks_;
+  landmarks_recorded_at_ = moment.now;
 }
 
 void Timekeeper::raise_cutoff(Timestamp cutoff) {
@@ -322,6 +353,13 @@ void Timekeeper::review_dropped_view(const Moment& moment) {
   if (keeps_records && !forgets_dropped_view_) return;
   record_.longest_view = moment.views.longest_view;
   record_.window_size_max = moment.views.window_size;
+}
+
+void Timekeeper::apply(const ClockCommand::KeepForDroppedView& command, const Moment& /*moment*/) {
+  if (command.window_size <= record_.window_size_max) return;
+  record_.longest_view.clear();
+  record_.window_size_max = command.window_size;
+  forgets_dropped_view_ = false;
 }
 
 void Timekeeper::apply(const ClockCommand::Expire& command, const Moment& moment) {
@@ -372,12 +410,19 @@ void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& momen
   marks.recent_restatements.push_back(std::move(loss));
 }
 
+// This clock may have lost a restatement, and that may have changed any window.
+void Timekeeper::add_precaution(const Moment& moment) {
+  add_loss(kBeginningOfTime, UINT32_MAX, moment);
+  record_.marks.recent_restatements.back().period = Restatement::kForgotten;
+}
+
+bool Timekeeper::is_taking_precaution() const {
+  return std::ranges::any_of(record_.marks.recent_restatements,
+                             [](const Restatement& one) { return one.is_precaution() && !one.done; });
+}
+
 void Timekeeper::advance(const Moment& moment) {
-  // It may have lost a restatement, and that may have changed any window.
-  if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) {
-    add_loss(kBeginningOfTime, UINT32_MAX, moment);
-    record_.marks.recent_restatements.back().period = Restatement::kForgotten;
-  }
+  if (std::exchange(record_.last_loss, moment.last_loss) != moment.last_loss) add_precaution(moment);
   follow_views(moment.views);
   review_dropped_view(moment);
   holds_.expire(moment.now, moment.options.feed_timeout);
@@ -410,6 +455,7 @@ void Timekeeper::note_restated(const Census& census) {
   const std::optional<std::vector<TimeRange>> changed = census.finished(running->number);
   if (!changed) return;
   running->done = true;
+  if (!partitions_lost_ && !has_gone_back_) record_.landmarks = landmarks_;
   running->changed.insert(running->changed.end(), changed->begin(), changed->end());
   coalesce(running->changed);
   for (size_t done = running - restatements.begin() + 1; done > 2 * kRestatementsMax; --done) {
@@ -488,6 +534,7 @@ bool Timekeeper::believe_time(const Moment& moment) {
 std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (!moment.options.retention) return {};
   if (moment.options.retention_in_doubt) return "an accepted loss of the catalog, until it is set again";
+  if (!moment.catalog_is_confirmed && moment.now - expired_at_ > 5s) return "the catalog, until it answers";
   if (moment.time_may_be_ahead) return "too few nodes to tell the time";
   if (doubts_time(moment)) return "a leap of the cluster's clock";
   if (record_.keeps_for_dropped_view()) return "a view that 0.2.0 or earlier dropped, until it is changed";
@@ -558,6 +605,8 @@ void Timekeeper::follow_retention(const Moment& moment) {
   if (moment.time_may_be_ahead || !believe_time(moment)) return;
   // A newer catalog than this node has may have lengthened the retention.
   if (!retention || moment.views.catalog_version < record_.catalog_version) return;
+  // So may one that this clock has lost all word of, with its replicas' disks.
+  if (!moment.catalog_is_confirmed) return;
   const Duration step = std::clamp<Duration>(*retention / 20, 1s, 10s);
   if (moment.now - expired_at_ < step) return;
   expired_at_ = moment.now;

@@ -47,6 +47,7 @@ struct ClockRecord {
   Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
   // How far the feeds had come when one was closed. A write under way may have kept the watermark from there.
   std::optional<Timestamp> reached_by_closed;
+  Landmarks landmarks;
 
   static ClockRecord from_saved(Bytes saved);
 
@@ -70,9 +71,10 @@ struct Moment {
   bool time_is_sure = true;
   bool time_may_be_ahead = false;  // See ClusterTime, also for the next.
   Duration time_doubt{};
-  ViewDemands views;              // From the same catalog as `options`.
-  consensus::Term last_loss = 0;  // In which the clock's own group gave replicas up.
-  bool saves_windows = false;     // The table is a roll-up's.
+  ViewDemands views;                 // From the same catalog as `options`.
+  consensus::Term last_loss = 0;     // In which the clock's own group gave replicas up.
+  bool saves_windows = false;        // The table is a roll-up's.
+  bool catalog_is_confirmed = true;  // Since this node began to lead the clock.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only
@@ -93,6 +95,14 @@ class Timekeeper {
   void perform(const ClockCommand::Action& action, const Moment& moment);
 
   void hear_of_node(const NodeReport& report);
+  // A node has had a reading with this version, which is later than any that is committed here.
+  void hear_of_later_reading(uint64_t version);
+
+  // Whether the reports show that a partition or this clock has gone back, unannounced. They also do if
+  // another leader has replaced this one.
+  bool has_found_loss() const;
+  // Restates what that may have changed, and now and then notes how far the partitions have come.
+  void record_findings(const Moment& moment);
 
   // Derives the watermark, and what is to expire, from all that has been heard.
   void advance(const Moment& moment);
@@ -133,6 +143,8 @@ class Timekeeper {
   void follow_retention(const Moment& moment);
 
   void add_loss(Timestamp seal, uint32_t restated, const Moment& moment);
+  void add_precaution(const Moment& moment);
+  bool is_taking_precaution() const;
 
   void apply(const ClockCommand::Read& /*read*/, const Moment& /*moment*/) {}
   void apply(const ClockCommand::OpenFeed& command, const Moment& moment);
@@ -150,6 +162,7 @@ class Timekeeper {
   void apply(const ClockCommand::ForgetDroppedViews& /*command*/, const Moment& /*moment*/) {
     forgets_dropped_view_ = true;
   }
+  void apply(const ClockCommand::KeepForDroppedView& command, const Moment& moment);
   void apply(const ClockCommand::Expire& command, const Moment& moment);
   void apply(const ClockCommand::Seal& command, const Moment& moment);
   void apply(const ClockCommand::Restate& command, const Moment& moment);
@@ -169,6 +182,11 @@ class Timekeeper {
   Duration delivery_{};
   Instant delivered_at_;
   Duration delivery_at_oldest_word_{};  // At most that of any open feed, which spares looking at each.
+
+  Landmarks landmarks_;  // Ahead of the record's.
+  Instant landmarks_recorded_at_;
+  std::optional<ClockCommand::Lose> partitions_lost_;
+  bool has_gone_back_ = false;
 
   bool forgets_dropped_view_ = false;
   Instant expired_at_;

@@ -357,6 +357,62 @@ TEST_F(TimekeeperTest, RetentionWaitsForAPartitionThatLogsNoSeal) {
   EXPECT_EQ(marks().expiring_before, at(2'600));
 }
 
+TEST_F(TimekeeperTest, NothingExpiresUntilTheLeaderHasConfirmedTheCatalog) {
+  moment_.options.retention = 1min;
+  moment_.catalog_is_confirmed = false;
+  wait(10s);
+  EXPECT_EQ(marks().expiring_before, kBeginningOfTime);
+  moment_.catalog_is_confirmed = true;
+  wait(10s);
+  EXPECT_GT(marks().expiring_before, at(9'900));
+}
+
+class LandmarksTest : public TimekeeperTest {
+ protected:
+  // How many restatements there are after it.
+  size_t after(const NodeReport& report) {
+    keeper_.hear_of_node(report);
+    wait(1s);
+    keeper_.record_findings(moment_);
+    fail_over();
+    return marks().recent_restatements.size();
+  }
+};
+
+TEST_F(LandmarksTest, APartitionThatTakesOverBeforeACommittedCommandIsRestatedOnce) {
+  EXPECT_EQ(after({.logs = {{.partition = 1, .term = 1, .last_command = 9}}}), 0);
+  EXPECT_EQ(after({.logs = {{.partition = 1, .term = 2, .inherited = 9}}}), 0);
+  EXPECT_EQ(after({.logs = {{.partition = 1, .term = 1, .last_command = 5}}}), 0);
+  const Leading behind{.partition = 1, .term = 3, .inherited = 8, .last_command = 20, .first_seal = at(7)};
+  ASSERT_EQ(after({.logs = {behind}}), 1);
+  EXPECT_THAT(marks().recent_restatements[0].changed, ElementsAre(TimeRange{.begin = at(7)}));
+  EXPECT_EQ(after({.logs = {behind}}), 1);
+}
+
+TEST_F(LandmarksTest, ALossThatWasAnnouncedIsNotRestatedAgain) {
+  EXPECT_EQ(after({.logs = {{.term = 1, .last_command = 9}}}), 0);
+  EXPECT_EQ(after({.logs = {{.term = 7, .last_loss = 7, .inherited = 3}}}), 0);
+  EXPECT_EQ(after({.logs = {{.term = 8, .last_loss = 7, .inherited = 4}}}), 0);
+}
+
+TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
+  perform(ClockCommand::Seal{at(10)});
+  EXPECT_EQ(after({.last_seal = at(10)}), 0);
+  ASSERT_EQ(after({.last_seal = at(20)}), 1);
+  EXPECT_TRUE(marks().recent_restatements[0].is_precaution());
+  Census census(1, moment_.now);
+  census.hear({.leads = {0}, .restated = marks().restatements_issued()}, moment_.now);
+  keeper_.note_restated(census);
+  EXPECT_EQ(after({.last_seal = at(20)}), 1);
+}
+
+TEST_F(LandmarksTest, ARecordThatWasStoredWithoutThemIsRead) {
+  perform(ClockCommand::Seal{at(10)});
+  const Bytes stored = to_stored(keeper_.record());
+  EXPECT_EQ(ClockRecord::from_saved(stored.slice(0, stored.size() - to_bytes(Landmarks{}).size())),
+            keeper_.record());
+}
+
 // Its record is of 0.2.0, which kept the longest window that a view of the table had ever had.
 class UpgradedTimekeeperTest : public TimekeeperTest {
  protected:

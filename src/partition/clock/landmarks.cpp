@@ -1,0 +1,27 @@
+#include "partition/clock/landmarks.h"
+
+namespace millrace::partition {
+
+bool Landmarks::follow(const Leading& leading) {
+  if (leading.partition >= reached.size()) reached.resize(leading.partition + 1);
+  consensus::EntryId& known = reached[leading.partition];
+  if (leading.term < known.term) return true;
+  const bool went_back = leading.term > known.term && leading.inherited < known.index;
+  const bool was_announced = leading.last_loss > known.term;
+  known = {leading.term, std::max(went_back ? 0 : known.index, leading.last_command)};
+  return !went_back || was_announced;
+}
+
+bool Landmarks::raise(Timestamp partition_seal, uint32_t partition_restated) {
+  const bool is_further = partition_seal > seal || partition_restated > restated;
+  seal = std::max(seal, partition_seal);
+  restated = std::max(restated, partition_restated);
+  return is_further;
+}
+
+Landmarks Landmarks::decode(Reader& in) {
+  if (in.remaining() == 0) return {};
+  return {millrace::decode<std::vector<consensus::EntryId>>(in), in.get<Timestamp>(), in.get<uint32_t>()};
+}
+
+}  // namespace millrace::partition
