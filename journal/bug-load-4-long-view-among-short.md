@@ -3,7 +3,7 @@
 - **Found by** a tester of load.
 - **How it showed.** Beside the benchmark's views, one with a window of 60 minutes for one district had their pane set suspended. Finals took 12 to 15 s.
 - **Cause.** A set keeps all its views' groups and states for as long as its longest window, and windows of up to an hour shared one.
-- **Fix.** In part. A window of over 15 minutes joins shorter ones only if one of them is at least half as long. Sharing still does not weigh memory, so
-  15 minutes share with one, and an hour does so by way of 30 and 15. A set that is already planned stays until a new view replaces it.
-- **Cost.** One more pane set for each such leap in a family's lengths.
-- **Test.** `test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long`, whose case of 15 minutes is expected to fail.
+- **Fix.** Views join windows that are over a third longer only if those have the same filters and states, and so keep all that anyway. A first fix, by leaps in length
+  alone, had still let 15 minutes share with one. Splitting a set once it is suspended was considered. Its views would be late first, and then again while the parts read their windows.
+- **Cost.** More pane sets where lengths and filters both differ. A small view can still add a third to a set's length, and states or classes to it. A set that is already planned stays until a new view replaces it.
+- **Test.** `test_a_small_long_view_makes_no_large_one_keep_its_panes_as_long`, whose case of 15 minutes was expected to fail before.

@@ -7,6 +7,8 @@
 #include <exception>
 #include <optional>
 
+#include "base/time.h"
+
 namespace millrace {
 
 namespace exertion_detail {
@@ -86,9 +88,16 @@ class Supervisor {
   virtual void note_progress(size_t units) = 0;
   // Whether a job of several steps should end after this one.
   virtual bool has_had_its_turn() const = 0;
+  virtual Duration processor_time() const = 0;
   // Sets the memory that the job holds for values that it computes. False if there is not that much.
   virtual bool set_scratch(size_t bytes) = 0;
 };
+
+// What this thread has used. In a simulation it stands still.
+inline Duration processor_time() {
+  const Supervisor* supervisor = Supervisor::current();
+  return supervisor != nullptr ? supervisor->processor_time() : Duration();
+}
 
 inline bool has_had_its_turn() {
   const Supervisor* supervisor = Supervisor::current();

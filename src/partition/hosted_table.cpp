@@ -185,7 +185,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   Intake::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
     totals_.add(Outcome::kUnacknowledged, rows);
-    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
+    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions), 0,
+                               leads_any && context_.intake.is_throttled(table()->id)};
   }
 
   const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows);
@@ -200,7 +201,8 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
-  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
+  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,
+                             context_.intake.is_throttled(table()->id)};
 }
 
 Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
@@ -222,9 +224,10 @@ Task<Intake::Place> HostedTable::await_turn(WriteRows& request, const Address& s
   const bool is_awaited =
       request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
   const size_t bytes = request.frames.size() + request.feeds.bytes();
-  return context_.intake.admit({std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
-                                bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h)},
-                               [&request] { request = {}; });
+  return context_.intake.admit(
+      {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
+       bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h), rows},
+      [&request] { request = {}; });
 }
 
 void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {

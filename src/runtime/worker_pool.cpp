@@ -39,6 +39,7 @@ class WorkerPool::Watch final : public Supervisor {
   }
 
   bool has_had_its_turn() const override { return taken_ >= kTurn; }
+  Duration processor_time() const override { return thread_cpu_time(); }
 
   bool set_scratch(size_t bytes) override {
     const size_t change = bytes - scratch_bytes_;

@@ -215,16 +215,17 @@ Task<> Joiner::join_changed() {
     for (News& news : all) apply(std::move(news));
     co_return;
   }
-  std::vector<std::optional<News>> quick = co_await offload(context_.runtime, Priority::kPane, [all, views] {
-    std::vector<std::optional<News>> quick;
-    for (const News& news : all) {
-      const View& view = *views.at(news.view);
-      // A nominee takes several bytes.
-      const size_t units_max = view.ranking ? allowance_for_groups(news.bytes() / 8) : INT64_MAX;
-      quick.push_back(within_units(units_max, [&] { return with_rows(view, news); }));
-    }
-    return quick;
-  });
+  std::vector<std::optional<News>> quick = co_await offload(
+      context_.runtime, Priority::kPane, [all, views, shared = context_.slow_work->dear_results()] {
+        std::vector<std::optional<News>> quick;
+        for (const News& news : all) {
+          const View& view = *views.at(news.view);
+          const auto decode = [&] { return with_rows(view, news); };
+          // A nominee takes several bytes.
+          quick.push_back(view.ranking ? shared->within_allowance(news.bytes() / 8, decode) : decode());
+        }
+        return quick;
+      });
   for (size_t i = 0; i < all.size(); ++i) {
     const ViewId id = all[i].view;
     quick[i] ? apply(std::move(*quick[i]))

@@ -276,8 +276,10 @@ void Merger::start_seal(Lane lane, std::span<Progress* const> sets, const Moment
     progress.sealing_by = next_round();
     progress.seal_target = closed;
     progress.sealing_through = seal_end(*progress.set, progress.sealed_through, target, progress.seal_span);
-    pull.sets.push_back(
-        {progress.set, {progress.sealed_through, progress.sealing_through}, progress.receipts});
+    pull.sets.push_back({progress.set,
+                         {progress.sealed_through, progress.sealing_through},
+                         progress.receipts,
+                         progress.is_readers});
     pull.terms.level.sealed_through = std::max(pull.terms.level.sealed_through, progress.sealing_through);
   }
   start_round(lane, std::move(pull), moment, effects);
@@ -315,7 +317,8 @@ void Merger::start_refresh(Lane lane, std::span<Progress* const> sets, const Mom
       effects.wake_at = std::min(effects.wake_at, due);
       continue;
     }
-    pull.sets.push_back({progress.set, {.begin = progress.frontier()}, progress.receipts});
+    pull.sets.push_back(
+        {progress.set, {.begin = progress.frontier()}, progress.receipts, progress.is_readers});
     pull.terms.age_max = std::min(pull.terms.age_max, progress.demand.revise_every / 4);
     if (!std::exchange(progress.has_reader, false)) continue;
     progress.refreshing_by = next_round();

@@ -98,6 +98,7 @@ class Merger {
   void remove(PaneSetId id) { sets_.erase(id); }
   Edit restore(PaneSetId id, PaneCopy sealed, const Moment& moment);
   void set_demand(PaneSetId id, Demand demand) { sets_.at(id).demand = demand; }
+  void set_is_readers(PaneSetId id, bool is_readers) { sets_.at(id).is_readers = is_readers; }
   // Has every live set's open panes pulled out of turn.
   void refresh_now();
 
@@ -144,6 +145,7 @@ class Merger {
     SharedPaneSet set;
     Phase phase = Phase::kRestoring;
     Instant suspended_until;
+    bool is_readers = false;  // As in PanesWanted.
     bool is_large = false;
     bool is_slow = false;
     Lanes own_lanes;  // If it is.

@@ -65,6 +65,10 @@ auto Publisher::compute(Priority priority, Work work) const {
                                 : context_.slow_work->run(priority, std::move(work));
 }
 
+std::shared_ptr<DearResults> Publisher::dear_results() const {
+  return audience_ == For::kSet ? context_.slow_work->dear_results() : nullptr;
+}
+
 SlowView& Publisher::set_aside(const Served& view) {
   std::unique_ptr<SlowView>& slow = slow_[view_of(view).id()];
   if (!slow) slow = std::make_unique<SlowView>(context_, board_, piece_bytes_max_);
@@ -134,7 +138,7 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
     const Timestamp last = waiting.size() == those_before(closed).size() ? closed : first->end;
     const auto assemble = [track, panes = holding.panes, windows, ends = TimeRange{first->end, last + 1us},
                            marks, restated = holding.restated, bindings = bindings_of(waiting),
-                           bytes_max = piece_bytes_max_, is_shared = audience_ == For::kSet] mutable {
+                           bytes_max = piece_bytes_max_, shared = dear_results()] mutable {
       std::vector<SharedEdition> editions;  // Null for a view that is slow.
       for (size_t count = 0, groups = 0; count < kStepWindowsMax && groups < kStepGroupsMax; ++count) {
         const std::optional<TimeRange> window = first_with_records(*panes, windows, ends);
@@ -144,7 +148,7 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
         track->slider.move_to(*panes, *window);
         const Basis basis{panes->records_within(*window), restated};
         for (std::optional<WindowResult>& result :
-             track->finals.assemble(*panes, track->slider, *window, label.status, bindings, is_shared)) {
+             track->finals.assemble(*panes, track->slider, *window, label.status, bindings, shared.get())) {
           SharedEdition& edition = editions.emplace_back();
           if (!result) continue;
           result->missing_feeds = label.missing_feeds;
@@ -153,7 +157,7 @@ Task<> Publisher::publish_finals(const Holding& holding, const partition::Marks&
         }
         groups += panes->keys.rows;
         ends.begin = window->end + 1us;
-        if (!is_shared || std::ranges::count(editions, nullptr) > 0) break;
+        if (!shared || std::ranges::count(editions, nullptr) > 0) break;
       }
       track->finals_bytes = track->slider.memory_bytes() + track->finals.memory_bytes();
       return std::pair(std::move(editions), ends.begin - 1us);
@@ -249,11 +253,11 @@ Task<> Publisher::revise(const Holding& holding, Timestamp event_time, bool is_w
     std::vector<SharedEdition> made = co_await compute(
         holding.priority(Priority::kRevision),
         [track = revision.track, ahead = revision.ahead, panes = holding.panes, window, basis,
-         bindings = bindings_of(stale), bytes_max = piece_bytes_max_, is_shared = audience_ == For::kSet] {
+         bindings = bindings_of(stale), bytes_max = piece_bytes_max_, shared = dear_results()] {
           ahead->move_to(*panes, window);
           std::vector<SharedEdition> made;
-          for (std::optional<WindowResult>& result :
-               track->revisions.assemble(*panes, *ahead, window, Status::kProvisional, bindings, is_shared))
+          for (std::optional<WindowResult>& result : track->revisions.assemble(
+                   *panes, *ahead, window, Status::kProvisional, bindings, shared.get()))
             made.push_back(result ? encoded(std::move(*result), basis, bytes_max) : nullptr);
           track->revisions_bytes = track->revisions.memory_bytes();
           return made;

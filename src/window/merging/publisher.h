@@ -68,6 +68,8 @@ class Publisher {
   std::shared_ptr<Track> track_for(const PaneSet& set, std::span<const Served> views);
   template <class Work>
   auto compute(Priority priority, Work work) const;
+  // Null if no other view waits.
+  std::shared_ptr<DearResults> dear_results() const;
   SlowView& set_aside(const Served& view);
   Task<> publish_finals(const Holding& holding, const partition::Marks& marks, std::span<const Served> all);
   Task<> revise(const Holding& holding, Timestamp event_time, bool is_whole, const Revision& revision,

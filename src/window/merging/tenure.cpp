@@ -41,6 +41,18 @@ size_t assembly_bytes(const Panes& panes, std::span<const Served> views) {
   return panes.keys.rows * (panes.set->cell_bytes + (gives_all ? kRowBytes : kTestedRowBytes));
 }
 
+// Those whose owners are no administrators of the table.
+std::set<uint32_t> views_of_readers(const catalog::State& state, partition::TableId table) {
+  std::set<uint32_t> views;
+  for (const auto& [name, user] : state.users) {
+    if (state.allows(name, Right::kAdmin, table)) continue;
+    for (const auto& [relation, rights] : user->rights) {
+      if (user->owns(relation)) views.insert(relation);
+    }
+  }
+  return views;
+}
+
 }  // namespace
 
 Tenure::Set::Set(const Context& context, SharedPaneSet set_in, Board& board, size_t piece_bytes_max)
@@ -116,6 +128,9 @@ void Tenure::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member
   for (const auto& [id, member] : members_) {
     if (member.set) sets_.at(*member.set)->views.push_back(id);
   }
+  const std::set<uint32_t> readers = views_of_readers(*context_.catalog.state(), table_);
+  const auto is_readers = [&](ViewId id) { return readers.contains(members_.at(id).view->def->id); };
+  for (const auto& [id, set] : sets_) merger_.set_is_readers(id, std::ranges::any_of(set->views, is_readers));
   has_new_demand_ = true;
   wake();
 }

@@ -1,8 +1,6 @@
 #include "window/panes/assembler.h"
 
 #include <numeric>
-#include "base/exertion.h"
-#include "window/allowance.h"
 
 #include "column/flags.h"
 #include "column/kernels.h"
@@ -212,7 +210,7 @@ Assembler::~Assembler() = default;
 std::vector<std::optional<WindowResult>> Assembler::assemble(const Panes& panes, const Slider& slider,
                                                              TimeRange window, Status status,
                                                              std::span<const SharedBinding> views,
-                                                             bool skips_slow) {
+                                                             DearResults* shared) {
   if (std::exchange(generation_, panes.generation) != panes.generation) groupings_.clear();
   std::map<decltype(groupings_)::key_type, std::vector<size_t>> alike;
   for (size_t i = 0; i < views.size(); ++i) alike[{views[i]->keys, views[i]->classes}].push_back(i);
@@ -227,7 +225,7 @@ std::vector<std::optional<WindowResult>> Assembler::assemble(const Panes& panes,
     for (const size_t i : indexes) {
       if (!totals) totals.emplace(*grouping, panes, slider, window);
       const auto compute = [&] { return totals->result_for(*views[i], blank); };
-      results[i] = skips_slow ? within_units(allowance_for_groups(totals->size()), compute) : compute();
+      results[i] = shared != nullptr ? shared->within_allowance(totals->size(), compute) : compute();
       if (!results[i]) totals.reset();  // A sum may be half made.
     }
   }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "window/allowance.h"
 #include "window/event.h"
 #include "window/panes/slider.h"
 
@@ -18,11 +19,11 @@ class Assembler {
   ~Assembler();
 
   // A result for each view, with the given status unless it fails. `slider` is at `window`, and has the
-  // views' states. With `skips_slow`, a view that exceeds its allowance has none. See also View::finished().
+  // views' states. With `shared`, a view that exceeds its allowance has none. See also View::finished().
   std::vector<std::optional<WindowResult>> assemble(const Panes& panes, const Slider& slider,
                                                     TimeRange window, Status status,
                                                     std::span<const SharedBinding> views,
-                                                    bool skips_slow = false);
+                                                    DearResults* shared = nullptr);
 
   size_t memory_bytes() const;
 

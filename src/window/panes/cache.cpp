@@ -11,6 +11,8 @@ using Purpose = PullTerms::Purpose;
 
 // A seal then has few records left to read, they are still in memory, and no scan holds it up for long.
 constexpr Duration kFillEvery = 2s;
+// But this often for sets whose scans take over a quarter of the time, so that each stays short.
+constexpr Duration kPressedFillEvery = 500ms;
 // Sealed panes wait this long for the other shards, and for a merger that takes over.
 constexpr Duration kSealedKeptFor = 15s;
 constexpr Duration kSealedKeptWhenShort = 2s;
@@ -48,6 +50,7 @@ PaneCache::PaneCache(const Context& context)
     : context_(context),
       long_scans_(context.runtime, kLongScansMax),
       long_scans_apart_(context.runtime, kLongScansApartMax),
+      strains_(context.runtime),
       updated_(context.runtime) {
   tasks_.spawn(tend());
 }
@@ -120,13 +123,16 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
 
 // Slow sets have turns of their own, and share the workers.
 Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
-                       std::span<const partition::View> views, Priority priority, bool is_apart) {
+                       std::span<const partition::View> views, Priority priority, bool is_apart,
+                       bool slows_writes) {
   Turns::Turn turn;
   if (priority == Priority::kScan) turn = co_await (is_apart ? long_scans_apart_ : long_scans_).take();
   scans_apart_ += is_apart ? 1 : 0;
   const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
   const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
-  co_await run_passes(context_, table, std::move(passes), views, {priority, workers, is_apart});
+  Pace pace{priority, workers, is_apart};
+  if (slows_writes) pace.strain = strains_.begin(table, std::ranges::none_of(passes, &Pass::is_whole));
+  co_await run_passes(context_, table, std::move(passes), views, std::move(pace));
 }
 
 // It runs in the caller's task, and so ends if the caller gives up.
@@ -151,8 +157,8 @@ Task<> PaneCache::answer_once(const PullPanes& request, std::span<const Known> s
     throw for_caller(error);
   }
   for (Pass& pass : passes) {
-    PanesFound& found =
-        reply.sets.emplace_back(PanesFound{.is_too_much = pass.is_too_much, .is_slow = pass.is_slow});
+    PanesFound& found = reply.sets.emplace_back(
+        PanesFound{.is_too_much = pass.is_too_much, .is_slow = pass.is_too_much && pass.is_slow});
     if (pass.is_too_much) continue;
     for (SplitPane& pane : pass.panes) found.panes.push_back(std::move(pane[terms.shard.index]));
   }
@@ -231,6 +237,7 @@ Task<std::optional<std::vector<PanesFound>>> PaneCache::answer_from(const PullPa
       std::vector<SharedEntry>& entries = chosen.emplace_back();
       if (!refuses(terms, request.sets[set].set)) entries = choose(terms, sets[set], range, reading.views);
       for (const SharedEntry& entry : entries) {
+        entry->is_readers = request.sets[set].is_readers;
         if (lacks(*entry, terms, range, reading)) lacking.emplace_back(set, entry);
       }
     }
@@ -358,10 +365,13 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
                       Priority priority, Future<Result<>> done) {
   std::vector<Pass*> passes;
   for (Job& job : jobs) {
-    for (Pass& pass : job.update.passes) passes.push_back(&pass);
+    for (Pass& pass : job.update.passes) passes.emplace_back(&pass)->is_readers = job.entry->is_readers;
   }
+  const Instant began_at = context_.runtime.now();
   try {
-    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
+    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow,
+                  priority != Priority::kScan && std::ranges::any_of(jobs, slows_writes));
+    const Instant scanned_at = context_.runtime.now();
     std::vector<Task<>> takings;
     for (auto& [entry, update, as_of] : jobs) {
       if (update.filler) {
@@ -370,7 +380,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
       }
     }
     co_await when_all(context_.runtime, std::move(takings));
-    for (Job& job : jobs) finish(std::move(job));
+    for (Job& job : jobs) finish(std::move(job), began_at, scanned_at);
     done.set({});
   } catch (const Error& error) {
     for (const Job& job : jobs) {
@@ -382,7 +392,15 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   updated_.notify();
 }
 
-void PaneCache::finish(Job job) {
+// Neither one view that exceeds its allowance nor a reader's may be everybody's trouble. And a first reading
+// is of records that have been taken already.
+bool PaneCache::slows_writes(const Job& job) {
+  const Entry& entry = *job.entry;
+  return !entry.is_reading_all() &&
+         (!entry.is_slow || (!entry.is_readers && entry.panes.recipe().keeps_allowance));
+}
+
+void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const Instant now = context_.runtime.now();
   Entry& entry = *job.entry;
   const bool is_seal = job.update.sealed_through > entry.panes.sealed_through();
@@ -395,7 +413,11 @@ void PaneCache::finish(Job job) {
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
-    entry.filled_at = now;
+    const Instant last = std::exchange(entry.filled_at, now);
+    const bool is_pressed =
+        4 * (scanned_at - began_at) > std::clamp(now - last, kPressedFillEvery, kFillEvery);
+    entry.fill_at = is_pressed ? began_at + kPressedFillEvery : now + kFillEvery * 3 / 4;
+    if (is_pressed) hurry_until_ = now + 2 * kFillEvery;
     entry.answered_as_of = job.answers_as_of.value_or(entry.answered_as_of);
   }
   entry.charge.set(entry.panes.memory_bytes());
@@ -403,11 +425,10 @@ void PaneCache::finish(Job job) {
 
 Task<> PaneCache::tend() {
   while (true) {
-    co_await sleep(context_.runtime, kFillEvery / 2);
+    co_await sleep(context_.runtime,
+                   context_.runtime.now() < hurry_until_ ? kPressedFillEvery / 5 : kFillEvery / 2);
     trim();
-    const auto is_fresh = [&](const SharedEntry& entry) {
-      return context_.runtime.now() - entry->filled_at < kFillEvery * 3 / 4;
-    };
+    const auto is_fresh = [&](const SharedEntry& entry) { return context_.runtime.now() < entry->fill_at; };
     // Large sets go alone, so that no other's seal waits for them.
     std::map<std::tuple<partition::TableId, std::vector<PartitionId>, std::optional<PaneSetId>>,
              std::vector<SharedEntry>>

@@ -23,6 +23,7 @@ class PaneCache {
   Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
   // Whether finals have long waited for this node's panes.
   bool holds_up_finals(partition::TableId table) const;
+  partition::Strain strain(partition::TableId table) { return strains_.of(table); }
 
  private:
   // What panes must agree on to stand in for each other.
@@ -58,11 +59,13 @@ class PaneCache {
     Instant state_since;
     bool is_updating = false;
     bool is_slow = false;                      // It is updated alone, for pulls that are apart.
+    bool is_readers = false;                   // As in PanesWanted.
     size_t waiters = 0;                        // Such pulls, while it is.
     std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
     Instant made_at;
     Instant used_at;
     Instant filled_at;
+    Instant fill_at;
     Instant answered_as_of;  // When the records of its newest parts were read.
     std::deque<std::pair<Instant, Timestamp>> seals;
     std::vector<Timestamp> seals_fetched;  // By shard: how far.
@@ -110,8 +113,9 @@ class PaneCache {
   Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
              Priority priority, Future<Result<>> done);
   Task<> scan(partition::TableId table, std::vector<Pass*> passes, std::span<const partition::View> views,
-              Priority priority, bool is_apart);
-  void finish(Job job);
+              Priority priority, bool is_apart, bool slows_writes = false);
+  static bool slows_writes(const Job& job);
+  void finish(Job job, Instant began_at, Instant scanned_at);
 
   Task<> tend();
   void trim();
@@ -123,7 +127,9 @@ class PaneCache {
   Turns long_scans_;
   Turns long_scans_apart_;
   size_t scans_apart_ = 0;
+  Strains strains_;
   Signal updated_;
+  Instant hurry_until_;  // Some set may need its next fill soon.
   TaskScope tasks_;
   std::map<SharedEntry, TaskScope> slow_tasks_;
 };

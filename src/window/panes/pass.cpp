@@ -13,6 +13,18 @@ constexpr size_t kScanBytesReserved = size_t{8} << 20;
 // A scan decodes its records and returns cells of its own, so each must have this much work for a record.
 constexpr size_t kWorkPerScan = 1024;
 
+// A scan that others wait for is timed when it has taken this long, and again as often. Its dear sets go
+// apart from the next, which costs them nothing.
+constexpr Duration kTimedAfter = 750ms;
+// They are left out of this one too, and must then read their open records again.
+constexpr Duration kDearLeftOutAfter = 1750ms;
+// Beside this much for each record, a scan of its own costs little.
+constexpr std::chrono::nanoseconds kDear = 2us;
+// Writes are slowed for a set that stays, so a reader's goes sooner.
+constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
+// With less, its time goes into fetching groups, and comes and goes with the machine's load.
+constexpr uint64_t kDearWorkMin = 64;
+
 struct Source {
   lsm::Snapshot records;
   uint64_t after;
@@ -28,39 +40,46 @@ TimeRange around(Timestamp time, TimeRange range) {
 class Job {
  public:
   // Only the first of the jobs that have a pass uses the pass's own filler.
-  Job(const Context& context, std::span<Pass* const> passes, Priority priority, bool is_first)
-      : context_(context), priority_(priority), charge_(context) {
+  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first)
+      : context_(context),
+        priority_(pace.priority),
+        is_limited_(!pace.is_apart),
+        strain_(pace.strain),
+        charge_(context) {
     for (Pass* pass : passes)
       fillers_.emplace_back(pass, is_first && pass->filler
                                       ? pass->filler
                                       : std::make_shared<Filler>(pass->recipe, pass->range, pass->cuts));
   }
 
-  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time, bool is_limited) {
+  Task<> run(std::vector<Source> sources, TimeRange time, uint32_t event_time) {
     // That of a slow set has no pool, and there may be hundreds.
     const size_t reserved =
-        std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited ? 1 : 32);
+        std::min(kScanBytesReserved, context_.memory->limit_bytes / 32) / (is_limited_ ? 1 : 32);
     charge_.set(reserved);
     std::vector<std::shared_ptr<Filler>> fillers;
     fillers.reserve(fillers_.size());
     for (const auto& [pass, filler] : fillers_) fillers.push_back(filler);
-    const auto scan = co_await offload(
-        context_.runtime, priority_, [fillers = std::move(fillers), sources, time, event_time, is_limited] {
-          auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited);
-          for (const Source& source : sources) opened->read(source.records, source.after);
-          return opened;
-        });
+    const auto scan =
+        co_await offload(context_.runtime, priority_,
+                         [fillers = std::move(fillers), sources, time, event_time, is_limited = is_limited_] {
+                           auto opened = std::make_shared<Scan>(fillers, time, event_time, is_limited);
+                           for (const Source& source : sources) opened->read(source.records, source.after);
+                           return opened;
+                         });
     for (bool has_more = true; has_more;) {
       const auto step = [scan] { return scan->step(); };
-      has_more = co_await (is_limited ? offload_stoppable(context_.runtime, priority_, step)
-                                      : context_.slow_work->run(priority_, step));
+      has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
+                                       : context_.slow_work->run(priority_, step, is_paced()));
+      note_step(scan->take_processor_time());
+      if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
     context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
 
     std::vector<Task<>> takings;
     for (const auto& [pass, filler] : fillers_) {
-      if (filler->records_seen() > 0) pass->recipe->work_per_record = filler->work() / filler->records_seen();
+      note_cost(*filler);
       if (filler != pass->filler)
         takings.push_back(
             take_panes(context_.runtime, priority_, filler, pass->shard_count, kEndOfTime, pass->panes));
@@ -73,6 +92,50 @@ class Job {
     Pass* pass;
     std::shared_ptr<Filler> filler;
   };
+
+  bool is_paced() const { return strain_ && strain_->counts; }
+
+  static void note_cost(const Filler& filler) {
+    if (filler.records_seen() == 0) return;
+    filler.recipe().work_per_record = filler.work() / filler.records_seen();
+    filler.recipe().keeps_allowance = !filler.exceeds_allowance();
+  }
+
+  void note_step(Duration processor_time) {
+    processor_time_ += processor_time;
+    if (!strain_) return;
+    strain_->processor_time += processor_time;
+    strain_->stepped_at = context_.runtime.now();
+    const auto exceeds = [](const Target& target) { return target.filler->exceeds_allowance(); };
+    if (!is_limited_ && std::ranges::any_of(fillers_, exceeds)) strain_->counts = false;
+  }
+
+  // No allowance bounds the sum of many sets' work, and units tell little of time. So the clock decides.
+  void watch_costs(Scan& scan) {
+    if (const std::optional<Scan::Costs> costs = scan.end_timing()) mark_dear(*costs);
+    const Instant now = context_.runtime.now();
+    if (processor_time_ >= kTimedAfter / 4 && now - timed_at_ >= kTimedAfter) {
+      timed_at_ = now;
+      scan.begin_timing();
+    }
+    if (now - began_at_ < kDearLeftOutAfter) return;
+    for (const auto& [pass, filler] : fillers_) pass->is_too_much |= pass->is_slow;
+  }
+
+  // Only if that takes the greater part of the work from the others.
+  void mark_dear(const Scan::Costs& costs) const {
+    std::vector<Pass*> dear;
+    std::chrono::nanoseconds balance{};
+    for (const auto& [pass, filler] : fillers_) {
+      const Scan::Cost& cost = costs.at(filler.get());
+      const bool is_dear = cost.work >= kDearWorkMin &&
+                           (cost.least >= kDear || (pass->is_readers && priority_ != Priority::kScan &&
+                                                    (cost.least >= kDearForReaders || cost.most >= kDear)));
+      balance += (cost.least + cost.most) * (is_dear ? 1 : -1);
+      if (is_dear) dear.push_back(pass);
+    }
+    for (Pass* pass : dear) pass->is_slow |= balance.count() > 0;
+  }
 
   // One set's size must not be another's trouble, so only the largest is given up.
   void keep_in_bounds(Scan& scan, size_t other_bytes) {
@@ -90,13 +153,20 @@ class Job {
     const bool is_over = charge_.is_excessive() || !context_.memory->has_room_for(largest.first);
     if (is_over && largest.second != nullptr) largest.second->is_too_much = true;
     std::erase_if(fillers_, [&](const Target& target) {
-      if (target.pass->is_too_much) scan.leave_out(*target.filler);
-      return target.pass->is_too_much;
+      if (!target.pass->is_too_much) return false;
+      note_cost(*target.filler);
+      scan.leave_out(*target.filler);
+      return true;
     });
   }
 
   const Context& context_;
   Priority priority_;
+  bool is_limited_;
+  std::shared_ptr<Strains::Scan> strain_;
+  Instant began_at_ = context_.runtime.now();
+  Instant timed_at_ = began_at_;
+  Duration processor_time_{};
   std::vector<Target> fillers_;
   Charge charge_;
 };
@@ -142,8 +212,8 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
     for (size_t i = 0; i < shares.size(); ++i) {
-      Job& job = jobs.emplace_back(context, team.passes, pace.priority, i == 0);
-      running.push_back(job.run(std::move(shares[i]), time, event_time, !pace.is_apart));
+      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0);
+      running.push_back(job.run(std::move(shares[i]), time, event_time));
     }
   }
   co_await when_all(context.runtime, std::move(running));

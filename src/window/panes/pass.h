@@ -3,6 +3,7 @@
 
 #include "window/context.h"
 #include "window/panes/filler.h"
+#include "window/panes/strains.h"
 
 namespace millrace::window {
 
@@ -15,6 +16,10 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine =
 
 // One pane set's need of some records: those within `range` that were logged after `after`.
 struct Pass {
+  bool is_whole() const {
+    return std::ranges::all_of(after, [](const auto& reached) { return reached.second == 0; });
+  }
+
   SharedRecipe recipe;
   TimeRange range;
   Positions after;
@@ -22,16 +27,20 @@ struct Pass {
   uint32_t shard_count = 1;
   // If there is one, records go into it and stay there. Any others come back as `panes`.
   std::shared_ptr<Filler> filler;
+  bool is_readers = false;  // As in PanesWanted.
 
   std::vector<SplitPane> panes;
   bool is_too_much = false;  // Then neither those nor the filler are of use.
-  bool is_slow = false;      // With that, if it is rather that it exceeded its allowance.
+  // Others should not wait for it again: it exceeded its allowance, or was among the dear ones in a long
+  // scan.
+  bool is_slow = false;
 };
 
 struct Pace {
   Priority priority;
-  size_t workers;  // The most that one scan is split among.
-  bool is_apart;   // Whether the passes may take any time.
+  size_t workers;                         // The most that one scan is split among.
+  bool is_apart;                          // Whether the passes may take any time.
+  std::shared_ptr<Strains::Scan> strain;  // If writes may be slowed for them.
 };
 
 // Passes that start from the same positions, and overlap in time, share a scan. `views` has all their

@@ -63,9 +63,10 @@ class Collector {
       if (std::ranges::binary_search(asked, id) || (from_ == From::kLeaders && table->is_held_by(node, id)))
         message.partitions.push_back(id);
     }
-    for (const auto& [set, range, receipts] : request_.sets) {
+    for (const auto& [set, range, receipts, is_readers] : request_.sets) {
       const bool is_new = request_.terms.purpose == PullTerms::Purpose::kOnce;
       PanesWanted& wanted = message.sets.emplace_back(set->id, is_new ? set->encoded : Bytes(), range);
+      wanted.is_readers = is_readers;
       std::ranges::copy_if(receipts, std::back_inserter(wanted.receipts), [&](const Receipt& receipt) {
         return std::ranges::binary_search(message.partitions, receipt.partition);
       });
@@ -188,7 +189,7 @@ Task<Pulled> pull(const Context& context, Pull request, std::vector<PartitionId>
   for (size_t set = 0; set < request.sets.size(); ++set) {
     if (!is_mixed(set)) continue;
     mixed.push_back(set);
-    whole.sets.push_back({request.sets[set].set, request.sets[set].range});
+    whole.sets.push_back({request.sets[set].set, request.sets[set].range, {}, request.sets[set].is_readers});
   }
   if (mixed.empty()) co_return pulled;
 

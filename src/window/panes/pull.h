@@ -10,6 +10,7 @@ struct Pull {
     SharedPaneSet set;
     TimeRange range;
     std::vector<Receipt> receipts;
+    bool is_readers = false;  // As in PanesWanted.
   };
 
   PullTerms terms;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/exertion.h"
 #include "expr/rewrite.h"
 
 namespace millrace::window {
@@ -10,6 +11,9 @@ namespace {
 // Some 15 ms. The next step may run on another core, which must fetch all the tables into its cache again.
 constexpr uint64_t kStepWork = 12 << 20;
 constexpr size_t kStepBatches = 512;
+// Nothing can be decided during a batch, so one that would be many steps' work is added in parts.
+constexpr uint64_t kBatchWorkMax = 8 * kStepWork;
+constexpr size_t kFewRows = 256;
 // What the fillers hold is charged between steps.
 constexpr size_t kStepBytes = size_t{24} << 20;
 // Sets that have finer panes than this split the pool's batches for themselves.
@@ -91,17 +95,69 @@ void Scan::read(const lsm::Snapshot& records, uint64_t position) {
 }
 
 bool Scan::step() {
+  const Duration began = processor_time();
+  const bool has_more = take_step();
+  processor_time_ += processor_time() - began;
+  return has_more;
+}
+
+bool Scan::take_step() {
   const uint64_t enough = work() + kStepWork;
   const size_t full = filled_bytes() + kStepBytes;
   for (size_t left = kStepBatches; left > 0 && work() < enough && filled_bytes() < full; --left) {
     if (fillers_.empty() || !add_batch()) return false;
-    if (!waiting_.empty()) break;  // A part of a batch that had to be cut is a step's worth.
+    // A part of a batch that had to be cut is a step's worth.
+    if ((!waiting_.empty() && waiting_.front().is_cut) || (timing_ && timing_->is_done())) break;
   }
   return true;
 }
 
 void Scan::leave_out(const Filler& filler) {
   std::erase_if(fillers_, [&](const auto& other) { return other.get() == &filler; });
+}
+
+bool Scan::Timing::is_done() const { return std::ranges::min(rows) >= kFewRows; }
+
+void Scan::begin_timing() {
+  if (!timing_) timing_.emplace();
+}
+
+std::optional<Scan::Costs> Scan::end_timing() {
+  if (!timing_ || !timing_->is_done()) return {};
+  const auto [rows, all] = *std::exchange(timing_, {});
+  Costs costs;
+  for (const auto& [filler, spent] : all) {
+    const auto each = [&](size_t way) {
+      return std::chrono::nanoseconds(spent.time[way]) / static_cast<int64_t>(rows[way]);
+    };
+    costs[filler] = {std::min(each(0), each(1)), std::max(each(0), each(1)),
+                     spent.work / (rows[0] + rows[1])};
+  }
+  return costs;
+}
+
+void Scan::add_timed(TimeRange extent) {
+  const size_t way = timing_->rows[1] < timing_->rows[0] ? 1 : 0;
+  timing_->rows[way] += sheet_.batch().rows;
+  Duration now = processor_time();
+  for (size_t i = 0; i < fillers_.size(); ++i) {
+    Filler& filler = *fillers_[way == 0 ? i : fillers_.size() - 1 - i];
+    const uint64_t work_before = filler.work();
+    filler.add(sheet_, extent, event_time_, is_limited_);
+    const Duration began = std::exchange(now, processor_time());
+    Timing::Spent& spent = timing_->spent[&filler];
+    spent.time[way] += now - began;
+    spent.work += filler.work() - work_before;
+  }
+}
+
+size_t Scan::rows_worth_a_step() const {
+  uint64_t work_per_record = 1;
+  for (const auto& filler : fillers_) {
+    if (filler->records_seen() == 0) return kFewRows;
+    work_per_record += filler->work() / filler->records_seen();
+  }
+  return timing_ ? kFewRows : std::max(kBatchWorkMax / work_per_record, kFewRows);
 }
 
 uint64_t Scan::work() const {
@@ -119,13 +175,15 @@ size_t Scan::filled_bytes() const {
 void Scan::add_some_waiting() {
   Waiting& first = waiting_.front();
   const TimeRange extent = first.extent;
-  if (first.batch.rows <= first.rows_at_once) {
+  const size_t rows = std::min(first.rows_at_once, rows_worth_a_step());
+  if (first.batch.rows <= rows) {
     sheet_.turn_to(placed(std::move(first.batch), spec_.columns));
     waiting_.pop_front();
   } else {
-    sheet_.turn_to(placed(first.batch.slice(0, first.rows_at_once), spec_.columns));
-    first.batch = first.batch.slice(first.rows_at_once, first.batch.rows);
+    sheet_.turn_to(placed(first.batch.slice(0, rows), spec_.columns));
+    first.batch = first.batch.slice(rows, first.batch.rows);
   }
+  if (timing_) return add_timed(extent);
   for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_, is_limited_);
 }
 

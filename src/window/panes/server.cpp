@@ -103,7 +103,7 @@ Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
                                                   PullPanes asked, std::vector<PaneCache::Known> sets) {
     Pull pull{asked.terms};
     for (size_t i = 0; PanesWanted& wanted : asked.sets)
-      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts)});
+      pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_readers});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
   });
 }

@@ -15,8 +15,10 @@ constexpr double kCombinationsMax = 1 << 13;
 // Each new view replaces its set, and nodes keep replaced ones a while, each with a copy of all the lists.
 constexpr size_t kConstantsMax = 1 << 10;
 constexpr size_t kConstantsOfShortList = 64;
-// Panes are cheap to keep for this long, whichever view wants it.
-constexpr Duration kCheapSizeMax = 15min;
+// Leaders and mergers keep about this much of any set.
+constexpr Duration kKeptAnyway = 1min;
+// A set with longer windows than this is too likely to outgrow its memory for short ones to depend on it.
+constexpr Duration kModestSizeMax = 15min;
 
 Terms common_terms(std::span<const SharedView> views) {
   Terms common = views[0]->terms;
@@ -70,18 +72,51 @@ SharedPaneSet set_for(std::span<const SharedView> views) {
                                               .zone_rules = zone_rules_of(views)});
 }
 
-// A set keeps all its views' groups and states for as long as its longest window. So a long window does not
-// join those that are all less than half as long.
-std::vector<Sharers> by_length(std::span<const SharedView> views) {
+// A long window does not join those that are all less than half as long.
+std::vector<Sharers> by_leaps(std::span<const SharedView> views) {
   std::set<Duration> sizes;
   for (const SharedView& view : views) sizes.insert(view->plan.window.size);
   std::vector<Duration> leaps;
   for (Duration shorter = *sizes.begin(); const Duration size : sizes) {
-    if (size > std::max(2 * std::exchange(shorter, size), kCheapSizeMax)) leaps.push_back(size);
+    if (size > std::max(2 * std::exchange(shorter, size), kModestSizeMax)) leaps.push_back(size);
   }
   std::vector<Sharers> lengths(leaps.size() + 1);
   for (const SharedView& view : views)
     lengths[std::ranges::upper_bound(leaps, view->plan.window.size) - leaps.begin()].push_back(view);
+  return lengths;
+}
+
+// Whether `longer` want all the records and states that `shorter` do.
+bool covers(std::span<const SharedView> longer, std::span<const SharedView> shorter) {
+  std::set<std::set<Expr>> filters;
+  std::set<expr::State> states;
+  for (const SharedView& view : longer) {
+    filters.emplace(view->terms.begin(), view->terms.end());
+    states.insert(view->plan.states.begin(), view->plan.states.end());
+  }
+  return std::ranges::all_of(shorter, [&](const SharedView& view) {
+    return filters.contains({view->terms.begin(), view->terms.end()}) &&
+           std::ranges::all_of(view->plan.states,
+                               [&](const expr::State& state) { return states.contains(state); });
+  });
+}
+
+// A set keeps all its views' groups and states for as long as its longest window. So views join much longer
+// ones only if those keep all that anyway.
+std::vector<Sharers> by_length(Sharers views) {
+  const auto length = [](const SharedView& view) { return std::max(view->plan.window.size, kKeptAnyway); };
+  std::ranges::sort(views, std::greater(), length);
+  std::vector<Sharers> lengths;
+  for (auto first = views.begin(); first != views.end();) {
+    const auto is_about_as_long = [&](const SharedView& view) {
+      return length(view) > length(*first) / 4 * 3;
+    };
+    Sharers alike(first, std::find_if_not(first, views.end(), is_about_as_long));
+    first += std::ssize(alike);
+    const auto host =
+        std::ranges::find_if(lengths, [&](const Sharers& longer) { return covers(longer, alike); });
+    std::ranges::move(alike, std::back_inserter(host == lengths.end() ? lengths.emplace_back() : *host));
+  }
   return lengths;
 }
 
@@ -118,10 +153,13 @@ void place(std::span<const SharedView> views, std::vector<Sharers>& sets) {
 
 std::vector<SharedPaneSet> share(std::span<const SharedView> views) {
   std::vector<SharedPaneSet> sets;
-  for (const Sharers& of_one_length : by_length(views)) {
-    std::vector<Sharers> groups;
-    for (const Sharers& kind : by_operands(of_one_length)) place(kind, groups);
-    for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
+  for (Sharers& between_leaps : by_leaps(views)) {
+    for (Sharers& of_one_length : by_length(std::move(between_leaps))) {
+      std::ranges::sort(of_one_length, {}, &View::id);
+      std::vector<Sharers> groups;
+      for (const Sharers& kind : by_operands(of_one_length)) place(kind, groups);
+      for (const Sharers& sharers : groups) sets.push_back(set_for(sharers));
+    }
   }
   return sets;
 }
