@@ -1,5 +1,6 @@
 """What `millrace recover --accept-loss` leaves of a table, and what is written to it afterwards."""
 
+import json
 import shutil
 from collections.abc import Callable
 from contextlib import closing
@@ -113,6 +114,29 @@ def test_a_subscriber_is_told_of_finals_that_the_clock_has_lost_too(cluster: Clu
             assert next_with(messages, window_end=at(end), status="restated")["rows"] == []
         assert meters.send(reading(2, 21, 5), feed="north", progress=at(40)).status == 200
         assert [row["kw"] for row in next_with(messages, window_end=at(30))["rows"]] == [5]
+
+
+@pytest.mark.parametrize("way", ["http", "sql", "watch"])
+def test_a_subscriber_that_resumes_after_the_clocks_loss_gets_nothing_from_before_it_began(
+        cluster: Cluster, way: str) -> None:
+    meters = Meters(cluster[2])
+    meters.save(*(reading(1, second) for second in range(1, 50, 10)), progress=at(50))
+    if way == "http":
+        with subscribe(cluster[0], view=meters.view, emit="final", since=at(40)) as messages:
+            cursor = next_with(messages, window_end=at(50))["cursor"]
+    elif way == "sql":
+        [(cursor,)] = cluster[0].sql(
+            f"SELECT cursor FROM subscribe('{meters.view}', emit => 'final', since => '{at(40)}') LIMIT 1")
+    else:
+        ran = cluster.run("watch", meters.view, "--emit", "final", "--from", at(40), "--finals", 1, "--json")
+        cursor = next_with(map(json.loads, ran.stdout.splitlines()), type="window")["cursor"]
+    cluster.await_health()
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+
+    with subscribe(cluster[2], view=meters.view, emit="final", after=cursor) as messages:
+        assert next_with(messages, status="restated")["window_end"] == at(50)
 
 
 def test_views_are_restated_when_a_diverged_replica_is_discarded(cluster: Cluster) -> None:

@@ -34,6 +34,16 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     subscription = services_.windows.subscribe(std::move(wanted));
   }
   WatchRequest::Reply events = co_await subscription->next();
+  for (window::EventPtr& event : events) {
+    const std::string suffix = subscription->cursor_suffix(*event);
+    if (suffix.empty()) continue;
+    window::Event own = *event;
+    own.cursor += suffix;
+    Buffer json;
+    for (const std::string_view piece : json_pieces(*event, suffix)) json.append(piece);
+    own.json = json.share();
+    event = std::make_shared<window::Event>(std::move(own));
+  }
   // Whoever has the secret is no user.
   if (user) co_await rights.check();
   resting_[key] = {std::move(subscription),

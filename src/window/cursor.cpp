@@ -27,7 +27,8 @@ std::string time_text(Timestamp time) { return time == kBeginningOfTime ? "" : s
 
 }  // namespace
 
-Cursor Cursor::parse(std::string_view text) {
+Cursor Cursor::parse(std::string_view whole) {
+  const std::string_view text = whole.substr(0, whole.find('~'));
   const size_t mark = text.find('_');
   const std::vector<std::string> parts =
       absl::StrSplit(std::string(text.substr(0, std::min<size_t>(mark, 100))), '.');
@@ -37,8 +38,9 @@ Cursor Cursor::parse(std::string_view text) {
       read_time(parts[1], cursor.through) && read_number(parts[2], cursor.restated) &&
       (parts.size() == 3 || read_time(parts[3], cursor.restating_through)) &&
       (parts.size() < 5 || read_time(parts[4], cursor.claims_from)) &&
-      (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16));
-  if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", text.substr(0, 100));
+      (mark == std::string_view::npos || read_number(text.substr(mark + 1), cursor.cluster, 16)) &&
+      (text == whole || read_time(whole.substr(text.size() + 1), cursor.began_after));
+  if (!is_valid) throw Error(sqlstate::kInvalidParameter, "\"{}\" is not a cursor", whole.substr(0, 100));
   return cursor;
 }
 
@@ -47,7 +49,11 @@ std::string Cursor::to_string() const {
   if (std::max(restating_through, claims_from) != kBeginningOfTime)
     text += "." + time_text(restating_through);
   if (claims_from != kBeginningOfTime) text += "." + time_text(claims_from);
-  return fmt::format("{}_{:x}", text, cluster);
+  return fmt::format("{}_{:x}{}", text, cluster, suffix_for(began_after));
+}
+
+std::string Cursor::suffix_for(Timestamp began_after) {
+  return began_after == kBeginningOfTime ? "" : "~" + time_text(began_after);
 }
 
 }  // namespace millrace::window

@@ -10,7 +10,7 @@ namespace millrace::window {
 // It speaks only of the table's log, so it means the same on every node. As text it is safe in a URL.
 struct Cursor {
   // Throws kInvalidParameter.
-  static Cursor parse(std::string_view text);
+  static Cursor parse(std::string_view whole);
   std::string to_string() const;
 
   uint32_t view = 0;                     // Its id.
@@ -21,6 +21,12 @@ struct Cursor {
   uint64_t cluster = 0;  // Whose view it is. Zero in a cursor from before 0.4.0.
   // It has no claim to later windows that start before this: retention had cut into them when it began.
   Timestamp claims_from = kBeginningOfTime;
+
+  // It has had no window that ends by this. Subscribers at one place differ only here, so the events that
+  // they share leave it out, and the text has it at the end.
+  Timestamp began_after = kBeginningOfTime;
+
+  static std::string suffix_for(Timestamp began_after);
 
   auto operator<=>(const Cursor&) const = default;
 };

@@ -16,4 +16,12 @@ Rows order_of(const Batch& keys) {
   return sorted_rows(keys, columns);
 }
 
+// The cursor is a window's last field.
+std::array<std::string_view, 3> json_pieces(const Event& event, std::string_view suffix) {
+  constexpr std::string_view kEnd = "\"}\n";
+  const std::string_view json = event.json.view();
+  if (suffix.empty() || event.type != Event::Type::kWindow || json.empty()) return {json};
+  return {json.substr(0, json.size() - kEnd.size()), suffix, kEnd};
+}
+
 }  // namespace millrace::window

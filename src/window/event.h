@@ -55,6 +55,9 @@ struct Event {
   Bytes json;
 };
 
+// Its JSON, with `suffix` added to the cursor if that has one.
+std::array<std::string_view, 3> json_pieces(const Event& event, std::string_view suffix);
+
 using EventPtr = std::shared_ptr<const Event>;
 
 }  // namespace millrace::window

@@ -47,6 +47,9 @@ class Subscription {
   // Set if the node needs the memory of events that the caller is sitting on. It should then drop them and
   // its client, which can resume from a cursor.
   virtual Future<> evicted() const = 0;
+  // Subscribers share events. This is what to add to the cursor of one, to tell where this subscriber began.
+  // Empty if it has no cursor.
+  virtual std::string cursor_suffix(const Event& event) const = 0;
 };
 
 struct ReadRequest {

@@ -133,7 +133,9 @@ class SubscriptionStream : public Stream {
     // Resuming from a cursor skips its whole window, so only the window's last row has it.
     ColumnBuilder cursors(expr::kText);
     cursors.add_nulls(rows.rows - 1);
-    cursors.append(expr::repeat(text_or_null(ends_event ? event.cursor : "")), 0, 1);
+    cursors.append(
+        expr::repeat(text_or_null(ends_event ? event.cursor + subscription_->cursor_suffix(event) : "")), 0,
+        1);
     rows.columns.push_back(cursors.view());
     ready_.push_back(std::move(rows));
   }

@@ -112,22 +112,24 @@ class Subscriber {
 
   Task<> send(std::vector<window::EventPtr> events) {
     std::vector<std::string_view> pieces;
-    std::deque<std::string> ids;
+    std::deque<std::string> texts;
     for (const window::EventPtr& event : events) {
-      if (!as_events_) {
-        pieces.push_back(event->json.view());
-        continue;
+      const std::string& suffix = texts.emplace_back(subscription_->cursor_suffix(*event));
+      if (as_events_) {
+        if (!event->cursor.empty() && needs_id(*event, suffix))
+          pieces.emplace_back(texts.emplace_back(id_line()));
+        pieces.emplace_back("data: ");
       }
-      if (!event->cursor.empty() && needs_id(*event)) pieces.emplace_back(ids.emplace_back(id_line()));
-      pieces.insert(pieces.end(), {"data: ", event->json.view(), "\n"});
+      std::ranges::remove_copy(json_pieces(*event, suffix), std::back_inserter(pieces), std::string_view());
+      if (as_events_) pieces.emplace_back("\n");
     }
     co_await call_.connection.stream(std::move(pieces));
   }
 
   // Progress gives a view its first cursor, so that a reconnection skips nothing, and keeps that of a quiet
   // view ahead of retention. Ids are too long to come with each.
-  bool needs_id(const window::Event& event) {
-    const bool is_first = cursors_.insert_or_assign(event.view->id, event.cursor).second;
+  bool needs_id(const window::Event& event, const std::string& suffix) {
+    const bool is_first = cursors_.insert_or_assign(event.view->id, event.cursor + suffix).second;
     return is_first || event.type == window::Event::Type::kWindow || call_.services.runtime.now() >= id_due_;
   }
 

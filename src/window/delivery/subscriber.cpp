@@ -11,22 +11,30 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
   for (const auto& [view, filter] : request.filters) options.at(view).filter = filter;
   if (options.empty()) throw Error(sqlstate::kInvalidParameter, "name a view to subscribe to");
   for (const std::string& text : request.after) {
-    const Cursor cursor = Cursor::parse(text);
+    Cursor cursor = Cursor::parse(text);
     if (cursor.cluster != 0 && cursor.cluster != context.catalog.state()->cluster)
       throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another cluster", text);
     const auto found = options.find(cursor.view);
     if (found == options.end())
       throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);
     if (found->second.after) throw Error(sqlstate::kInvalidParameter, "a view can have only one cursor");
+    const Timestamp began_after =
+        std::min(std::exchange(cursor.began_after, kBeginningOfTime), request.from.value_or(kEndOfTime));
+    found->second.from = began_after == kBeginningOfTime ? std::nullopt : std::optional(began_after);
     found->second.after = cursor;
   }
+  std::vector<ViewSubscription*> in_order;
   for (const ViewPtr& view : request.views) {
-    if (const auto taken = options.extract(view->id)) {
-      views_.emplace_back(context, channels, outbox_, context.views.compiled(view), taken.mapped());
-    }
+    const auto [place, is_new] = views_.try_emplace(view->id, context, channels, outbox_,
+                                                    context.views.compiled(view), options.at(view->id));
+    if (is_new) in_order.push_back(&place->second);
   }
-  for (ViewSubscription& view : views_) tasks_.spawn(view.run());
+  for (ViewSubscription* view : in_order) tasks_.spawn(view->run());
   tasks_.spawn(report_progress(channels.heartbeat()));
+}
+
+std::string Subscriber::cursor_suffix(const Event& event) const {
+  return event.cursor.empty() ? "" : Cursor::suffix_for(views_.at(event.view->id).began_after());
 }
 
 Task<> Subscriber::report_progress(Signal& heartbeat) {
@@ -34,7 +42,7 @@ Task<> Subscriber::report_progress(Signal& heartbeat) {
     co_await heartbeat.wait();
     // All or none, since there may be more views than the outbox has room for.
     const bool has_room = outbox_.has_room();
-    for (ViewSubscription& view : views_) {
+    for (auto& [id, view] : views_) {
       if (has_room) view.report_progress();
     }
   }

@@ -1,7 +1,7 @@
 // One subscriber's views, in one stream of events.
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "window/delivery/view_subscription.h"
 
@@ -13,12 +13,13 @@ class Subscriber final : public Subscription {
 
   Task<std::vector<EventPtr>> next() override { return outbox_.take(); }
   Future<> evicted() const override { return outbox_.evicted(); }
+  std::string cursor_suffix(const Event& event) const override;
 
  private:
   Task<> report_progress(Signal& heartbeat);
 
   Outbox outbox_;
-  std::list<ViewSubscription> views_;
+  std::map<uint32_t, ViewSubscription> views_;  // By id.
   TaskScope tasks_;
 };
 

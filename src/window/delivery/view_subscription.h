@@ -25,6 +25,7 @@ class ViewSubscription {
   // Never ends, except by failing the outbox.
   Task<> run();
   void report_progress();
+  Timestamp began_after() const { return began_after_; }
 
  private:
   enum class Stage : uint8_t { kStarting, kBetweenWindows, kWithinWindow };
