@@ -105,6 +105,13 @@ def test_a_window_turns_final(make_cluster: Callable[..., Cluster]) -> None:
     eventually(lambda: cluster[0].sql(f"SELECT window_status FROM {meters.view}") == [("final",)])
 
 
+def test_log_full_is_set_as_soon_as_writes_are_held_back(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    set_shims(cluster.nodes, "free_bytes", 250 << 20)
+    eventually(lambda: all(node.metric("millrace_log_full") for node in cluster.nodes))
+
+
 def test_a_new_view_can_be_read(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster()
     form_with_shims(cluster)

@@ -27,6 +27,10 @@ std::pair<uint32_t, Bytes> unseal(Bytes file, const std::string& path) {
 
 }  // namespace
 
+void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes) {
+  if (disk.free_bytes() < bytes + kept_bytes) throw Error(sqlstate::kIo, "the disk has no room for it");
+}
+
 void write_document(Disk& disk, const std::string& path, uint32_t version, std::string_view contents) {
   Buffer bytes;
   bytes.put(version);

@@ -61,6 +61,10 @@ class Disk {
   virtual void write_witness(std::string_view bytes) = 0;
 };
 
+// Throws kIo unless `kept_bytes` would still be free after `bytes` more. A node stops if its log cannot be
+// written, so whatever writes much asks before each piece.
+void require_room(Disk& disk, uint64_t bytes, uint64_t kept_bytes);
+
 // Small files that are replaced whole, such as manifests: a format version, a checksum, then the contents.
 // Writing is atomic and durable on return.
 void write_document(Disk& disk, const std::string& path, uint32_t version, std::string_view contents);

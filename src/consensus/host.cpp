@@ -205,11 +205,11 @@ class Host::Impl {
     const bool stuck = oversized && !awaits_only_commits_;
     const bool full = stuck || free_bytes < reserve_.bytes();
     reserve_.measure(free_bytes, full ? log.unsynced_bytes() : 0);
-    log_full_ = full ? 1 : 0;
     const bool was_full = is_full();
     const bool low = free_bytes < 2 * reserve_.bytes();
     services_.room = low ? Room::kLittle : Room::kEnough;
     if (full) services_.room = !stuck && reserve_.holds(0) ? Room::kReserve : Room::kNone;
+    log_full_ = services_.room != Room::kEnough ? 1 : 0;
     if (full == was_full) return;
     if (!full) return spdlog::info("the log has room again");
     ++runtime.metrics()["log_fillings_total"];

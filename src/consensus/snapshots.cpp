@@ -1,5 +1,7 @@
 #include "consensus/snapshots.h"
 
+#include "base/handle.h"
+
 namespace millrace::consensus {
 namespace {
 
@@ -69,8 +71,10 @@ Snapshots::Snapshots(Rpc& rpc, Limits limits, Source source)
       turn_ended_(runtime_),
       serving_offers_(rpc.serve<OfferRequest>(std::bind_front(&Snapshots::make_offer, this))),
       serving_chunks_(rpc.serve<ChunkRequest>(std::bind_front(&Snapshots::read_chunk, this))) {
-  runtime_.disk().remove(kStagingDirectory);
+  discard_all(runtime_.disk());
 }
+
+void Snapshots::discard_all(Disk& disk) { disk.remove(kStagingDirectory); }
 
 void Snapshots::tick() {
   std::erase_if(pinned_,
@@ -155,29 +159,41 @@ Task<> Snapshots::fetch_files(GroupId group, Address peer, Offer offer, const St
     }
   });
 
+  // Part of a snapshot would only keep the room from one that fits.
+  const auto is_here = [&](const std::string& name) {
+    return kept.sizes.contains(name) || machine.holds(name);
+  };
+  uint64_t missing_bytes = 0;
+  for (const auto& [name, size] : offer.files) missing_bytes += is_here(name) ? 0 : size;
+  uint64_t all_bytes = missing_bytes;
+  for (const auto& [other, bytes] : awaited_bytes_) all_bytes += bytes;
+  if (missing_bytes > 0) require_room(runtime_.disk(), all_bytes, limits_.free_disk_bytes_min);
+  awaited_bytes_[group] = missing_bytes;
+  const auto until_done = on_release([this, group] { awaited_bytes_.erase(group); });
+
   for (uint32_t i = 0; i < offer.files.size(); ++i) {
     const auto& [name, size] = offer.files[i];
-    if (kept.sizes.contains(name) || machine.holds(name)) continue;
+    if (is_here(name)) continue;
     co_await fetch_file(peer, {group, offer.id, i}, fmt::format("{}/{}", directory, name), size);
     staged_[group].sizes[name] = size;
   }
 }
 
 Task<> Snapshots::fetch_file(Address peer, ChunkRequest request, std::string path, uint64_t size) {
-  if (runtime_.disk().free_bytes() < size + limits_.free_disk_bytes_min)
-    throw Error(sqlstate::kIo, "the disk has no room for it");
   const auto file = co_await offload(runtime_, Priority::kFlush, [&disk = runtime_.disk(), path] {
     return disk.open(path, OpenMode::kWrite);
   });
   while (request.offset < size) {
     const Bytes chunk = or_throw(co_await rpc_.call(peer, request, kCallTimeout));
     if (chunk.empty()) throw Error(sqlstate::kDamaged, "{} has only part of {}", peer, path);
+    require_room(runtime_.disk(), chunk.size(), limits_.free_disk_bytes_min / 2);
     const uint64_t offset = std::exchange(request.offset, request.offset + chunk.size());
     const bool sync = request.offset >= size || request.offset % kSyncEveryBytes == 0;
     co_await offload(runtime_, Priority::kFlush, [file, chunk, offset, sync] {
       file->write(offset, chunk.view());
       if (sync) file->sync();
     });
+    awaited_bytes_[request.group] -= std::min<uint64_t>(awaited_bytes_[request.group], chunk.size());
     runtime_.metrics()["raft_snapshot_bytes_fetched_total"] += static_cast<int64_t>(chunk.size());
 
     const Duration cost(chunk.size() * std::micro::den / limits_.bytes_per_second);

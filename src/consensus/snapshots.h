@@ -28,7 +28,7 @@ class Snapshots {
 
   struct Limits {
     uint64_t bytes_per_second = 0;
-    uint64_t free_disk_bytes_min = 0;  // A file that would leave less is not fetched.
+    uint64_t free_disk_bytes_min = 0;  // A snapshot that would leave less is not fetched.
   };
 
   Snapshots(Rpc& rpc, Limits limits, Source source);
@@ -40,6 +40,8 @@ class Snapshots {
                                const StateMachine& machine);
   // Removes what fetch() left on disk.
   Task<> discard(GroupId group);
+  // Likewise for an earlier process.
+  static void discard_all(Disk& disk);
   // Lets go of the files of offers that nobody reads.
   void tick();
 
@@ -74,6 +76,7 @@ class Snapshots {
   Source source_;
   std::map<std::pair<Address, GroupId>, Pinned> pinned_;
   std::map<GroupId, Staged> staged_;
+  std::map<GroupId, uint64_t> awaited_bytes_;  // What the fetches under way have yet to write.
   Instant paced_until_;
   size_t fetching_ = 0;
   Signal turn_ended_;

@@ -57,7 +57,7 @@ ComponentWriter::ComponentWriter(std::shared_ptr<Component> component, Shape sha
     : component_(std::move(component)),
       shape_(std::move(shape)),
       order_(shape_.order()),
-      file_(component_->folder, component_->info.file),
+      file_(component_->folder, component_->info.file, !component_->info.merged),
       root_(shape_),
       page_(shape_) {
   component_->info.extent = kNoTime;

@@ -10,7 +10,8 @@ namespace millrace::lsm {
 // Throws kIo.
 class FileWriter {
  public:
-  FileWriter(std::shared_ptr<Folder> folder, uint64_t file) : folder_(std::move(folder)), number_(file) {}
+  FileWriter(std::shared_ptr<Folder> folder, uint64_t file, bool is_flush)
+      : folder_(std::move(folder)), number_(file), is_flush_(is_flush) {}
 
   uint64_t size() const { return written_ + pending().size(); }
   uint32_t checksum() const { return checksum_; }
@@ -32,6 +33,7 @@ class FileWriter {
 
   std::shared_ptr<Folder> folder_;
   uint64_t number_;
+  bool is_flush_;
   std::shared_ptr<File> file_;
   Buffer buffer_;
   size_t start_ = 0;  // The first aligned byte of the buffer.

@@ -142,7 +142,7 @@ Task<Components> Mirror::gather(Address source, const Manifest& manifest) {
 Task<ComponentPtr> Mirror::fetch(Address source, ComponentInfo info) {
   std::shared_ptr<void> turn = co_await courier_.take_fetch_turn();
   const ComponentPtr component = contents_.store().new_copy(info);
-  const auto copy = std::make_shared<FileWriter>(component->folder, component->info.file);
+  const auto copy = std::make_shared<FileWriter>(component->folder, component->info.file, false);
   const uint32_t piece_bytes = courier_.piece_bytes();
   bool whole = true;
   for (uint64_t offset = 0; whole && offset < info.bytes; offset += piece_bytes) {

@@ -179,7 +179,8 @@ void Scheduler::start_merges() {
       std::min(behind_ ? 4 * workers : std::min((workers + 1) / 2, merge_pace_.merges_needed()), affordable);
   while (runtime_.now() >= merges_paused_until_ && merges_running_ < merges_max) {
     Member* smallest = nullptr;
-    uint64_t smallest_bytes = spare_disk_bytes();
+    uint64_t smallest_bytes =
+        std::max<uint64_t>(spare_disk_bytes(), 2);  // Dropping what has expired takes 1.
     for (Member* member : members_) {
       const uint64_t bytes = member->next_merge_bytes();
       if (bytes != 0 && bytes < smallest_bytes) std::tie(smallest, smallest_bytes) = std::pair(member, bytes);

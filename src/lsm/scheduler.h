@@ -81,7 +81,9 @@ class Scheduler {
   // For the next step of a merge.
   Priority merge_priority() const { return behind_ ? Priority::kScan : Priority::kMerge; }
   // How much may be written before the old is deleted.
-  uint64_t spare_disk_bytes() const { return free_disk_bytes_ / 2; }
+  uint64_t spare_disk_bytes() const {
+    return free_disk_bytes_ < 2 * storage_->tuning.kept_bytes(false) ? 0 : free_disk_bytes_ / 2;
+  }
   // Bounds the time and the memory that one step of a flush takes. A larger slice makes several components.
   size_t flush_rows_max(const Shape& shape) const;
   // Likewise for a merge, which holds a decoded block and a page of the index for each input.

@@ -27,6 +27,9 @@ struct Tuning {
   uint64_t merge_backlog_bytes_max = 1 << 30;      // With more due on a node, merges set the pace of writes,
   uint64_t rows_per_second_min = 50'000;           // but never a slower one than this.
 
+  // Of that, what a merge or a copy leaves to the log, and what a flush does, which lets the log go.
+  uint64_t kept_bytes(bool by_flush) const { return free_bytes_min / (by_flush ? 128 : 8); }
+
   static Tuning tiny() { return {8, 64, 8, 16, 3, 4, 1024, 1500, 0}; }
 };
 

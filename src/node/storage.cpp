@@ -2,12 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include "consensus/snapshots.h"
 #include "window/demands.h"
+#include "window/merging/shelf.h"
 
 namespace millrace::node {
+namespace {
+
+// The log writes as it opens, so a node on a full disk starts only if this goes first.
+Runtime& without_scraps(Runtime& runtime) {
+  consensus::Snapshots::discard_all(runtime.disk());
+  window::Shelf::remove_all_if_short_of_room(runtime.disk());
+  runtime.disk().remove(std::string(lsm::Storage::kTrash));
+  return runtime;
+}
+
+}  // namespace
 
 Storage::Storage(Runtime& runtime, const Options& options)
-    : rpc(runtime),
+    : rpc(without_scraps(runtime)),
       groups(rpc, options.log),
       catalog(rpc, groups, options.catalog),
       scheduler(runtime, options.trees),

@@ -133,6 +133,24 @@ TEST(PushingBack, SmallCommandsDoNotUseUpTheReserve) {
   for (int seal = 0; seal < 3000; ++seal) ASSERT_TRUE(cluster.write("a seal")) << seal;
 }
 
+TEST(PushingBack, SnapshotsThatFitOnlyOneAtATimeDoNotFillTheDisk) {
+  Cluster cluster({.groups = 3, .host = {.log_bytes_max = 4 << 20, .segment_bytes = 256 << 10}});
+  ASSERT_TRUE(cluster.converge());
+  cluster.machine(2).kill();
+  for (const uint32_t id : {0, 1, 2}) ASSERT_TRUE(cluster.write(std::string(3 << 20, 'x'), id));
+  while (cluster.group(0, 2).status().durable_index == 0)
+    ASSERT_TRUE(cluster.write(std::string(100 << 10, 'x')));
+  cluster.world.run_for(5s);
+
+  sim::Machine& small = cluster.machine(2);
+  small.disk_faults.capacity_bytes = 5 << 20;
+  cluster.start(2);
+  EXPECT_FALSE(cluster.world.run_until([&] { return small.volume().used_bytes() > 4 << 20; }, 20s));
+  EXPECT_EQ(cluster.metric(2, "raft_snapshots_installed_total"), 1);
+  small.disk_faults = {};
+  EXPECT_TRUE(cluster.converge()) << cluster.describe();
+}
+
 TEST(PushingBack, ARebootedReplicaIsRecognisedThoughAnotherIsFull) {
   for (const size_t rebooted : {0, 1}) {  // The leader, and a follower.
     Cluster cluster({.host = {}});

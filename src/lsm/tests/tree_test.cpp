@@ -313,6 +313,18 @@ TEST_F(TreeTest, HasNoRoomWhileMemoryCannotBeFlushed) {
   EXPECT_TRUE(replica.scheduler->has_room());
 }
 
+TEST_F(TreeTest, AFlushLeavesTheLastOfTheDiskToTheLog) {
+  Replica replica(world, "c:1", {});
+  replica.machine.disk_faults.capacity_bytes = 2 << 20;
+  replica.write(readings(0, 20'000));
+  replica.tree->persist_through(replica.tree->position());
+  world.run_for(5s);
+  EXPECT_EQ(replica.tree->stats().components, 0);
+  replica.machine.disk_faults.capacity_bytes = 4 << 20;
+  world.run_for(5s);
+  EXPECT_GT(replica.tree->stats().components, 0);
+}
+
 TEST_F(TreeTest, RowsGiveUpMemoryThatTheProcessLacks) {
   constexpr int kLimit = 4 << 20;
   Replica replica(world, "c:1", tuning(), {.memory_bytes = kLimit});

@@ -7,6 +7,7 @@ namespace {
 
 // Long enough for a node that has restarted to take up its pane sets again.
 constexpr Duration kShelvesClearedEvery = 2min;
+constexpr Duration kRoomCheckedEvery = 5s;
 // A replica also goes when its group's floor is known, which need not change the catalog.
 constexpr Duration kReviewEvery = 5s;
 
@@ -78,13 +79,17 @@ bool ShardHost::finals_are_late(partition::TableId table) const {
 }
 
 Task<> ShardHost::clear_shelves() {
-  while (true) {
-    co_await sleep(context_.runtime, kShelvesClearedEvery);
-    // A replica that has yet to learn its sets may need any of them.
-    if (!std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets)) continue;
-    std::set<std::string> in_use;
-    for (const auto& [key, replica] : replicas_) replica->add_shelf_directories(in_use);
+  for (uint64_t round = 1;; ++round) {
+    co_await sleep(context_.runtime, kRoomCheckedEvery);
     try {
+      co_await offload(context_.runtime, Priority::kMerge,
+                       [disk = &context_.runtime.disk()] { Shelf::remove_all_if_short_of_room(*disk); });
+      // A replica that has yet to learn its sets may need any of them.
+      if (round % (kShelvesClearedEvery / kRoomCheckedEvery) != 0 ||
+          !std::ranges::all_of(std::views::values(replicas_), &ShardReplica::knows_its_sets))
+        continue;
+      std::set<std::string> in_use;
+      for (const auto& [key, replica] : replicas_) replica->add_shelf_directories(in_use);
       co_await offload(context_.runtime, Priority::kMerge,
                        [disk = &context_.runtime.disk(), in_use] { Shelf::remove_all_but(*disk, in_use); });
     } catch (const Error& error) {

@@ -12,6 +12,9 @@ constexpr std::string_view kRoot = "panes";
 constexpr Duration kShortWindowMax = 1min;
 constexpr Duration kUnsavedSpanMax = 30s;
 constexpr size_t kFileBytes = size_t{16} << 20;
+// A save leaves the one, and the cache goes below the other, before writes would be held back.
+constexpr uint64_t kFreeBytesToSave = 1 << 30;
+constexpr uint64_t kFreeBytesToKeep = 512 << 20;
 
 std::vector<std::string> paths_in(Disk& disk, const std::string& directory) {
   std::vector<std::string> paths = disk.list(directory);
@@ -42,6 +45,10 @@ void Shelf::remove_all_but(Disk& disk, const std::set<std::string>& directories)
   for (const std::string& directory : paths_in(disk, std::string(kRoot))) {
     if (!directories.contains(directory)) disk.remove(directory);
   }
+}
+
+void Shelf::remove_all_if_short_of_room(Disk& disk) {
+  if (disk.free_bytes() < kFreeBytesToKeep) remove_all_but(disk, {});
 }
 
 // Names sort as their times do.
@@ -80,7 +87,9 @@ void Shelf::save(const Archive& archive, Reach saved) const {
     if (is_passed || files[i] > first) disk_->remove(files[i]);
   }
   while (true) {
-    write_document(*disk_, path_of(copy.range.begin), kPaneFormat, to_bytes(copy).view());
+    const Bytes bytes = to_bytes(copy);
+    require_room(*disk_, bytes.size(), kFreeBytesToSave);
+    write_document(*disk_, path_of(copy.range.begin), kPaneFormat, bytes.view());
     if (copy.range.end == archive.reach().through) return;
     copy = archive.copy_after({copy.restated, copy.range.end, copy.thinned_before}, kFileBytes);
   }

@@ -18,6 +18,7 @@ class Shelf {
 
   // `directories` are those of the shelves in use.
   static void remove_all_but(Disk& disk, const std::set<std::string>& directories);
+  static void remove_all_if_short_of_room(Disk& disk);
 
   const std::string& directory() const { return directory_; }
   // Whether so much has been sealed since `saved` that reading it again would delay a final.
