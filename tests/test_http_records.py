@@ -63,6 +63,22 @@ def test_an_invalid_row_stops_the_request_and_the_mended_file_can_be_sent_whole(
     assert meters.count() == 101
 
 
+def test_a_sender_that_reads_only_after_a_long_upload_hears_of_its_invalid_row(meters: Meters) -> None:
+    first, more = b"meter,ts\nn/a,n/a\n", f"1,{at(1)}\n".encode() * 1000
+    pieces = 140  # For longer than a node discards what has no stated length.
+
+    def body() -> Iterator[bytes]:
+        yield first
+        for _ in range(pieces):
+            time.sleep(0.25)
+            yield more
+
+    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+        headers = {"Content-Type": "text/csv", "Content-Length": str(len(first) + pieces * len(more))}
+        connection.request("POST", meters.path(), body(), headers)
+        assert connection.getresponse().status == 400
+
+
 def test_invalid_rows_can_be_set_aside_with_their_text(meters: Meters) -> None:
     body = ndjson([reading(1, 0)]) + "not json\n" + ndjson([{"meter": 2}, reading(3, 0)])
     reply = meters.post(body, "application/x-ndjson", on_error="aside")

@@ -1,8 +1,9 @@
 """What becomes of a subscription's feeds when it is dropped."""
 
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 
+import psycopg
 import pytest
 
 from broker import Broker
@@ -30,6 +31,25 @@ def test_a_drop_releases_no_time_that_a_partition_had_not_reached(topic: Topic) 
     topic.produce(0, [30])
     topic.subscribe()
     eventually(lambda: topic.count() == 15)
+
+
+def test_the_feeds_close_though_the_reader_stops_just_after_the_drop(cluster: Cluster) -> None:
+    with closing(Broker()) as broker:
+        topic = Topic(cluster[0], broker, partitions=1)
+        topic.subscribe(", readers = 1")
+        topic.produce(0, [0])
+        eventually(lambda: topic.committed() == 5)
+        [(address,)] = topic.readers("node")
+        topic.node = next(node for node in cluster.nodes if node.address != address)
+        topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+        next(node for node in cluster.nodes if node.address == address).kill()
+
+        def are_closed() -> bool:
+            with suppress(psycopg.OperationalError):  # The table's clock may be electing its leader.
+                return set(topic.feeds().values()) == {"closed"}
+            return False
+
+        eventually(are_closed)
 
 
 def test_the_feeds_of_a_topic_that_is_taken_out_close(topic: Topic) -> None:

@@ -447,3 +447,33 @@ def test_a_clocks_loss_sends_a_subscriber_only_its_own_windows_and_those_once(cl
         while (end := next_with(messages, type="window")["window_end"]) != at(50):
             ends.append(end)
         assert ends == [at(30), at(40)]
+
+
+def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    holders = [node for node in cluster.nodes if (node.address,) in held]
+    meters.node = next(node for node in cluster.nodes if node not in holders)
+    old, kept = -86400, 0
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(old)) as messages:
+        meters.save(*(reading(meter, second + 1) for meter in range(METERS) for second in (old, kept)))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(kept + 10)}')")
+        next_with(messages, window_end=at(kept + 10))
+        meters.node.sql(f"ALTER TABLE {meters.table} SET (retention = '12 hours')")
+        eventually(lambda: meters.count() == METERS)
+        for node in holders:
+            node.wipe()
+        for node in holders:
+            node.start()
+        cluster.await_health()
+
+        meters.save(reading(1, 21))
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(30)}')")
+        ends = [next_with(messages, type="window")["window_end"]]
+        while ends[-1] != at(30):
+            ends.append(next_with(messages, type="window")["window_end"])
+        assert at(old + 10) not in ends

@@ -50,7 +50,9 @@ void Service::follow(const catalog::State& state) {
   std::erase_if(subscriptions_, [&](const auto& entry) {
     const auto& [id, subscription] = entry;
     if (catalog::find(state.sources, id)) return false;
-    if (!subscription.readers.empty()) tasks_.spawn(close_feeds(subscription.source));
+    // Each replica of the first reader's partition sees to it, since any of them may stop.
+    if (groups_.find(partition::group_id(subscription.source->table, 0)) != nullptr)
+      tasks_.spawn(keep_closing_feeds(subscription.source));
     return true;
   });
   for (const auto& [name, source] : state.sources) {
@@ -80,27 +82,34 @@ void Service::place_readers(Subscription& subscription) {
 }
 
 // Otherwise they would hold the watermark until they timed out.
-Task<> Service::close_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
-  co_await sleep(runtime_, kClosingDelay);
-  const std::string prefix = feed_prefix(dropped->name);
-  try {
-    const auto feeds = co_await partition::list_feeds(feeds_.router(), dropped->table);
-    const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
-    const std::vector<std::string> wanted = successor && successor->table == dropped->table
-                                                ? settings_of(*successor, *catalog_.state()).topics
-                                                : std::vector<std::string>();
-    std::vector<std::string> unwanted;
-    for (const partition::FeedStatus& feed : feeds) {
-      const auto is_of = [&](const std::string& topic) {
-        return feed.feed.starts_with(prefix + topic + '/');
-      };
-      if (feed.feed.starts_with(prefix) && std::ranges::none_of(wanted, is_of)) unwanted.push_back(feed.feed);
-    }
-    co_await partition::retire_feeds(feeds_.router(), dropped->table, std::move(unwanted));
-  } catch (const Error& error) {
-    if (catalog::find(catalog_.state()->tables, dropped->table))
+Task<> Service::keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
+  while (true) {
+    co_await sleep(runtime_, kClosingDelay);
+    try {
+      co_return co_await close_feeds(dropped);
+    } catch (const Error& error) {
+      if (!catalog::find(catalog_.state()->tables, dropped->table)) co_return;
+      if (error.is(sqlstate::kUnavailable)) continue;
       spdlog::warn("the feeds of the dropped subscription {} stay open: {}", dropped->name, error.message());
+      co_return;
+    }
   }
+}
+
+Task<> Service::close_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
+  const std::string prefix = feed_prefix(dropped->name);
+  const auto feeds = co_await partition::list_feeds(feeds_.router(), dropped->table);
+  or_throw(co_await catalog_.sync());  // Or it could close those of a successor that it has not heard of.
+  const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
+  const std::vector<std::string> wanted = successor && successor->table == dropped->table
+                                              ? settings_of(*successor, *catalog_.state()).topics
+                                              : std::vector<std::string>();
+  std::vector<std::string> unwanted;
+  for (const partition::FeedStatus& feed : feeds) {
+    const auto is_of = [&](const std::string& topic) { return feed.feed.starts_with(prefix + topic + '/'); };
+    if (feed.feed.starts_with(prefix) && std::ranges::none_of(wanted, is_of)) unwanted.push_back(feed.feed);
+  }
+  co_await partition::retire_feeds(feeds_.router(), dropped->table, std::move(unwanted));
 }
 
 Task<AskReader::Reply> Service::answer(AskReader request) const {

@@ -28,6 +28,7 @@ class Service {
   Task<> keep_placing();
   void follow(const catalog::State& state);
   void place_readers(Subscription& subscription);
+  Task<> keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<> close_feeds(std::shared_ptr<const catalog::SourceDef> dropped);
   Task<AskReader::Reply> answer(AskReader request) const;
 

@@ -73,7 +73,7 @@ class Server::Impl {
     try {
       co_await failure_of(port.serve(*socket));
       socket->set_idle(true);
-      co_await socket->close_gently();
+      co_await socket->close_gently(0);
     } catch (const Disconnected&) {  // NOLINT(bugprone-empty-catch): how most connections end.
     }
     crowd.sockets.erase(socket.get());

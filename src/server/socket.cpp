@@ -92,10 +92,15 @@ class TcpSocket final : public Socket {
     co_await (encrypted() ? write_tls(pieces) : write_plain(pieces));
   }
 
-  Task<> close_gently() override {
+  Task<> close_gently(uint64_t announced_bytes) override {
     if (encrypted()) SSL_shutdown(tls_.get());
     ::shutdown(descriptor(), SHUT_WR);
     Buffer discarded;
+    // TLS makes them longer, so the last are left to the next loop.
+    while (announced_bytes > 0 && co_await read_plain(discarded, kUsualReadBytes, runtime_.now() + 30s)) {
+      announced_bytes -= std::min<uint64_t>(announced_bytes, discarded.size());
+      discarded.truncate(0);
+    }
     const Instant end = runtime_.now() + 30s;
     while (runtime_.now() < end && co_await read_plain(discarded, kUsualReadBytes, runtime_.now() + 2s))
       discarded.truncate(0);

@@ -46,8 +46,9 @@ class Socket {
   virtual Task<> write(std::vector<std::string_view> pieces) = 0;
 
   // Ends our side, and discards what the peer still sends. Closing at once would reset the connection, and
-  // the peer could lose our last words.
-  virtual Task<> close_gently() = 0;
+  // the peer could lose our last words. It waits for `announced_bytes` as long as they keep coming, and for
+  // others only a while.
+  virtual Task<> close_gently(uint64_t announced_bytes) = 0;
 };
 
 class Listener {

@@ -38,6 +38,10 @@ struct Restatement {
   uint32_t number = 0;  // Rises from 1, with gaps.
   Cause cause = Cause::kLateRecords;
 
+  Since<4> since_4;
+  // Records before this were gone or going when it was issued, and so were their windows.
+  Timestamp retained_from = kBeginningOfTime;
+
   // The empty `period` of a loss of the clock's own state. No record is known to be gone, but a restatement
   // of any time may be.
   static constexpr TimeRange kForgotten{kBeginningOfTime, kBeginningOfTime};

@@ -61,6 +61,7 @@ size_t least_missed(std::span<const Restatement> done) {
 void fold_into(Restatement& later, const Restatement& earlier) {
   if (later.is_precaution() && !earlier.is_precaution()) later.period = {kEndOfTime, kEndOfTime};
   later.watermark = std::max(later.watermark, earlier.watermark);
+  later.retained_from = std::min(later.retained_from, earlier.retained_from);
   later.changed.insert(later.changed.end(), earlier.changed.begin(), earlier.changed.end());
   coalesce(later.changed);
   if (earlier.cause == Restatement::Cause::kLoss) later.cause = earlier.cause;
@@ -288,6 +289,10 @@ void Timekeeper::hear_of_node(const NodeReport& report) {
   Marks& marks = record_.marks;
   // A partition's is ahead only if this clock has lost its last states. The records are gone all the same.
   raise_cutoff(report.cutoff);
+  if (report.last_restated > (marks.running_restatement() != nullptr ? marks.running_restatement()->number
+                                                                     : marks.restatements_issued()))
+    numbers_lost_through_ =
+        std::max<uint32_t>(numbers_lost_through_, report.last_restated + kRestatementsMax);
   has_gone_back_ |=
       landmarks_.raise(report.last_seal > marks.seal() ? report.last_seal : kBeginningOfTime,
                        report.last_restated > marks.restatements_issued() ? report.last_restated : 0);
@@ -381,8 +386,10 @@ void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*mom
                 kRestatementsMax);
   }
   record_.restate_token = command.token;
-  marks.recent_restatements.push_back(
-      {.period = command.period, .watermark = marks.seal(), .number = marks.restatements_issued() + 1});
+  marks.recent_restatements.push_back({.period = command.period,
+                                       .watermark = marks.seal(),
+                                       .number = marks.restatements_issued() + 1,
+                                       .retained_from = std::max(marks.cutoff, marks.expiring_before)});
 }
 
 void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) {
@@ -391,7 +398,7 @@ void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) 
 }
 
 // This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
-// on from the time of day, which has outrun any that was given out.
+// on from the time of day. If frequent restatements have outrun that, note_restated() raises the number.
 void Timekeeper::add_loss(Timestamp seal, uint32_t restated, const Moment& moment) {
   Marks& marks = record_.marks;
   const Duration since_epoch = std::max(moment.cluster_time.time_since_epoch(), Duration::zero());
@@ -452,6 +459,9 @@ void Timekeeper::note_restated(const Census& census) {
   std::vector<Restatement>& restatements = record_.marks.recent_restatements;
   const auto running = std::ranges::find(restatements, false, &Restatement::done);
   if (running == restatements.end()) return;
+  // A partition would take a number that it has had for done.
+  for (uint32_t last = numbers_lost_through_; Restatement& next : std::span(running, restatements.end()))
+    last = next.number = std::max(next.number, last + 1);
   const std::optional<std::vector<TimeRange>> changed = census.finished(running->number);
   if (!changed) return;
   running->done = true;

@@ -193,6 +193,8 @@ class Timekeeper {
   // The last reading of the cluster's clock that was not doubted, and when it was taken.
   std::optional<std::pair<Instant, Timestamp>> believed_;
   std::deque<std::pair<Instant, Timestamp>> recent_watermarks_;
+  // Of restatements that this clock issued and forgot. Beyond those that were logged, some may have waited.
+  uint32_t numbers_lost_through_ = 0;
   uint32_t restatements_seen_;
   std::vector<std::pair<Instant, Timestamp>> lately_restated_;
 };

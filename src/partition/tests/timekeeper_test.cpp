@@ -62,6 +62,29 @@ TEST_F(TimekeeperTest, TheWatermarkIsTheLeastProgressAndNeverMovesBack) {
   EXPECT_EQ(marks().watermark, at(500));
 }
 
+// After one loss, numbers go on from the time of day, and frequent restatements outrun it.
+TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
+  const Census census(1, moment_.now);
+  const auto hear_of = [&](uint32_t logged) {
+    keeper_.hear_of_node({.last_restated = logged});
+    keeper_.advance(moment_);
+    keeper_.note_restated(census);
+  };
+  moment_.last_loss = 2;
+  hear_of(10'000);
+  EXPECT_GT(marks().running_restatement()->number, 10'000);
+
+  perform(ClockCommand::Restate{{at(0), at(1)}, 1});
+  hear_of(20'000);  // From a partition that had no leader until now.
+  ASSERT_EQ(marks().recent_restatements.size(), 2);
+  EXPECT_GT(marks().running_restatement()->number, 20'000);
+  EXPECT_GT(marks().restatements_issued(), marks().running_restatement()->number);
+
+  const Marks before = marks();
+  hear_of(marks().running_restatement()->number);
+  EXPECT_EQ(marks(), before);
+}
+
 TEST_F(TimekeeperTest, AFewWrongClocksDoNotMoveProgress) {
   send("north", {9'000});
   EXPECT_EQ(marks().watermark, std::nullopt);

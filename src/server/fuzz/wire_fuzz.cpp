@@ -19,7 +19,7 @@ class ScriptedSocket final : public Socket {
   bool has_sent_within(Duration) override { return true; }
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }
-  Task<> close_gently() override { co_return; }
+  Task<> close_gently(uint64_t /*announced_bytes*/) override { co_return; }
   void set_idle(bool) override {}
   std::optional<Instant> idle_since() const override { return std::nullopt; }
   void hang_up() override { input_ = {}; }

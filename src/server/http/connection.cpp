@@ -161,6 +161,12 @@ Task<Bytes> Connection::read_body(size_t wanted_bytes) {
   co_return std::exchange(body, {}).share();
 }
 
+uint64_t Connection::unread_bytes() const {
+  if (!parser_ || !parser_->is_header_done() || parser_->is_done() || owes_continue_) return 0;
+  const uint64_t left = parser_->content_length_remaining().value_or(0);
+  return left - std::min<uint64_t>(left, input_.size() - parsed_);
+}
+
 std::string Connection::head_of(const Response& response, std::string_view framing) {
   // What is left of an unread body could be mistaken for the next request.
   keep_alive_ = keep_alive_ && parser_->is_done();

@@ -34,6 +34,8 @@ class Connection {
   Task<> stream(std::vector<std::string_view> pieces);
   Task<> end_stream();
 
+  // Of a body whose length was stated, and which the client is sending.
+  uint64_t unread_bytes() const;
   bool has_responded() const { return state_ != State::kReading; }
   // Whether the response is complete, and another request may follow.
   bool reusable() const { return state_ == State::kDone && keep_alive_; }

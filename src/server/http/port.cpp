@@ -126,6 +126,11 @@ Task<> Port::serve(Socket& socket) {
     const std::optional<Error> error = co_await failure_of(serve_request(connection));
     if (error && !connection.has_responded()) co_await respond_with(connection, *error, response_for(*error));
   } while (connection.reusable());
+  // Many clients read nothing until they have sent all.
+  if (const uint64_t bytes = connection.unread_bytes(); bytes > 0) {
+    socket.set_idle(true);
+    co_await socket.close_gently(bytes);
+  }
 }
 
 Task<> Port::serve_request(Connection& connection) {

@@ -229,7 +229,8 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
   const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
-  const Timestamp retained_from = is_loss ? kEndOfTime : restatable_from_;
+  const Timestamp retained_from =
+      is_loss ? kEndOfTime : std::max(restatable_from_, restatement.retained_from);
   const Timestamp first = restatement.is_precaution() ? began_after_ : kBeginningOfTime;
   for (const TimeRange changed : restatement.changed) {
     const TimeRange ends{std::max({changed.begin, cursor_.restating_through, first}) + 1us,
@@ -256,8 +257,12 @@ TimeRange ViewSubscription::worth_announcing(TimeRange ends) const {
 
 // A table clock that has lost its last states opens windows again. Their finals are void, and will come anew.
 Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
-  if (options_.from >= cursor_.through || cursor_.through <= watermark) co_return;
   const Windows& windows = view_->windows;
+  // Those that retention has cut into cannot, so they stay as they were sent.
+  const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+  if (const Timestamp cut = std::max(marks.cutoff, marks.expiring_before); cut > kUsableTime.begin)
+    watermark = std::max(watermark, windows.last_starting_by(cut - 1us).end);
+  if (options_.from >= cursor_.through || cursor_.through <= watermark) co_return;
   const TimeRange ends = worth_announcing({watermark + 1us, cursor_.through + 1us});
   for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
        window = windows.next(window)) {

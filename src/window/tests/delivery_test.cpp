@@ -142,6 +142,20 @@ TEST_F(Deliveries, ARestatementOfAWindowThatWasCutBeforeEndsNoSubscription) {
   EXPECT_FALSE(subscription_error);
 }
 
+TEST_F(Deliveries, NorDoesItEndACursor) {
+  form();
+  const TestView& view = create({.window = {1min, 1min}});
+  write(std::vector<Record>{{1, kHour}, {1, kHour + 1h}}, kHour + 2h);
+  const std::string cursor = first_cursor(all_views());
+  write(std::vector<Record>{{2, kHour + 30s}}, {});
+  world->run(partition::expire(*router, table->id, kHour + 10s));
+  world->run_for(5s);
+  world->run(partition::restate(*router, table->id, {kHour, kHour + 1min}));
+  subscribe(1, {.views = {view.def}, .after = {cursor}});
+  world->run_for(10s);
+  EXPECT_FALSE(subscription_error);
+}
+
 TEST_F(Deliveries, ALateRecordThatHasExpiredEndsNoCursor) {
   form();
   const TestView& view = create({.window = {10s, 10s}});
