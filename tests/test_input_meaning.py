@@ -2,11 +2,12 @@
 
 import http.client
 import json
+import re
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from decimal import Decimal
 from typing import Any
@@ -136,10 +137,12 @@ def test_a_column_added_during_a_load_is_read_by_its_conventions(shared_cluster:
     assert meters.node.sql(saved) == [(Decimal(1250), [1, 2], None, "2026-02-03 09:00:00+00", None)]
 
 
-@pytest.mark.parametrize("way", ["literal", "long", "cast", "query", "execute", "text", "datetime", "many"])
+@pytest.mark.parametrize("way", ["literal", "long", "cast", "query", "execute", "text", "datetime", "many",
+                                 "template", "fields"])
 def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: Cluster, way: str) -> None:
     meters = Meters(shared_cluster[0], view=False)
     into = f"INSERT INTO {meters.table} (meter, ts)"
+    without_offsets = {"query", "template", "fields"}
     with meters.node.connect() as connection:
         cursor = connection.cursor()
         cursor.execute("SET TIME ZONE 'Europe/Berlin'")
@@ -150,6 +153,8 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
                           "long": f"{into} VALUES " + ",".join([f"(1, '{time}')"] * 200),
                           "cast": f"{into} VALUES (1, '{time}'::timestamptz)",
                           "query": f"{into} SELECT 1, t FROM (VALUES (timestamp '{time}')) AS times(t)",
+                          "template": f"{into} VALUES (1, to_timestamp('{time}', 'YYYY-MM-DD HH24:MI'))",
+                          "fields": f"{into} VALUES (1, make_timestamptz({re.sub('[- :]', ',', time)}, 0))",
                           "execute": f"EXECUTE p('{time}')"}
             if way in statements:
                 cursor.execute(statements[way])
@@ -162,11 +167,11 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
                 insert(time)
         assert meters.count() == 0
         insert("2025-10-26 03:00")
-        if way != "query":
+        if way not in without_offsets:
             insert("2025-10-26 02:30+02:00")
         assert cursor.execute("SELECT '2025-10-26 02:30'::timestamptz::text").fetchone() == (
             "2025-10-26 02:30:00+01",)
-    assert meters.count() == (1 if way == "query" else 2)
+    assert meters.count() == (1 if way in without_offsets else 2)
 
 
 @pytest.mark.parametrize("zone", ["Europe/Berlin", "UTC", "America/New_York"])
@@ -193,6 +198,45 @@ def test_insert_refuses_an_unclear_time_that_names_its_zone(shared_cluster: Clus
                 connection.execute((into + values).encode(), parameters)
     meters.node.sql(f"{into} (1, '2025-10-26 03:30 Europe/Berlin'), (2, '2025-10-26 02:30 CEST')")
     assert meters.count() == 2
+
+
+@pytest.mark.parametrize("value", ["'{}'", "'{}'::timestamp", "'{}'::timestamptz"])
+@pytest.mark.parametrize("count", [1, 100])  # A long statement is read in another way.
+def test_one_insert_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster, value: str,
+                                                        count: int) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+
+    def insert_twice(time: str, first: str = "") -> None:
+        rows = ",".join([f"({meter}, {value.format(time)})" for meter in range(count)] * 2)
+        with meters.node.connect() as connection:
+            connection.execute(f"{first}SELECT".encode())
+            connection.execute(f"INSERT INTO {meters.table} (meter, ts) VALUES {rows}".encode())
+
+    with pytest.raises(psycopg.DataError, match="comes twice"):
+        insert_twice("2025-10-26 02:30:00")
+    assert meters.count() == 0
+    insert_twice("2025-10-27 02:30:00")
+    insert_twice("2025-10-26 02:30:00", "SET TIME ZONE 'Etc/UTC'; ")
+    if value != "'{}'::timestamp":
+        insert_twice("2025-10-26 02:30:00+00")
+    assert meters.count() == 2 * count
+
+
+@pytest.mark.xfail(reason="drivers-51: a text parameter is parsed before its statement is bound",
+                   raises=AssertionError)
+def test_text_parameters_without_a_zone_do_not_lose_a_pass(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, %s), (1, %s)".encode()
+    with meters.node.connect() as connection, suppress(psycopg.DataError):
+        connection.execute(insert, ["2025-10-26 02:30"] * 2)
+    assert meters.count() != 1
+
+
+def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    hours = "20251025T23", "20251026T00", "20251026T00", "20251026T01"
+    rows = "".join(f"7,{hour}{minute:02}00\n" for hour in hours for minute in (0, 15, 30, 45))
+    assert meters.post("meter,ts\n" + rows, "text/csv", zone="Atlantic/Azores").json()["saved"] == 16
 
 
 def test_another_timestamp_in_the_repeated_hour_is_right_or_refused(shared_cluster: Cluster) -> None:

@@ -61,6 +61,10 @@ class Network {
   virtual size_t queued_bytes(const Address& to) const = 0;
   // Whether a long message, to or from `peer`, has got further since the last time that this was asked.
   virtual bool is_transferring(const Address& /*peer*/) { return false; }
+  // Whether a message from `peer` has come in part, or much has yet to reach it.
+  virtual bool is_amid_transfer(const Address& /*peer*/) const { return false; }
+  // Breaks the link soon, and sends nothing more of what waits for it.
+  virtual void hang_up(const Address& /*peer*/) {}
   // What a linked client presented, unchecked. Null if `peer` is a node.
   virtual const Credentials* credentials(const Address& peer) const = 0;
 

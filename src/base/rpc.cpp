@@ -48,6 +48,8 @@ constexpr Duration kTick = Rpc::kSilenceMax / kSilentTicksMax;
 // A peer that talks but does not answer may be behind a one-way cut, or just have much to send first.
 constexpr int kUnansweredTicksMax = 8;
 constexpr size_t kBackloggedBytes = 64 << 10;
+// A client would have to begin a long transfer again, so it sits out a stall of its own line.
+constexpr int kStalledTicksMax = 25;
 // Others notice a dead peer within this of each other, so after it their word that it lives is good.
 constexpr Duration kDetourAfter = 400ms;
 // How long a peer is probed after suspects() has asked about it, and remembered after its link broke.
@@ -187,6 +189,9 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     for (const auto& [id, call] : peer.calls) {
       call.outcome.set(fail(sqlstate::kUnavailable, "node {} is silent", address));
     }
+    // Or the calls' next tries would wait behind requests that nobody wants any more.
+    if (network_.self().empty() && network_.queued_bytes(address) > kBackloggedBytes)
+      network_.hang_up(address);
   }
 
   bool can_reach(const Address& address) const {
@@ -522,8 +527,12 @@ class Rpc::Impl : public std::enable_shared_from_this<Impl> {
     peer.silent |= ++peer.silent_ticks > kSilentTicksMax;
     if (peer.silent_ticks > 1 || peer.unanswered_ticks > 2)
       transmit(address, Lane::kUrgent, {.kind = peer.silent ? Kind::kUnheard : Kind::kPing});
-    if (peer.silent_ticks > kSilentTicksMax || peer.unanswered_ticks > kUnansweredTicksMax)
+    if (network_.self().empty() && peer.unanswered_ticks <= kStalledTicksMax &&
+        network_.is_amid_transfer(address)) {
+      ++peer.transfer_ticks;
+    } else if (peer.silent_ticks > kSilentTicksMax || peer.unanswered_ticks > kUnansweredTicksMax) {
       give_up_on(address);
+    }
   }
 
   Runtime& runtime_;

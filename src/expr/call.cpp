@@ -208,6 +208,10 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
   const Overload& overload = choose_overload(name, *overloads, args);
   for (size_t i = 0; i < args.size(); ++i)
     args[i] = convert_to(std::move(args[i]), overload.parameters[i], context);
+  if (context.refuses_unclear_times && overload.zoned) {
+    if (name == "make_timestamptz") return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
+    if (name == "to_timestamp") name = "clear to_timestamp";
+  }
   if (overload.zoned) args.push_back(text(context.zone));
   Expr resolved = make_call(std::string(name), Type{overload.result}, std::move(args));
   return fold(overload.refine ? overload.refine(std::move(resolved), context) : std::move(resolved));

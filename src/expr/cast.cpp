@@ -3,6 +3,7 @@
 #include "expr/errors.h"
 #include "expr/evaluator.h"
 #include "expr/resolve.h"
+#include "format/readers/local_times.h"
 
 namespace millrace::expr {
 namespace {
@@ -58,7 +59,24 @@ bool widens(Type from, Type to) {
   return to == kNumeric || (is_fixed(to) && from.scale <= to.scale && whole_digits(from) <= whole_digits(to));
 }
 
+Expr convert(Expr value, Type to, const Context& context);
+
+// `value` is a constant text or local timestamp.
+Expr convert_noting_unzoned(const Expr& value, Context context) {
+  const std::shared_ptr<std::set<int64_t>> noted = std::move(context.unzoned_times);
+  Expr time = convert(value, kTimestamp, context);
+  if (!time.is_constant() || time.is_null() || !format::UnzonedTimes::is_watched(time.as<int64_t>()))
+    return time;
+  const bool is_date = value.type == kText && !value.value->contains(':');
+  context.zone = "<+01>-01";
+  if (!is_date && convert(value, kTimestamp, context) != time) noted->insert(time.as<int64_t>());
+  return time;
+}
+
 Expr convert(Expr value, Type to, const Context& context) {
+  if (context.unzoned_times && to == kTimestamp && value.is_constant() && !value.is_null() &&
+      (value.type == kText || value.type.id == TypeId::kLocalTimestamp))
+    return convert_noting_unzoned(value, context);
   const bool untyped = std::exchange(value.untyped, false);
   if (value.type == to) return value;
   if (value.is_null()) return null(to);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <compare>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -82,6 +84,9 @@ struct Context {
   Duration into_transaction{};  // From `now` until the statement began.
   // For values that can never be corrected: no local time that the zone has twice, or never, is converted.
   bool refuses_unclear_times = false;
+  // If set, it collects the constants that were taken for UTC for want of a zone, if some zone has them
+  // twice.
+  std::shared_ptr<std::set<int64_t>> unzoned_times;
 };
 
 Expr column(uint32_t index, Type type);

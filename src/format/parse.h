@@ -39,6 +39,8 @@ int64_t parse_timestamp(std::string_view text, const Options& options = {});
 std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::TimeZone& zone);
 // The zone that a timestamp names, as in "2027-01-05 10:00 Europe/Berlin", unless it says what the offset is.
 std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder order);
+// False for a timestamp that is only a date. It must be no number of seconds.
+bool has_time_of_day(std::string_view text, DateOrder order);
 // A timestamp without time zone: any zone in the text is ignored.
 int64_t parse_local_timestamp(std::string_view text, DateOrder order);
 // Days since the Unix epoch.

@@ -59,6 +59,7 @@ class DateTimeText {
   }
 
   const std::optional<absl::TimeZone>& zone() const { return zone_; }
+  bool has_time() const { return has(kTime); }
   int64_t local_micros() const { return days() * kMicrosPerDay + time_ + fraction_; }
 
   int64_t micros(const absl::TimeZone& default_zone) const {
@@ -428,6 +429,10 @@ std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder ord
       parse_iso_timestamp(text, absl::UTCTimeZone()) || is_number(trim(text)))
     return std::nullopt;
   return DateTimeText(text, "timestamp with time zone", order).zone();
+}
+
+bool has_time_of_day(std::string_view text, DateOrder order) {
+  return DateTimeText(text, "timestamp with time zone", order).has_time();
 }
 
 int64_t parse_local_timestamp(std::string_view text, DateOrder order) {

@@ -61,6 +61,7 @@ class Decoder {
   // Adds nothing if it throws.
   void read(const Bytes& text, format::Syntax syntax) {
     options_.syntax = syntax;
+    options_.is_one_message = syntax == format::Syntax::kJson;
     format::RecordReader reader(options_);
     reader.push(text);
     reader.finish();

@@ -175,7 +175,8 @@ Task<> HostedTable::follow_clock() {
 Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& sender, bool is_trusted) {
   size_t rows = 0;
   for (const RowFrame& frame : RowFrame::all_in(request.frames.view())) rows += frame.rows();
-  if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) >
+  if (request.frames.size() + request.feeds.bytes() + rows * aside_bytes_per_row(*table()) +
+          aside_bytes_of(request.spellings, request.reading) >
       WriteRows::kBytesMax)
     throw Error(sqlstate::kLimitExceeded, "one write may hold {} bytes", WriteRows::kBytesMax);
   context_.pacer.hear(sender, rows);
@@ -223,7 +224,8 @@ Task<Intake::Place> HostedTable::await_turn(WriteRows& request, const Address& s
   // Before the seal there are only resends and late records.
   const bool is_awaited =
       request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
-  const size_t bytes = request.frames.size() + request.feeds.bytes();
+  const size_t bytes =
+      request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading);
   return context_.intake.admit(
       {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
        bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h), rows},

@@ -60,7 +60,6 @@ Write::Write(const TableDef& table, WriteRows request, std::vector<RowFrame> fra
   require(request.reading.size() <= format::FieldReading::kPackedBytesMax, "the conventions are too long");
   rows.reading = std::move(request.reading);
   spellings.check(rows.size());
-  require(entry_bytes_of_spellings <= WriteRows::kBytesMax, "the spellings are too long");
   std::ranges::for_each(feeds.names, check_feed_name);
   require(feeds.covers(rows.size()), "a row lacks its feed");
   if (!rows.times().empty()) earliest = timestamp(frame_of(rows.times()).low);

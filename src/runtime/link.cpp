@@ -115,6 +115,12 @@ bool Link::is_transferring() {
   return std::exchange(has_read_part_, false) || (has_delivered && output.waiting_bytes > kShortBytesMax);
 }
 
+bool Link::is_amid_transfer() const {
+  constexpr size_t kMuchBytes = 64 << 10;
+  return phase_ == Phase::kOpen &&
+         (is_in_message() || outbox_.bytes() + stream_->output().waiting_bytes > kMuchBytes);
+}
+
 void Link::close() {
   phase_ = Phase::kClosed;
   ends_->deadline.cancel();

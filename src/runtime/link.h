@@ -40,6 +40,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void greet(const Bytes& greeting) { send({&greeting, 1}, Lane::kUrgent); }
   void send(Pieces message, Lane lane);
   void close();
+  void hang_up() { give_up("it is silent"); }
   // Fails the link once the peer has had time to read what was sent.
   void close_soon() { fail_after(1s, "refused"); }
 
@@ -57,7 +58,9 @@ class Link : public std::enable_shared_from_this<Link> {
   // When it was made, or last read anything.
   std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
   size_t queued_bytes() const { return outbox_.bytes(); }
-  bool is_transferring();  // As Network's.
+  // These two as Network's.
+  bool is_transferring();
+  bool is_amid_transfer() const;
   bool encrypted() const { return stream_ && stream_->encrypted(); }
   bool peer_has_certificate() const { return stream_ && stream_->peer_has_certificate(); }
   bool peer_is_local() const { return ends_->remote.address().is_loopback(); }

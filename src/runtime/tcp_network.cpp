@@ -89,6 +89,15 @@ class TcpNetwork final : public Network {
     return peer != peers_.end() && peer->second.sending->is_transferring();
   }
 
+  bool is_amid_transfer(const Address& address) const override {
+    const auto peer = peers_.find(address);
+    return peer != peers_.end() && peer->second.sending->is_amid_transfer();
+  }
+
+  void hang_up(const Address& address) override {
+    if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.sending->hang_up();
+  }
+
   const Credentials* credentials(const Address& address) const override {
     const auto peer = peers_.find(address);
     return peer == peers_.end() ? nullptr : peer->second.credentials.get();

@@ -2,6 +2,8 @@
 
 #include <re2/re2.h>
 
+#include <unordered_set>
+
 #include "base/async.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
@@ -35,11 +37,15 @@ class TupleReader {
 
   Batch read() {
     do {
+      const std::string_view from = rest_;
       for (size_t column = 0; column < columns_.size(); ++column) {
         require(take(column == 0 ? "(" : ","));
         read_value(column);
       }
       require(take(")"));
+      // Whether such a row may come twice depends on the table's key.
+      if (std::exchange(has_watched_time_, false))
+        require(watched_rows_.insert(format::trim(from.substr(0, from.size() - rest_.size()))).second);
     } while (take(","));
     take(";");
     require(format::trim(rest_).empty());
@@ -65,8 +71,7 @@ class TupleReader {
     ColumnBuilder& out = rows_[column];
     if (take("'")) {
       const std::string_view text = take_string();
-      parsers_[column].append(text, out);
-      if (type.id == TypeId::kTimestamp) format::refuse_unclear_time(text, options_);
+      type.id == TypeId::kTimestamp ? out.add(read_time(text)) : parsers_[column].append(text, out);
       require(!take("::") || take(pg::wire_type_of(type).name));
     } else if (take("null")) {
       require(!columns_[column].not_null);
@@ -79,6 +84,14 @@ class TupleReader {
       require(format::is_number(type));
       parsers_[column].append(take_number(), out);
     }
+  }
+
+  int64_t read_time(std::string_view text) {
+    const int64_t time = format::parse_timestamp(text, options_);
+    format::refuse_unclear_time(text, options_);
+    has_watched_time_ |= options_.zone == absl::UTCTimeZone() && format::UnzonedTimes::is_watched(time) &&
+                         format::is_local_time(text, options_);
+    return time;
   }
 
   std::string_view take_string() {
@@ -112,6 +125,8 @@ class TupleReader {
   std::vector<format::ValueParser> parsers_;
   BatchBuilder rows_;
   std::string string_;
+  bool has_watched_time_ = false;  // In the row that is being read. See format::UnzonedTimes.
+  std::unordered_set<std::string_view> watched_rows_;
 };
 
 }  // namespace

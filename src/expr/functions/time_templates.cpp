@@ -5,6 +5,7 @@
 
 #include "expr/functions/calendar.h"
 #include "expr/functions/utf8.h"
+#include "format/readers/local_times.h"
 #include "format/scan.h"
 
 namespace millrace::expr {
@@ -238,10 +239,12 @@ class TimeReader {
 
   Date date() const { return date_of(day()); }
 
-  Timestamp instant(const Zone& zone) const {
+  Timestamp instant(const Zone& zone, bool refuses_unclear = false) const {
     const int64_t hour = is_twelve_hour_ ? hour_ % 12 + afternoon_ * 12 : hour_;
     const LocalTimestamp local =
         midnight(date()) + Duration(((hour * 60 + minute_) * 60 + second_) * kMicrosPerSecond + fraction());
+    if (offset_sign_ == 0 && refuses_unclear)
+      format::refuse_unclear_time(absl::FromUnixMicros(micros(local)), zone.rules());
     if (offset_sign_ == 0) return zone.instant(local);
     return timestamp(micros(local) -
                      offset_sign_ * (offset_hours_ * 60 + offset_minutes_) * kMicrosPerMinute);
@@ -403,6 +406,9 @@ void add_time_templates(Registry& registry) {
   define(registry, "to_char", print_interval);
   define(registry, "to_timestamp", [](Text text, const TimeTemplate& pattern, const SessionZone& zone) {
     return TimeReader(text, pattern).instant(zone);
+  });
+  define(registry, "clear to_timestamp", [](Text text, const TimeTemplate& pattern, const SessionZone& zone) {
+    return TimeReader(text, pattern).instant(zone, true);
   });
   define(registry, "to_date",
          [](Text text, const TimeTemplate& pattern) { return TimeReader(text, pattern).date(); });

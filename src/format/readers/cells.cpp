@@ -74,16 +74,26 @@ std::optional<std::string> with_decimal_point(std::string_view text) {
 
 void refuse_span_of_time(std::string_view text, const Options& values) {
   const size_t dash = text.rfind('-');
-  const size_t colon = text.find(':');
-  if (dash == std::string_view::npos || colon > dash || colon < 2) return;
-  const std::string_view from = trim(text.substr(colon - 2, dash - colon + 2));
+  if (dash == std::string_view::npos) return;
+  const std::string_view before = text.substr(0, text.find_last_not_of(" -", dash) + 1);
   const std::string_view to = trim(text.substr(dash + 1));
-  if (!to.contains(':')) return;
+  // The first time starts two digits before its colon. Without colons, both have four digits.
+  const size_t colon = before.find(':');
+  const bool has_colons = colon != std::string_view::npos;
+  const size_t start = has_colons ? colon - 2 : before.find_last_not_of("0123456789") + 1;
+  if (start > before.size()) return;
+  const std::string_view from = trim(before.substr(start));
+  const char lead = start == 0 ? '\0' : text[start - 1];
+  const bool is_iso = lead == 'T';
+  if (has_colons ? !to.contains(':')
+                 : from.size() != 4 || to.size() != 4 || !std::ranges::all_of(to, is_digit) ||
+                       !(is_iso || is_space(lead)))
+    return;
   const auto minutes = [](std::string_view clock) {
     Scanner in(clock);
-    const int64_t hours = digits_value(in.take_digits()) % 100;
-    in.take(':');
-    return 60 * hours + digits_value(in.take_digits()) % 100;
+    const int64_t first = digits_value(in.take_digits()) % 10'000;
+    if (!in.take(':')) return first / 100 * 60 + first % 100;
+    return first % 100 * 60 + digits_value(in.take_digits()) % 100;
   };
   const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
   const bool is_a_zones = minutes(to) >= 60 && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
@@ -91,7 +101,6 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   const auto may_be_span = [&] {
     return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);
   };
-  const bool is_iso = colon >= 3 && text[colon - 3] == 'T';
   if (is_space(text[dash + 1]) || (are_alike && (!is_a_zones || (!is_iso && may_be_span())))) {
     throw Error(kInvalidDatetime,
                 "\"{}\" looks like a span of time; give its start or its end, or write an offset as in "
@@ -116,7 +125,7 @@ Cells::Cells(const ReadOptions& options)
       if (column != options.event_time && options.schema[column].type.id == TypeId::kTimestamp)
         other_time_columns_.push_back(column);
     }
-  } else if (options.syntax >= Syntax::kCopyCsv ||
+  } else if (options.syntax >= Syntax::kCopyCsv || options.is_one_message ||
              (conventions.spelling != Conventions::Spelling::kHasNoOptions && !conventions.names_zone)) {
     unzoned_times_.emplace(options.values, conventions);
   }

@@ -24,7 +24,7 @@ std::optional<absl::Time> wall_time(std::string_view text, Options values) {
       names_the_zone ? parse_local_timestamp(text, values.date_order) : parse_timestamp(text, values);
   values.zone = absl::FixedTimeZone(3600);
   if (!names_the_zone && parse_timestamp(text, values) == micros) return std::nullopt;
-  if (micros % kMicrosPerDay == 0 && !text.contains(':')) return std::nullopt;
+  if (micros % kMicrosPerDay == 0 && !has_time_of_day(text, values.date_order)) return std::nullopt;
   return absl::FromUnixMicros(micros);
 }
 
@@ -220,19 +220,28 @@ bool UnzonedTimes::is_on_such_a_day(int64_t time) {
   return is_a_usual_day(time) || has_repeated_time(day, day + kMicrosPerDay - 1);
 }
 
-void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+bool UnzonedTimes::is_watched(int64_t micros) {
   const Duration time_of_day = timestamp(micros) - floor_to(timestamp(micros), 24h);
   const bool is_usual = time_of_day >= 1h && time_of_day <= 4h && is_a_usual_day(micros);
-  if ((!is_usual && !has_repeated_time(micros, micros)) || !is_local_time(text, values_)) return;
+  return is_usual || has_repeated_time(micros, micros);
+}
+
+Error UnzonedTimes::repeated_key(std::string_view time, std::string_view advice) {
+  return {kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",
+          excerpt(time),
+          advice.empty() ? "; write the times with their offsets or, in SQL, SET TIME ZONE to that of the "
+                           "times, which may be 'Etc/UTC'"
+                         : advice};
+}
+
+void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
+  if (!is_watched(micros) || !is_local_time(text, values_)) return;
   const uint64_t key = XXH3_64bits_withSeed(&micros, sizeof micros, series());
   if ((key & unsampled_) != 0) return;
   if (!seen_.insert(key).second) {
     misses_repeats_ = unsampled_ != 0;
-    const std::string advice = conventions_.advise("if it is local time", "zone", "ZONE") +
-                               conventions_.advise("if not", "zone", "UTC");
-    throw Error(kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",
-                excerpt(text),
-                advice.empty() ? "; SET TIME ZONE to that of the times, which may be 'Etc/UTC'" : advice);
+    throw repeated_key(text, conventions_.advise("if it is local time", "zone", "ZONE") +
+                                 conventions_.advise("if not", "zone", "UTC"));
   }
   if (seen_.size() < kKeysSeenMax) return;
   unsampled_ = 2 * unsampled_ + 1;

@@ -47,6 +47,8 @@ struct ReadOptions {
   Conventions conventions;  // Not for the COPY syntaxes.
   // Whether reading goes on after an invalid record.
   bool keep_invalid = false;
+  // For a way in that has no options: whether the input was sent as one, so that a key in it is no resend.
+  bool is_one_message = false;
   // Whether the input would also end if its writer were killed, so that only a line end shows a row to be
   // whole.
   bool may_be_cut = false;

@@ -27,6 +27,15 @@ TEST(Decode, EveryShapeOfMessageKeepsItsPlace) {
   EXPECT_THAT(decoded.invalid, ElementsAre());
 }
 
+TEST(Decode, AKeyOfTheRepeatedHourMayComeInTwoMessagesButNotTwiceInOne) {
+  const format::ReadOptions options{.schema = {{"ts", {TypeId::kTimestamp}}}, .key = {0}, .event_time = 0};
+  const std::string record = R"({"ts": "2025-10-26 02:30:00"})";
+  EXPECT_EQ(decode(std::vector{record, record}, options).records.rows, 2);
+  const Decoded one = decode(std::vector{fmt::format("[{0}, {0}]", record)}, options);
+  EXPECT_EQ(one.records.rows, 1);
+  EXPECT_THAT(one.invalid, ElementsAre(record));
+}
+
 TEST(Decode, ABadMessageSpoilsNoOther) {
   const std::vector<std::string> bad_messages = {R"({"n": )",    R"({"n": "x"})",
                                                  "[{\"n\": 9},", "{\n\"n\": \"",

@@ -1,7 +1,10 @@
 // INSERT, UPDATE, DELETE, TRUNCATE and CALL.
+#include <unordered_set>
+
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "expr/evaluator.h"
+#include "format/readers/local_times.h"
 #include "lsm/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/command/reference_table.h"
@@ -24,7 +27,30 @@ bool reads(Plan& plan, partition::TableId table) {
   return found;
 }
 
-Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits) {
+// As format::UnzonedTimes, for the rows of one statement.
+class UnzonedKeys {
+ public:
+  explicit UnzonedKeys(std::shared_ptr<const std::set<int64_t>> times) : times_(std::move(times)) {}
+
+  void check(const partition::TableDef& table, const Batch& rows) {
+    if (!times_ || times_->empty()) return;
+    const std::vector<uint64_t> keys = hash_rows(rows, table.key);
+    const Column& times = rows.columns[table.event_time];
+    for (size_t row = 0; row < rows.rows; ++row) {
+      const int64_t time = times.as<int64_t>()[row];
+      if (!times_->contains(time) || seen_.insert(keys[row]).second) continue;
+      throw format::UnzonedTimes::repeated_key(
+          absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(time), absl::UTCTimeZone()));
+    }
+  }
+
+ private:
+  std::shared_ptr<const std::set<int64_t>> times_;
+  std::unordered_set<uint64_t> seen_;
+};
+
+Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
+                               UnzonedKeys unzoned) {
   Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
   const bool reads_first = target.stream && reads(plan, target.stream->id);
@@ -32,6 +58,7 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   Pages pages;
   while (std::optional<Batch> batch = co_await rows.next()) {
+    if (target.stream) unzoned.check(*target.stream, *batch);
     if (reads_first) {
       pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
     } else {
@@ -213,6 +240,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   const Target target(binder, *insert.relation);
   expr::Context storing = binder.environment.context;
   storing.refuses_unclear_times = target.stream != nullptr;
+  if (target.stream && storing.zone == "UTC") storing.unzoned_times = std::make_shared<std::set<int64_t>>();
   // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
     binder.environment.context = storing;
@@ -233,8 +261,9 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }
   return {{},
-          [target, plan = std::move(plan), traits = PlanTraits(binder)](SessionState& session) mutable {
-            return insert_rows(session, target, std::move(plan), traits);
+          [target, plan = std::move(plan), traits = PlanTraits(binder),
+           unzoned = storing.unzoned_times](SessionState& session) mutable {
+            return insert_rows(session, target, std::move(plan), traits, UnzonedKeys(unzoned));
           },
           rows};
 }

@@ -79,17 +79,18 @@ TEST(NetworkTest, CarriesMessagesOfEverySizeWithAndWithoutTls) {
   }
 }
 
-// Passes one connection on to `target`, at 100 KB a second each way.
+// Passes one connection on to `target`, at 100 KB a second each way. Halfway through a reply of 100 KB, the
+// way back stands still for `stall`.
 class SlowLine {
  public:
-  explicit SlowLine(const Address& target) {
+  explicit SlowLine(const Address& target, Duration stall = {}) {
     acceptor_.set_option(Socket::receive_buffer_size(4096));
-    thread_ = std::jthread([this, target] {
+    thread_ = std::jthread([this, target, stall] {
       Socket near = acceptor_.accept();
       Socket far(io_);
       far.connect(resolve_address(target));
-      const std::jthread back([&] { pass(far, near); });
-      pass(near, far);
+      const std::jthread back([&] { pass(far, near, stall); });
+      pass(near, far, {});
     });
   }
 
@@ -98,11 +99,14 @@ class SlowLine {
  private:
   using Socket = boost::asio::ip::tcp::socket;
 
-  static void pass(Socket& from, Socket& to) {
+  static void pass(Socket& from, Socket& to, Duration stall) {
+    size_t total = 0;
     std::array<char, 1000> piece{};
     for (boost::system::error_code error; !error; std::this_thread::sleep_for(10ms)) {
       const size_t size = from.read_some(boost::asio::buffer(piece), error);
       if (!error) boost::asio::write(to, boost::asio::buffer(piece, size), error);
+      total += size;
+      if (total > 50'000) std::this_thread::sleep_for(std::exchange(stall, {}));
     }
     shutdown(to.native_handle(), SHUT_RDWR);
   }
@@ -120,6 +124,28 @@ TEST(NetworkTest, AClientsCallOutlastsItsTimeoutWhileItsBytesAreOnTheirWay) {
   const auto reply =
       runtime.run(rpc.call(line.address(), Echo{Bytes::copy_of(std::string(300'000, 'x'))}, 2s));
   EXPECT_TRUE(reply) << reply.error().message();
+}
+
+TEST(NetworkTest, AClientsCallOutlastsAStallInTheMiddleOfItsReply) {
+  const Server server;
+  const SlowLine line(server.address(), 2s);
+  SystemRuntime runtime({});
+  Rpc rpc(runtime);
+  const auto reply =
+      runtime.run(rpc.call(line.address(), Echo{Bytes::copy_of(std::string(100'000, 'x'))}, 30s));
+  EXPECT_TRUE(reply) << reply.error().message();
+}
+
+TEST(NetworkTest, AClientThatGivesUpOnANodeDropsWhatWaitsForIt) {
+  boost::asio::io_context io;
+  const boost::asio::ip::tcp::acceptor deaf = listen_on(io, "127.0.0.1:0");
+  const Address address = fmt::format("127.0.0.1:{}", deaf.local_endpoint().port());
+  SystemRuntime runtime({});
+  Rpc rpc(runtime);
+  const Timer timer = runtime.after(100ms, [&] { rpc.give_up_on(address); });
+  EXPECT_FALSE(runtime.run(rpc.call(address, Echo{Bytes::copy_of(std::string(64 << 20, 'x'))}, 30s)));
+  runtime.run(sleep(runtime, 200ms));
+  EXPECT_LT(runtime.network().queued_bytes(address), 1 << 20);
 }
 
 struct Word {
