@@ -16,7 +16,7 @@ namespace millrace {
 using Callback = std::move_only_function<void()>;
 
 // The classes of work that run beside the event loop, most urgent first. kLog has a thread to itself.
-enum class Priority : uint8_t { kLog, kIntake, kFlush, kPane, kRevision, kScan, kMerge };
+enum class Priority : uint8_t { kLog, kIntake, kFlush, kPane, kRevision, kOverdueMerge, kScan, kMerge };
 
 // Destroying it cancels the callback, if that has not run.
 using Timer = std::shared_ptr<void>;

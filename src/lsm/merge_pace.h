@@ -17,12 +17,6 @@ class MergePace {
   void let_pass(Duration time) { lately_flushed_rows_ *= 1 - 1.0 * time / kMemory; }
   void set_behind(bool behind) { lead_ = behind ? 2 * kLead : kLead; }
 
-  // While merges are far behind, they must pay for each new row with several, since it may be merged thrice.
-  void note_admitted(uint64_t rows) { debt_rows_ += rows; }
-  void note_merged(uint64_t rows) { forgive(rows / static_cast<uint64_t>(kLead)); }
-  void forgive(uint64_t rows) { debt_rows_ -= std::min(debt_rows_, rows); }
-  bool is_in_debt() const { return debt_rows_ > 0; }
-
   // How many merges it takes to keep the pace.
   size_t merges_needed() const { return 1 + static_cast<size_t>(rows_per_second() / kRowsPerMergeSecond); }
 
@@ -45,7 +39,6 @@ class MergePace {
   }
 
   double lately_flushed_rows_ = 0;
-  uint64_t debt_rows_ = 0;
   double lead_ = kLead;
   Instant due_;
 };

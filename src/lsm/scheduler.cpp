@@ -126,7 +126,6 @@ void Scheduler::tick() {
   if (++ticks_ % kFreshTicks == 0) storage_->fresh_files.forget_idle();
   if (ticks_ % kSearchAidTicks == 0) storage_->search_aids.forget_idle();
   merge_pace_.let_pass(kTick);
-  merge_pace_.forgive(storage_->tuning.rows_per_second_min / (1s / kTick));
   routine_flushes_max_ = std::max(kRoutineFlushes, 2 * flushes_running_);
   runtime_.metrics()["lsm_memory_bytes"] = slices_memory_.bytes();
   start_flushes();
@@ -170,6 +169,7 @@ void Scheduler::start_merges() {
   size_t most_due = 0;
   for (Member* member : members_) most_due = std::max(most_due, member->merges_due());
 
+  note_backlog(most_due);
   behind_ = most_due > (behind_ ? 0 : 1);
   runtime_.metrics()["lsm_merges_behind"] = behind_;
   merge_pace_.set_behind(behind_);
@@ -188,17 +188,19 @@ void Scheduler::start_merges() {
     if (smallest == nullptr) break;
     smallest->merge(take_turn(merges_running_));
   }
-  note_backlog(most_due);
 }
 
-// Writes do not wait for merges that are paused, fail or have no room.
 void Scheduler::note_backlog(size_t most_due) {
   uint64_t bytes = 0;
-  if (most_due > kMergesDueMax && merges_running_ > 0) {
+  if (most_due > kMergesDueMax) {
     for (Member* member : members_) bytes += member->merge_backlog_bytes();
   }
-  is_far_behind_ = bytes > storage_->tuning.merge_backlog_bytes_max;
-  if (!is_far_behind_) merge_pace_.forgive(UINT64_MAX);
+  is_far_behind_ = bytes > runtime_.memory().limit_bytes() / 4;
+}
+
+Priority Scheduler::merge_priority() const {
+  if (is_far_behind_) return Priority::kOverdueMerge;
+  return behind_ ? Priority::kScan : Priority::kMerge;
 }
 
 void Scheduler::delete_discarded() {

@@ -32,10 +32,6 @@ class Scheduler {
   // True while unflushed rows are well past their share of memory, which only followers can cause.
   bool overflows() const;
 
-  // True while merges are far behind, and have yet to make up for the latest rows. Leaders should then hold
-  // writes.
-  bool waits_for_merges() const { return is_far_behind_ && merge_pace_.is_in_debt(); }
-
   // True from when flushes fail while writes wait for their memory, until there is room again. Likewise if
   // one hangs, until it moves.
   bool is_stuck() const { return failures_without_room_ > 1 || has_hung_; }
@@ -79,7 +75,10 @@ class Scheduler {
   Scrubber& scrubber() { return scrubber_; }
   MergePace& merge_pace() { return merge_pace_; }
   // For the next step of a merge.
-  Priority merge_priority() const { return behind_ ? Priority::kScan : Priority::kMerge; }
+  Priority merge_priority() const;
+  // How many rows one job is to merge, or zero for a single step. Each job waits for a turn of the loop,
+  // which is long on a node that is overloaded.
+  size_t merge_job_rows() const { return is_far_behind_ ? kOverdueJobRows : 0; }
   // How much may be written before the old is deleted.
   uint64_t spare_disk_bytes() const {
     return free_disk_bytes_ < 2 * storage_->tuning.kept_bytes(false) ? 0 : free_disk_bytes_ / 2;
@@ -99,6 +98,8 @@ class Scheduler {
   void note_failure() { failures_without_room_ += has_room() ? 0 : 1; }
 
  private:
+  static constexpr size_t kOverdueJobRows = 1 << 20;
+
   bool short_of_memory() const;
   size_t narrow_flush_rows_max() const;
   Turn take_turn(size_t& running);

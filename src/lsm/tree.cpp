@@ -206,7 +206,6 @@ Bytes Tree::admit(Position position, std::span<const Offer> offers) {
   Bytes staged = contents.memory().admit(position, offered, impl_->runtime.now());
   contents.account_memory();
   offered.give_verdicts();
-  if (!staged.empty()) impl_->upkeep.note_admitted(count_logged(staged.view()));
   return staged;
 }
 

@@ -24,8 +24,6 @@ struct Tuning {
   uint64_t free_bytes_min = 256 << 20;     // With less free disk than this, there is no room.
   Duration scrub_every = 24h;              // Each stored file is read back and checked this often,
   uint64_t scrub_bytes_per_second_max = 32 << 20;  // unless that would take more than this.
-  uint64_t merge_backlog_bytes_max = 1 << 30;      // With more due on a node, merges set the pace of writes,
-  uint64_t rows_per_second_min = 50'000;           // but never a slower one than this.
 
   // Of that, what a merge or a copy leaves to the log, and what a flush does, which lets the log go.
   uint64_t kept_bytes(bool by_flush) const { return free_bytes_min / (by_flush ? 128 : 8); }

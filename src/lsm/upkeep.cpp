@@ -318,8 +318,11 @@ Task<> Upkeep::run_merge(Components inputs) {
                                      contents_.memory().shape(), edit.cutoff);
   while (!job->is_done()) {
     const size_t rows =
-        co_await offload(runtime_, scheduler_.merge_priority(), [job] { return job->step(); });
-    scheduler_.merge_pace().note_merged(rows);
+        co_await offload(runtime_, scheduler_.merge_priority(), [job, wanted = scheduler_.merge_job_rows()] {
+          size_t merged = job->step();
+          while (merged < wanted && !job->is_done()) merged += job->step();
+          return merged;
+        });
     // A tree that gets no rows has no acknowledgements to delay, and nothing to set a pace by.
     if (contents_.memory().slices().empty()) continue;
     if (const Duration pause = scheduler_.merge_pace().pause_after(rows, runtime_.now()); pause > 0us)

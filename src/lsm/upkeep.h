@@ -25,7 +25,6 @@ class Upkeep final : public Scheduler::Member {
   void forget_requests() { persist_through_ = 0; }
   // After a commit.
   void check_strays();
-  void note_admitted(size_t rows) { scheduler_.merge_pace().note_admitted(rows); }
   // Between the steps of a replay. It returns at once unless memory is full and flushes can free some.
   Task<> await_room();
 

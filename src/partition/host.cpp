@@ -9,8 +9,7 @@ namespace millrace::partition {
 namespace {
 
 std::optional<Slowdown::Cause> shortage_of(const lsm::Scheduler& scheduler) {
-  if (scheduler.has_room())
-    return scheduler.waits_for_merges() ? std::optional(Slowdown::Cause::kMerges) : std::nullopt;
+  if (scheduler.has_room()) return std::nullopt;
   return scheduler.has_disk_room() ? Slowdown::Cause::kMemory : Slowdown::Cause::kDiskSpace;
 }
 

@@ -15,7 +15,6 @@ struct Slowdown {
     kDiskSpace,      // The disk is nearly full.
     kEarlierWrites,  // The feed's own are overdue.
     kFinals,         // It brings records, or closes windows, faster than the table's views are computed.
-    kMerges,         // They are far behind.
   };
 
   std::string feed;  // Empty for unnamed writes.
@@ -25,8 +24,8 @@ struct Slowdown {
 };
 
 inline std::string_view name_of(Slowdown::Cause cause) {
-  constexpr std::array<std::string_view, 6> kNames = {"load",           "memory", "disk space",
-                                                      "earlier writes", "finals", "merges"};
+  constexpr std::array<std::string_view, 5> kNames = {"load", "memory", "disk space", "earlier writes",
+                                                      "finals"};
   return kNames.at(std::to_underlying(cause));
 }
 

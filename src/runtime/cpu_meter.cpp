@@ -10,7 +10,7 @@
 namespace millrace {
 namespace {
 
-constexpr std::array kWorkNames = {"log", "intake", "flush", "pane", "revision", "scan", "merge"};
+constexpr std::array kWorkNames = {"log", "intake", "flush", "pane", "revision", "merge", "scan", "merge"};
 
 int64_t read_micros(clockid_t clock) {
   timespec time{};

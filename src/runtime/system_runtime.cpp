@@ -68,6 +68,8 @@ struct SystemRuntime::Parts {
   WorkerPool flushes{"flush", std::max<size_t>(threads, 2), memory.limit_bytes(), kBackgroundNiceness};
   // Two at least, so that a long job does not hold up a final.
   WorkerPool foreground{"worker", std::max<size_t>(threads, 2), memory.limit_bytes()};
+  // They get as much of the processors as writes do, and one that hangs takes no other work's thread.
+  WorkerPool overdue{"overdue", threads, memory.limit_bytes()};
   // Threads of their own, because an unprivileged thread cannot take back the priority that it gave up.
   WorkerPool background{"background", threads, memory.limit_bytes(), kBackgroundNiceness};
 };
@@ -75,7 +77,8 @@ struct SystemRuntime::Parts {
 SystemRuntime::SystemRuntime(RuntimeOptions options) : parts_(std::make_unique<Parts>(options)) {}
 
 SystemRuntime::~SystemRuntime() {
-  for (WorkerPool* pool : {&parts_->background, &parts_->foreground, &parts_->flushes, &parts_->log})
+  for (WorkerPool* pool :
+       {&parts_->background, &parts_->overdue, &parts_->foreground, &parts_->flushes, &parts_->log})
     pool->stop();
 }
 
@@ -110,10 +113,11 @@ Timer SystemRuntime::keep_pulse(std::function<bool()> pulse) {
 }
 
 void SystemRuntime::submit(Priority priority, Callback work, Callback done) {
-  WorkerPool& pool = priority == Priority::kLog     ? parts_->log
-                     : priority == Priority::kFlush ? parts_->flushes
-                     : priority < Priority::kScan   ? parts_->foreground
-                                                    : parts_->background;
+  WorkerPool& pool = priority == Priority::kLog            ? parts_->log
+                     : priority == Priority::kFlush        ? parts_->flushes
+                     : priority == Priority::kOverdueMerge ? parts_->overdue
+                     : priority < Priority::kScan          ? parts_->foreground
+                                                           : parts_->background;
   pool.submit(priority,
               [&parts = *parts_, priority, work = std::move(work), done = std::move(done)]() mutable {
                 std::exchange(work, {})();

@@ -481,19 +481,16 @@ TEST(Stuck, ANodeWhoseFlushHangsIsStuckOnceItsMemoryIsFullAndUntilTheFlushMoves)
   EXPECT_FALSE(replica.scheduler->is_stuck());
 }
 
-// A flush is one job and a merge is many, so merges cannot keep up. Unchecked, the backlog reaches 8 MB.
-TEST(Backlog, WritesAreSlowedOnceMergesAreFarBehind) {
-  Tuning tuning = Tuning::tiny();
-  tuning.merge_backlog_bytes_max = 1 << 20;
-  tuning.rows_per_second_min = 10;
+// Each job waits long for its turn. If a merge took one for every step, the backlog would reach 8 MB.
+TEST(Backlog, MergesThatAreFarBehindCatchUpAndHoldNoWrite) {
   sim::World world(1);
   world.conditions.job_delay_max = 20ms;
-  Replica replica(world, "a:1", tuning, {.memory_bytes = 1 << 20});
+  Replica replica(world, "a:1", Tuning::tiny(), {.memory_bytes = 1 << 20});
   int64_t written = 0;
   uint64_t worst_backlog_bytes = 0;
   for (int step = 0; step < 3000; ++step, world.run_for(20ms)) {
     worst_backlog_bytes = std::max(worst_backlog_bytes, replica.tree->stats().merge_backlog_bytes);
-    if (replica.scheduler->waits_for_merges() || !replica.scheduler->has_room()) continue;
+    if (!replica.scheduler->has_room()) continue;
     Records records;
     for (int i = 0; i < 300; ++i, ++written) records.push_back({"sensor", written * kSecond / 20, written});
     const Batch batch = batch_of(records);
@@ -505,13 +502,8 @@ TEST(Backlog, WritesAreSlowedOnceMergesAreFarBehind) {
     replica.tree->commit(replica.tree->position() + 1);
     replica.tree->flush_before(timestamp(written * kSecond / 20));
   }
-  EXPECT_LT(worst_backlog_bytes, 2 * tuning.merge_backlog_bytes_max);
+  EXPECT_LT(worst_backlog_bytes, 2 << 20);
   EXPECT_GT(written, 100'000);
-
-  replica.scheduler->pause_merges(1h);
-  world.run_for(10s);
-  replica.scheduler->merge_pace().note_admitted(1'000'000);
-  EXPECT_FALSE(replica.scheduler->waits_for_merges());
 }
 
 }  // namespace
