@@ -48,6 +48,8 @@ int up(grid::LocalCluster::Options options) {
   const size_t memory_bytes = std::max(usable_memory_bytes() / 2 / options.nodes, size_t{128} << 20);
   options.node_arguments = {"--memory", std::to_string(memory_bytes)};
   grid::LocalCluster cluster(options);
+  SystemRuntime runtime;
+  runtime.on_interrupt([&] { runtime.stop(); });
 
   const Address& first = cluster.addresses().front();
   fmt::print(
@@ -60,8 +62,6 @@ int up(grid::LocalCluster::Options options) {
       grid::http_address(first), fmt::join(cluster.addresses(), ","));
   std::fflush(stdout);
 
-  SystemRuntime runtime;
-  runtime.on_interrupt([&] { runtime.stop(); });
   try {
     runtime.run(report_deaths(runtime, cluster));
   } catch (const Error& error) {

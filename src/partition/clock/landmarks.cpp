@@ -19,9 +19,4 @@ bool Landmarks::raise(Timestamp partition_seal, uint32_t partition_restated) {
   return is_further;
 }
 
-Landmarks Landmarks::decode(Reader& in) {
-  if (in.remaining() == 0) return {};
-  return {millrace::decode<std::vector<consensus::EntryId>>(in), in.get<Timestamp>(), in.get<uint32_t>()};
-}
-
 }  // namespace millrace::partition

@@ -4,7 +4,6 @@
 // So the clock remembers how far each partition had come, and the nodes tell how far the clock had.
 #pragma once
 
-#include "base/codec.h"
 #include "consensus/types.h"
 #include "partition/table.h"
 
@@ -26,9 +25,6 @@ struct Landmarks {
   bool follow(const Leading& leading);
   // Whether that is further than any partition was known to have come.
   bool raise(Timestamp partition_seal, uint32_t partition_restated);
-
-  // They end a clock's record, and the earliest records of layout 3 end before them.
-  static Landmarks decode(Reader& in);
 
   // By partition: the term of its last known leader, and the index of a command that is committed.
   std::vector<consensus::EntryId> reached;

@@ -47,6 +47,8 @@ struct ClockRecord {
   Timestamp outlived_before = kBeginningOfTime;  // See ClockCommand::NoteOutlived.
   // How far the feeds had come when one was closed. A write under way may have kept the watermark from there.
   std::optional<Timestamp> reached_by_closed;
+
+  Since<4> since_4;
   Landmarks landmarks;
 
   static ClockRecord from_saved(Bytes saved);

@@ -429,13 +429,6 @@ TEST_F(LandmarksTest, AClockThatIsBehindAPartitionRestatesEverythingOnce) {
   EXPECT_EQ(after({.last_seal = at(20)}), 1);
 }
 
-TEST_F(LandmarksTest, ARecordThatWasStoredWithoutThemIsRead) {
-  perform(ClockCommand::Seal{at(10)});
-  const Bytes stored = to_stored(keeper_.record());
-  EXPECT_EQ(ClockRecord::from_saved(stored.slice(0, stored.size() - to_bytes(Landmarks{}).size())),
-            keeper_.record());
-}
-
 // Its record is of 0.2.0, which kept the longest window that a view of the table had ever had.
 class UpgradedTimekeeperTest : public TimekeeperTest {
  protected:
