@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from cluster import Cluster, Node, eventually
-from meters import Meters, reading
+from meters import Meters, at, reading
 from shims import form_with_shims, set_shims
 
 
@@ -242,10 +242,51 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
     for node in keepers:
         node.start()
 
+    eventually(lambda: behind.http("/v1/sql", "CREATE TABLE IF NOT EXISTS begun (n int)").status == 200)
     behind.sql("CREATE TABLE newer (n int); INSERT INTO newer VALUES (7)")
     for node in [] if others_run else [other]:
         node.start()
-    eventually(lambda: other.sql("SELECT n FROM newer") == [(7,)])
+    eventually(lambda: other.http("/v1/sql", "SELECT n FROM newer").json().get("rows") == [[7]])
     eventually(lambda: f"table {kept.table}." in cluster.run("recover", "--accept-loss", check=False).stdout)
     for node in cluster.nodes:
         assert tables(node) == tables(behind) and ((older.table,) in tables(node)) == others_run
+
+
+@pytest.mark.parametrize("founders_left", [False, True])
+def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
+        make_cluster: Callable[..., Cluster], founders_left: bool) -> None:
+    cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
+    cluster.form()
+    meters = Meters(cluster[2], view=False, partitions=6)
+    meters.save(*(reading(meter, 1) for meter in range(60)))
+    cluster.restart()   # So that the survivor surely has the records.
+    *wiped, survivor = cluster.nodes
+    survivor.kill()
+    newcomers = [cluster.add_node() for _ in range(3)]
+    meters.node = newcomers[0]
+    names = ", ".join(f"'{node.address}'" for node in newcomers)
+    leading = f"SELECT 1 FROM millrace.replicas WHERE node IN ({names}) AND role = 'leader'"
+    eventually(lambda: wiped[0].http("/v1/sql", leading).json().get("rows"))
+    for node in wiped if founders_left else []:
+        eventually(lambda: cluster.run("drain", node.address, "--remove", check=False).returncode == 0)
+    meters.save(*(reading(meter, 2) for meter in range(60)))
+    for node in cluster.nodes:
+        node.wipe() if node in wiped else node.kill()
+
+    survivor.start()
+    meters.node = survivor
+    cluster.run("recover", "--accept-loss")
+    meters.save(*(reading(meter, 3) for meter in range(60)))
+    for node in newcomers:
+        node.start()
+
+    def has_settled() -> bool:
+        cluster.run("recover", "--accept-loss", check=False)
+        replies = [node.http("/v1/sql", f"SELECT count(*) FROM {meters.table} WHERE ts = '{at(3)}'")
+                   for node in (survivor, *newcomers)]
+        return (all(reply.status == 200 and reply.json()["rows"] == [[60]] for reply in replies)
+                and any(node.metric("millrace_raft_divergences_total") for node in newcomers)
+                and not any(node.metric("millrace_replicas_diverged") for node in newcomers))
+
+    eventually(has_settled)
+    assert survivor.metric("millrace_raft_divergences_total") == 0

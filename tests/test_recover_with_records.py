@@ -370,7 +370,8 @@ def test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed(
     left = meters.count()
     assert 0 < left < METERS
     meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
-    eventually(lambda: meters.node.sql(f"SELECT count(*) FROM {meters.view}") == [(left,)], 30)
+    count = f"SELECT count(*) FROM {meters.view}"
+    eventually(lambda: meters.node.http("/v1/sql", count).json().get("rows") == [[left]])
     with subscribe(meters.node, view=meters.view, emit="final", after=cursor, since=at(0)) as messages:
         while len(next_with(messages, window_end=at(10))["rows"]) != left:
             pass

@@ -157,3 +157,26 @@ def test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself(clust
     cluster.run("recover", "--accept-loss")
     leader.start()
     expect("the cluster is healthy", lambda: cluster.run("status", "--wait", 1, check=False).returncode == 0)
+
+
+def test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_one(cluster: Cluster,
+                                                                                  tmp_path: Path) -> None:
+    """The three disks end up as in the test above."""
+    meters = create(cluster)
+    old, behind, leader = leader_last(cluster)
+    meters.node = leader
+    old.kill()
+    shutil.copytree(old.data, tmp_path / "old")
+    old.start()
+    cluster.await_health()
+    behind.kill()
+    meters.save(reading(1, 1))
+    leader.kill()
+    old.wipe()
+    shutil.move(tmp_path / "old", old.data)
+    for node in old, behind:
+        node.start()
+    cluster.run("recover", "--accept-loss")
+    leader.start()
+    eventually(lambda: f"partition 0 of {meters.table} has gone on without"
+               in cluster.run("recover", check=False).stdout, 30)

@@ -317,6 +317,8 @@ Task<> restore(Rpc& rpc, std::vector<Address> seeds, Report report, bool with_su
     co_await restorer.restore_idle_advance();
   }
   co_await restore_users(target, original);
+  if (stored_reader(*document).layout() < 3 && !original.views.empty())
+    report("This backup does not name its open feeds: CALL open_feed for each before any of them sends");
   report(fmt::format("Restored {} tables and {} views", tables,
                      original.views.size() + original.plain_views.size()));
 }

@@ -119,6 +119,12 @@ std::optional<consensus::Term> Keeper::pending_loss() const {
   return std::nullopt;
 }
 
+bool Keeper::is_superseded() const {
+  const State& copy = *copy_.newest();
+  return stored_.state && !is_current() && copy.losses != stored_.state->losses &&
+         !copy.is_keeper(rpc_.self()) && !pending_loss();
+}
+
 // What is newer in a node's copy would be given up by skipping ahead.
 Task<> Keeper::gather_copies() {
   const StatePtr state = copy_.newest();
@@ -138,6 +144,10 @@ Task<> Keeper::catch_up() {
   bool was_behind = false;
   while (!is_current() || !has_resumed()) {
     Command command = copy_.newest();
+    if (is_superseded()) {
+      co_await sleep(runtime, 100ms);
+      continue;
+    }
     if (!is_current()) {
       was_behind |= stored_.state != nullptr;
     } else if (!std::exchange(has_gathered, true)) {

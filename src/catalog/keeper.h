@@ -48,6 +48,8 @@ class Keeper : private consensus::SmallMachine {
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
   bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }
+  // Whether other keepers have resumed the catalog, not knowing that it had moved here.
+  bool is_superseded() const;
   Task<> gather_copies();
   Task<> catch_up();
   Task<> lead();

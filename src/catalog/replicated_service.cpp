@@ -76,6 +76,7 @@ void ReplicatedService::start(Observer observer) {
     if (steward_) steward_->hear_floors_due(due.groups);
   }));
   tasks_.spawn(keep_in_touch());
+  tasks_.spawn(keep_asking_silent_nodes());
   tasks_.spawn(keep_identity_young());
 }
 
@@ -173,6 +174,28 @@ Task<> ReplicatedService::keep_in_touch() {
     co_await groups_.voters_doubted().wait_for(interval -
                                                Duration(runtime_.random() % (interval / 4).count()));
   }
+}
+
+// One that missed the cluster's move to other nodes knows nobody to ask. It may even have been recovered, and
+// so have the catalog that counts.
+Task<> ReplicatedService::keep_asking_silent_nodes() {
+  for (;;) {
+    co_await sleep(runtime_, heartbeat_interval(*state_));
+    if (!steward_ || !keeper_->leading()) continue;
+    std::vector<Task<>> comparisons;
+    for (const NodeDef& node : steward_->nodes_in_touch()) {
+      if (node.state == NodeState::kLost) comparisons.push_back(compare_copies(node.address));
+    }
+    co_await when_all(runtime_, std::move(comparisons));
+  }
+}
+
+Task<> ReplicatedService::compare_copies(Address node) {
+  const auto reply = co_await rpc_.call(node, Consult{rpc_.self(), copy_.newest()->version}, kSyncPatience);
+  if (!reply || reply->version == 0) co_return;
+  copy_.absorb(reply->update);
+  if (reply->version < copy_.newest()->version)
+    rpc_.send(node, Announcement{rpc_.self(), copy_.update_from(reply->version)});
 }
 
 // A node that an operator removes while it runs does not put itself back.

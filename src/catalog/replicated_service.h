@@ -63,6 +63,8 @@ class ReplicatedService final : public Service {
   Task<> keep_identity_young();
   void hear(const Announcement& announcement);
   Task<> keep_in_touch();
+  Task<> keep_asking_silent_nodes();
+  Task<> compare_copies(Address node);
   Task<> announce_self();
   Task<> repeat_lost_changes();
   Task<> run_syncs();

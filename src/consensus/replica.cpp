@@ -217,7 +217,7 @@ void Replica::answer_reads() {
 }
 
 void Replica::send(const Address& to, Message::Body body) {
-  Message message{term(), std::move(body)};
+  Message message{term(), std::move(body), raft_.last_logged_loss()};
   if (log_.state_synced() && outbox_.empty()) {
     services_.peers.send(to, id_, std::move(message));
   } else if (outbox_.size() < kOutboxMax) {

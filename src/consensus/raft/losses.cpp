@@ -96,6 +96,29 @@ bool Raft::was_given_up_before(const Base& base) const {
          log_.last_command_through(log_.last_index()) > kept;
 }
 
+// Replicas that the survivors of a loss had given up, or never knew of, can be a majority of their own. Their
+// leader's term may be any.
+bool Raft::turns_away(const Address& leader, Term last_loss) {
+  const Term committed = log_.members_at(log_.commit()).last_loss;
+  if (last_loss >= committed || diverged_) return false;
+  world_.send(leader, Hello{committed});
+  return true;
+}
+
+// That leader and its followers stop, or they would go on acknowledging writes.
+bool Raft::yields_to(const Address& from, Term loss) {
+  if (loss <= last_logged_loss() || diverged_) return false;
+  if (leadership_ ? !leadership_->reaches_quorum() : leader_ != from) return false;
+  if (leadership_) {
+    for (const Address& voter : members().voters) {
+      if (voter != world_.self() && voter != from) world_.send(voter, Hello{loss});
+    }
+  }
+  lose_leader();
+  diverge();
+  return true;
+}
+
 void Raft::diverge() {
   diverged_ = true;
   withdraw();

@@ -71,13 +71,17 @@ struct Resign {
 };
 
 // The sender has just opened the group, or wants the receiver to see its term.
-struct Hello {};
+struct Hello {
+  // Unless zero, the group went on after a loss in this term, without the receiver's leader.
+  Term superseded_in = 0;
+};
 
 struct Message {
   using Body = std::variant<VoteRequest, VoteGrant, Append, Rebase, AppendReply, Resign, Hello>;
 
   Term term = 0;  // The sender's.
   Body body;
+  Term last_loss = UINT64_MAX;  // The last in the sender's log.
 };
 
 }  // namespace millrace::consensus

@@ -50,6 +50,9 @@ void Raft::adopt_floor_term() {
 
 void Raft::on_message(const Address& from, Message message) {
   adopt_floor_term();
+  if (is<Append, Rebase>(message) && turns_away(from, message.last_loss)) return;
+  if (const auto* hello = std::get_if<Hello>(&message.body); hello && yields_to(from, hello->superseded_in))
+    return;
   // A replica that was removed, and does not know it, must not depose the leader.
   const bool from_stranger = is<Hello, VoteRequest>(message) && leader_ && !members().includes(from);
   if (message.term > term() && !from_stranger) adopt_term(message.term);

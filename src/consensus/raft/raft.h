@@ -48,6 +48,7 @@ class Raft {
   // The membership in force, which may not be committed yet.
   const Membership& members() const;
   bool has_majority() const;
+  Term last_logged_loss() const { return log_.members_at(log_.last_index()).last_loss; }
   // Every member has synced the log through here.
   LogIndex replicated() const { return leadership_ ? leadership_->replicated() : replicated_; }
   Lineage lineage() const { return options_.node_lineage + log_.ballot().lapse; }
@@ -117,6 +118,8 @@ class Raft {
   bool contradicts_committed(EntryId id) const;
   bool was_given_up_for(const Entry& entry, LogIndex index) const;
   bool was_given_up_before(const Base& base) const;
+  bool turns_away(const Address& leader, Term last_loss);
+  bool yields_to(const Address& from, Term loss);
   void diverge();
 
   Surroundings& world_;

@@ -127,6 +127,15 @@ TEST_F(Clauses, AnElectionByVotersWhoseDisksMayBeOldSkipsTheTermsThatTheyMayHave
   EXPECT_GE(raft.term(), kTermsSkippedInDoubt);
 }
 
+TEST_F(Clauses, ALeaderThatKnowsNothingOfALossIsTurnedAwayWhateverItsTerm) {
+  receive("b", 100, Rebase{.base = {{100, 20}, 20, {.voters = {"a", "b"}, .last_loss = 100}}});
+  raft.on_message("c", {200, Append{.previous = {5, 20}}, 0});
+  settle();
+  EXPECT_FALSE(raft.diverged());
+  EXPECT_EQ(raft.leader(), "b");
+  EXPECT_EQ(world.sent_to<Hello>("c").back().superseded_in, 100);
+}
+
 // As after a crash between giving up its log and leading.
 TEST_F(Clauses, AReplicaWithFilesAndNoLogSupportsNoneThatLacksWhatTheyHold) {
   world.stored = 5;
