@@ -6,7 +6,8 @@
 - **Fix.** A scan is divided among as many workers as its work is worth. Once one has taken 2 s, and a second of processor time, a `Throttle` holds the table's
   writes on that node to the rows that were taken for each second of scanning. Sets whose scans take a quarter of the time are filled every half second, so that each scan stays short.
   With views that needed about twice the four cores, their finals took up to 9 s at first and then 1 to 3 s.
-- **What failed on the way.** The estimate faded during a long scan, and left a request waiting on an idle node. A throttled write could outlast its sender's patience, so
+- **What failed on the way.** The estimate faded during a long scan, and left a request waiting on an idle node. Working off a backlog first held a write for 98 s, so
+  writes now keep two fifths of the scans' pace, and a request goes every 3 s. Requests of more than 3 s of work each can therefore still outrun the views. A throttled write could outlast its sender's patience, so
   leaders now say that they throttle, and senders go on. And a throttled `INSERT` outlasted its hold on the watermark, and 37,424 of its 100,000 rows were late. That timeout now runs twelve times slower meanwhile.
 - **What stays.** A view that needs more processors than there are must either slow the writes or fall behind. One view must not be everybody's trouble
   ([access-12](bug-access-12-slow-view-stops-finals.md)), so writes are not slowed for a set that is apart and exceeds its allowance or serves a reader. Nor are they for a view that is catching up, which would

@@ -178,7 +178,7 @@ def test_a_slowed_load_neither_fails_nor_turns_late(make_cluster: MakeCluster,
     def is_slowed() -> bool:
         if not sent or sent[-1].done():
             sent.append(in_background(node, f"""INSERT INTO t SELECT g, to_timestamp({len(sent) + 1})
-                                                FROM generate_series(1, 200000) g"""))
+                                                FROM generate_series(1, 400000) g"""))
         time.sleep(1)  # The pace of the loads.
         return "Slowed by finals" in cluster.run("status").stdout
 
@@ -191,7 +191,7 @@ def test_a_slowed_load_neither_fails_nor_turns_late(make_cluster: MakeCluster,
     node.sql("; ".join(f"DROP MATERIALIZED VIEW v{view}" for view in range(24)))
     for load in sent:
         load.result()
-    assert node.sql("SELECT count(*) FROM t") == [(5000 + 200000 * len(sent),)]
+    assert node.sql("SELECT count(*) FROM t") == [(5000 + 400000 * len(sent),)]
 
 
 def test_no_feed_is_slowed_for_a_readers_views(make_cluster: MakeCluster) -> None:

@@ -12,12 +12,12 @@ constexpr double kLagSecondsWanted = 0.9;
 constexpr Duration kProcessorTimeMin = 1s;
 // Feeds that were held have a backlog, which must not come all at once.
 constexpr Duration kOnFor = 10s;
-// A scan has begun on rows within this time, so if none runs they are done.
-constexpr Duration kScannedWithin = 3s;
 constexpr double kMemorySeconds = 8;
 constexpr double kLagMemorySeconds = 4;
 constexpr double kShareMax = 1.25;
-// No view stops a table's writes.
+// No view stops a table's writes, and neither does a large request or a backlog of scans.
+constexpr Duration kClosedForMax = 3s;
+constexpr double kScannedShareMin = 0.4;
 constexpr double kRowsPerSecondMin = 250;
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -26,8 +26,7 @@ double seconds(Duration time) { return std::chrono::duration<double>(time).count
 
 void Throttle::observe(Instant now, const Strain& strain) {
   const bool is_overloaded = strain.lag >= Strain::kLagMax && strain.processor_time >= kProcessorTimeMin;
-  if (!is_on() || (strain.lag == 0s && now - taken_at_ > kScannedWithin))
-    rows_left_ = std::max(rows_left_, 1.0);
+  if (!is_on() || now - taken_at_ >= kClosedForMax) rows_left_ = std::max(rows_left_, 1.0);
   if (is_overloaded || is_closed()) on_until_ = now + kOnFor;
 
   const double passed = seconds(now - std::exchange(seen_at_, now));
@@ -40,7 +39,8 @@ void Throttle::observe(Instant now, const Strain& strain) {
                           seconds(strain.lag));
 
   const double share = std::min(kLagSecondsWanted / std::max(lag_seconds_, 0.001), kShareMax);
-  const double rate = std::max(share * rows_ / std::max(busy_seconds_, 0.001), kRowsPerSecondMin);
+  const double rate = std::max({share * rows_ / std::max(busy_seconds_, 0.001),
+                                kScannedShareMin * strain.rows_per_second, kRowsPerSecondMin});
   rows_left_ = std::min(rows_left_ + rate * passed, rate / 2);
 }
 

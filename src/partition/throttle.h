@@ -10,9 +10,10 @@ struct Strain {
   // A final may wait for several in a row.
   static constexpr Duration kLagMax = 2s;
 
-  Duration busy{};            // How long, in all, any has run.
-  Duration lag{};             // How long the oldest has, of those that run now.
-  Duration processor_time{};  // That those have taken between them.
+  Duration busy{};             // How long, in all, any has run.
+  Duration lag{};              // How long the oldest has, of those that run now.
+  Duration processor_time{};   // That those have taken between them.
+  double rows_per_second = 0;  // That the oldest has done.
 };
 
 // The rows that were taken for each second in which scans ran are what the views can finish. A little more is

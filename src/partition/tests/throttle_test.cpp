@@ -35,7 +35,7 @@ class ThrottleTest : public testing::Test {
       if (scanning <= 0 && now >= next_scan) scanning = std::exchange(unscanned, 0);
       if (scanning <= 0) continue;
       scanning -= capacity / 20;
-      strain = {strain.busy + kTick, strain.lag + kTick, is_computing ? strain.lag : 0s};
+      strain = {strain.busy + kTick, strain.lag + kTick, is_computing ? strain.lag : 0s, capacity};
       seen.longest_scan = std::max(seen.longest_scan, strain.lag);
       if (scanning > 0) continue;
       const bool is_pressed =
@@ -75,10 +75,15 @@ TEST_F(ThrottleTest, FeedsCatchUpOnceTheViewsAreCheap) {
   EXPECT_FALSE(run(0.1, 1min).was_closed);
 }
 
-TEST_F(ThrottleTest, ALargeRequestIsPaidForOnceItIsScanned) {
+TEST_F(ThrottleTest, WritesGoOnBesideALargeRequestAndItsScan) {
   run(5, 1min);
   throttle.take(1'000'000);
-  EXPECT_GT(run(0.1, 10s).share_taken, 0.1);
+  unscanned += 1'000'000;
+  EXPECT_GT(run(5, 4s).share_taken, 0);
+  run(5, 3min);
+  EXPECT_GT(run(5, 30s).share_taken * 5, 0.35);
+  run(5, 15min);
+  EXPECT_LT(run(5, 1min).longest_scan, 2s);
 }
 
 TEST_F(ThrottleTest, AScanThatWaitsForSomethingElseSlowsNothing) {

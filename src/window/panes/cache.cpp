@@ -131,7 +131,8 @@ Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
   const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
   const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
   Pace pace{priority, workers, is_apart};
-  if (slows_writes) pace.strain = strains_.begin(table, std::ranges::none_of(passes, &Pass::is_whole));
+  if (slows_writes)
+    pace.strain = strains_.begin(table, std::ranges::none_of(passes, &Pass::is_whole), passes.size());
   co_await run_passes(context_, table, std::move(passes), views, std::move(pace));
 }
 

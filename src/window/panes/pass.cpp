@@ -71,7 +71,7 @@ class Job {
       const auto step = [scan] { return scan->step(); };
       has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
                                        : context_.slow_work->run(priority_, step, is_paced()));
-      note_step(scan->take_processor_time());
+      note_step(*scan);
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
@@ -101,10 +101,13 @@ class Job {
     filler.recipe().keeps_allowance = !filler.exceeds_allowance();
   }
 
-  void note_step(Duration processor_time) {
+  void note_step(Scan& scan) {
+    const Duration processor_time = scan.take_processor_time();
     processor_time_ += processor_time;
     if (!strain_) return;
     strain_->processor_time += processor_time;
+    strain_->records +=
+        fillers_.size() * (scan.records_added() - std::exchange(records_noted_, scan.records_added()));
     strain_->stepped_at = context_.runtime.now();
     const auto exceeds = [](const Target& target) { return target.filler->exceeds_allowance(); };
     if (!is_limited_ && std::ranges::any_of(fillers_, exceeds)) strain_->counts = false;
@@ -167,6 +170,7 @@ class Job {
   Instant began_at_ = context_.runtime.now();
   Instant timed_at_ = began_at_;
   Duration processor_time_{};
+  uint64_t records_noted_ = 0;
   std::vector<Target> fillers_;
   Charge charge_;
 };

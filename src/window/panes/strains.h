@@ -16,6 +16,8 @@ class Strains {
     Instant began_at;
     // Otherwise its length tells little of what is being written now, and writes are slowed only by degrees.
     bool has_only_new_records;
+    size_t passes;
+    uint64_t records = 0;  // Summed over those.
     Instant stepped_at = began_at;
     Duration processor_time{};
     bool counts = true;
@@ -24,9 +26,10 @@ class Strains {
   explicit Strains(Runtime& runtime) : runtime_(runtime) {}
 
   // It runs for as long as the result lives.
-  std::shared_ptr<Scan> begin(partition::TableId id, bool has_only_new_records) {
+  std::shared_ptr<Scan> begin(partition::TableId id, bool has_only_new_records, size_t passes) {
     Table& table = settled(id);
-    const auto scan = table.scans.insert(table.scans.end(), Scan{runtime_.now(), has_only_new_records});
+    const auto scan =
+        table.scans.insert(table.scans.end(), Scan{runtime_.now(), has_only_new_records, passes});
     return {on_release([this, id, scan] { settled(id).scans.erase(scan); }), &*scan};
   }
 
@@ -35,7 +38,11 @@ class Strains {
     const Table& table = settled(id);
     partition::Strain strain{table.busy};
     for (const Scan& scan : table.scans) {
-      if (!counts(scan)) continue;
+      const std::chrono::duration<double> age = table.settled_at - scan.began_at;
+      if (!counts(scan) || scan.passes == 0 || age == 0s) continue;
+      if (strain.lag == 0s)
+        strain.rows_per_second =
+            static_cast<double>(scan.records) / static_cast<double>(scan.passes) / age.count();
       const Duration lag_max = scan.has_only_new_records ? Duration::max() : partition::Strain::kLagMax;
       strain.lag = std::max(strain.lag, std::min(table.settled_at - scan.began_at, lag_max));
       strain.processor_time += scan.processor_time;
