@@ -11,5 +11,8 @@
   Two more ways were weighed. Asking the survivors again once the node is back shows only that they lack the entry now, which an old disk would too. Moving the
   replica's files aside and rebuilding it would lose nothing and end the wait, but the manual promises that a replica with saved records that its leader lacks stops,
   and the two cases cannot be told apart.
+  Discarding what the returning replica does not know to be committed was then built. The test of this bug passed. But in its twin the node rejoined in silence too, deleting the
+  last copy of a saved record: there the write was acknowledged with a follower whose disk then came back old, which leaves the same three disks. It was undone.
 - **Cost.** None.
-- **Test.** test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself, which is expected to fail.
+- **Test.** test_a_given_up_node_that_holds_nothing_acknowledged_rejoins_by_itself, which is expected to fail. Its twin is
+  test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_one.

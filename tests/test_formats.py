@@ -98,7 +98,7 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
     stored.unpack(archive, tmp_path)
     cluster = make_cluster()
     cluster.form()
-    cluster.run("restore", tmp_path / "backup")
+    assert "CALL open_feed" in cluster.run("restore", tmp_path / "backup").stdout
     check_whole(cluster[1], archive)
 
 
