@@ -12,6 +12,7 @@
 | K32 | `resend`, of 100 s | Finals within 2.7 s | No |
 | K33, K35 | `burst-10` | The worst final took 5.8 s | Yes |
 | K33, K35 | `outage`, of 15 minutes | The worst final took 8.5 s, and live feeds waited 2.9 s | Yes |
+| K34, K39, K44 | 24 nodes on three cores, 50,000 records a second and 100 views. One node, not a zone, is cut off for 8 s | Finals within 2.1 s of due, though none fell due at the start or in the cut. Acknowledgements took 0.4 to 0.9 s at the 99th percentile, and 2.9 s at the start | Too small and busy to tell |
 | K37 | `--meter-view` with 5M meters and 60 views | Its final took 5.3 s. The others' took 1.2 s | Yes |
 | K41 | An outage of 8 minutes with 600 MiB | Drained at 0.77M a second, against 1.2M with 4 GiB. Live feeds waited 6.0 s, and finals 3.7 s | Yes |
 | K42 | `tight`, with 300 MiB | Between 0.3M and 1.1M a second, and finals within 2.3 s. The largest node reached 316 MiB | Yes |

@@ -140,6 +140,7 @@ NodeReport HostedTable::describe() const {
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
     report.cutoff = std::max(report.cutoff, header.cutoff);
+    report.seal = std::min(report.seal, header.seal);
     report.last_seal = std::max(report.last_seal, header.seal);
     report.last_restated = std::max(report.last_restated, header.restated);
     report.logs.push_back(replica->leading());
