@@ -49,11 +49,10 @@ std::string Cursor::to_string() const {
   if (std::max(restating_through, claims_from) != kBeginningOfTime)
     text += "." + time_text(restating_through);
   if (claims_from != kBeginningOfTime) text += "." + time_text(claims_from);
-  return fmt::format("{}_{:x}{}", text, cluster, suffix_for(began_after));
+  return fmt::format("{}_{:x}{}", text, cluster,
+                     began_after == kBeginningOfTime ? "" : suffix_for(began_after));
 }
 
-std::string Cursor::suffix_for(Timestamp began_after) {
-  return began_after == kBeginningOfTime ? "" : "~" + time_text(began_after);
-}
+std::string Cursor::suffix_for(Timestamp began_after) { return "~" + time_text(began_after); }
 
 }  // namespace millrace::window

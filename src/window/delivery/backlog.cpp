@@ -90,6 +90,7 @@ void Backlog::Account::settle(size_t count) {
   events_.erase(events_.begin(), events_.begin() + count);
   renew();
   take_place();
+  backlog_.freed_.notify();
 }
 
 void Backlog::Account::renew() {
@@ -101,7 +102,16 @@ Backlog::Backlog(Runtime& runtime)
     : runtime_(runtime),
       limit_bytes_(runtime.memory().windows_bytes_max() / 2),
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
+      memory_turns_(runtime, 1),
+      freed_(runtime),
       charge_(runtime.memory()) {}
+
+Task<Turns::Turn> Backlog::wait_for_memory() {
+  Turns::Turn turn = co_await memory_turns_.take();
+  const Instant deadline = runtime_.now() + kStall / 2;
+  while (is_over(limit_bytes_) && runtime_.now() < deadline) co_await freed_.wait_until(deadline);
+  co_return turn;
+}
 
 bool Backlog::has_room_for(std::span<const EventPtr> events, bool are_for_all) const {
   return !is_over(are_for_all ? 2 * limit_bytes_ : limit_bytes_) ||

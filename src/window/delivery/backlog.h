@@ -50,6 +50,9 @@ class Backlog {
 
   // A turn to read history, which lasts as long as the result.
   Task<Turns::Turn> take_turn() { return turns_.take(); }
+  // For events that cannot wait on disk: a turn that comes once there is room, or it is time to try the disk
+  // again.
+  Task<Turns::Turn> wait_for_memory();
   bool has_queue() const { return turns_.waiting() > 0; }
   // Whether any subscriber may add these: there is room, or they are held already. There is twice the room
   // for those that all subscribers of a view are about to get.
@@ -66,6 +69,8 @@ class Backlog {
   Runtime& runtime_;
   size_t limit_bytes_;
   Turns turns_;
+  Turns memory_turns_;
+  Signal freed_;
   uint64_t spooled_bytes_ = 0;
   boost::unordered_flat_map<std::pair<const void*, size_t>, uint32_t> holders_;  // By address and size.
   std::list<Account*> debtors_;                                                  // By owing_since_.

@@ -43,11 +43,13 @@ Task<> History::extend() {
 Task<> History::read() {
   const Instant now = reading_since_ = context_.runtime.now();
   windows_.trim(now, std::min(kKeptBytesMax, context_.memory->limit_bytes / 16));
+  windows_.drop_finals_through(spooled_through_);
   try {
     for (bool has_ready = true; has_ready; has_ready = reader_ && reader_->has_edition()) {
       SharedEdition edition = co_await reader_->next_of_any_size();
       last_retired_ = reader_->last_retired();
       if (edition) {
+        if (edition->spool) spooled_through_ = edition->result.window.end;
         windows_.add_final(std::move(edition), now);
       } else {
         windows_.advance(through_);

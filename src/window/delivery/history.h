@@ -44,6 +44,7 @@ class History {
   Bulletin windows_;
   std::optional<TimeRange> last_retired_;
   std::optional<Error> error_;
+  Timestamp spooled_through_ = kBeginningOfTime;  // The last window that is on disk.
   bool is_abandoned_ = false;
   Instant reading_since_;
   Signal extended_;

@@ -25,6 +25,7 @@ class Outbox {
   Task<> add(Task<SharedSpool> events, ViewPtr view);
   // Ends the subscription, once the events before have been taken.
   void fail(Error error);
+  bool has_failed() const { return error_.has_value(); }
   // Also says that the subscriber is done with those taken before.
   Task<std::vector<EventPtr>> take();
   Future<> evicted() const { return evicted_; }

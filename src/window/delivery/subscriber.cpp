@@ -18,9 +18,10 @@ Subscriber::Subscriber(const Context& context, Channels& channels, Backlog& back
     if (found == options.end())
       throw Error(sqlstate::kInvalidParameter, "cursor \"{}\" belongs to another view", text);
     if (found->second.after) throw Error(sqlstate::kInvalidParameter, "a view can have only one cursor");
-    const Timestamp began_after =
-        std::min(std::exchange(cursor.began_after, kBeginningOfTime), request.from.value_or(kEndOfTime));
-    found->second.from = began_after == kBeginningOfTime ? std::nullopt : std::optional(began_after);
+    if (text.contains('~')) {
+      const Timestamp began_after = std::exchange(cursor.began_after, kBeginningOfTime);
+      found->second.from = std::min(began_after, request.from.value_or(kEndOfTime));
+    }
     found->second.after = cursor;
   }
   std::vector<ViewSubscription*> in_order;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/handle.h"
 #include "window/marks.h"
 
 namespace millrace::window {
@@ -34,7 +33,13 @@ std::vector<std::string> waiting_for(const partition::ClockFollower& clock, cons
 
 ViewSubscription::ViewSubscription(const Context& context, Channels& channels, Outbox& outbox,
                                    SharedView view, Options options)
-    : context_(context), channels_(channels), outbox_(outbox), view_(std::move(view)), options_(options) {}
+    : context_(context),
+      channels_(channels),
+      outbox_(outbox),
+      view_(std::move(view)),
+      options_(options),
+      posting_(context.runtime, 1),
+      restatement_ended_(context.runtime) {}
 
 Task<> ViewSubscription::run() {
   while (true) {
@@ -49,8 +54,7 @@ Task<> ViewSubscription::run() {
         co_await channel_->changed().wait();
       }
     } catch (const Error& error) {
-      // A window that has been begun cannot be begun again.
-      if (!error.is(sqlstate::kUnavailable) || stage_ == Stage::kWithinWindow) co_return outbox_.fail(error);
+      if (!error.is(sqlstate::kUnavailable) || outbox_.has_failed()) co_return outbox_.fail(error);
     }
     co_await sleep(context_.runtime, kRetryDelay);
   }
@@ -91,6 +95,9 @@ void ViewSubscription::note_retention(const partition::Marks& marks) {
 
 // The provisional rows that the subscriber has are taken back, and it goes on behind its last final.
 Task<> ViewSubscription::move_to(SharedView successor) {
+  const Turns::Turn posting = co_await posting_.take();
+  restating_tasks_.cancel();
+  restating_.reset();
   for (auto& [end, sent] : provisional_) {
     if (!sent.edition) continue;
     WindowResult none = slice_of(sent.edition->result, 0, 0);
@@ -103,7 +110,6 @@ Task<> ViewSubscription::move_to(SharedView successor) {
     if (cursor_.through > kUsableTime.begin)
       replaced_from_ = view_->windows.first_ending_after(cursor_.through).begin;
   }
-  restated_history_ = nullptr;
   stage_ = Stage::kStarting;
   view_ = std::move(successor);
 }
@@ -126,10 +132,10 @@ Task<Timestamp> ViewSubscription::before_newest_final(Timestamp watermark) {
 // False if there is nothing to do until the channel changes.
 Task<bool> ViewSubscription::step() {
   const Bulletin& bulletin = channel_->bulletin();
-  if (cursor_.restated >= bulletin.restated()) {
-    finals_wait_since_.reset();
-  } else if (!is_overtaking()) {
-    co_await catch_up_with_restatements();
+  if (!restating_ && cursor_.restated >= bulletin.restated()) {
+    overtaking_from_.reset();
+  } else if (!can_overtake()) {
+    co_await follow_restatements();
     co_return true;
   }
   if (cursor_.restated > bulletin.restated()) co_return false;
@@ -146,56 +152,58 @@ Task<bool> ViewSubscription::step() {
   co_return true;
 }
 
-// Restatements come first, but take turns with new finals once those have waited. A loss may void finals, so
-// none overtakes it.
-Task<> ViewSubscription::catch_up_with_restatements() {
-  const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+// Each is sent by a task of its own, which new finals may overtake without its losing its place.
+Task<> ViewSubscription::follow_restatements() {
+  if (restating_ && restating_->outcome) {
+    Restating ended = *std::exchange(restating_, std::nullopt);
+    or_throw(std::move(*ended.outcome));
+    cursor_ = {cursor_.view, cursor_.through, ended.number};
+    co_return;
+  }
+  if (!restating_ || checked_through_ < channel_->bulletin().restated()) {
+    const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
+    lossless_through_ = cursor_.restated;
+    for (const partition::Restatement& restatement : marks.recent_restatements) {
+      if (restatement.number <= cursor_.restated) continue;
+      if (!restatement.done || restatement.cause == partition::Restatement::Cause::kLoss) break;
+      lossless_through_ = restatement.number;
+    }
+    checked_through_ = marks.restatements_done();
+    if (!restating_) begin_restatement(marks);
+  }
+  if (!restating_->outcome && !can_overtake())
+    co_await restatement_ended_.wait_until(context_.runtime.now() + kTurn / 10);
+}
+
+void ViewSubscription::begin_restatement(const partition::Marks& marks) {
   if (marks.restatements_done() <= cursor_.restated)
     throw Error(sqlstate::kUnavailable, "the table's clock is behind");
-  lossless_through_ = cursor_.restated;
-  for (const partition::Restatement& restatement : marks.recent_restatements) {
-    if (restatement.number <= cursor_.restated) continue;
-    if (!restatement.done || restatement.cause == partition::Restatement::Cause::kLoss) break;
-    lossless_through_ = restatement.number;
-  }
-  if (finals_are_due()) {
-    finals_wait_since_.reset();
-    overtaking_until_ = context_.runtime.now() + kTurn;
-  }
-  if (is_overtaking()) co_return;
-  overtaking_until_ = {};
-
-  std::optional<Result<>> outcome;
-  Signal ended(context_.runtime);
-  const auto send = [&]() -> Task<> {
-    try {
-      co_await send_restated(marks.restatement_after(cursor_.restated));
-      outcome.emplace();
-    } catch (const Error& error) {
-      outcome = std::unexpected(error);
-    }
-    ended.notify();
-  };
-  TaskScope sending;
-  sending.spawn(send());
-  while (!outcome) {
-    if (finals_are_due() && !is_posting_) co_return;
-    co_await ended.wait_until(context_.runtime.now() + kTurn / 10);
-  }
-  or_throw(std::move(*outcome));
+  const partition::Restatement& restatement = marks.restatement_after(cursor_.restated);
+  // Where it had got to in a restatement that has since been folded into this one is of no use.
+  if (cursor_.restated + 1 < restatement.number)
+    cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
+  if (!overtaking_from_) overtaking_from_ = context_.runtime.now() + kTurn;
+  restating_ = Restating{restatement.number};
+  restating_tasks_.spawn(run_restatement(restatement));
 }
 
-bool ViewSubscription::is_overtaking() const {
+Task<> ViewSubscription::run_restatement(partition::Restatement restatement) {
+  Result<> outcome;
+  try {
+    co_await send_restated(std::move(restatement));
+  } catch (const Error& error) {
+    outcome = std::unexpected(error);
+  }
+  restating_->outcome = std::move(outcome);
+  restatement_ended_.notify();
+}
+
+// Not a loss, which may void finals.
+bool ViewSubscription::can_overtake() const {
   const Bulletin& bulletin = channel_->bulletin();
-  return cursor_.through < bulletin.through() && bulletin.restated() <= lossless_through_ &&
-         context_.runtime.now() < overtaking_until_;
-}
-
-bool ViewSubscription::finals_are_due() {
-  if (cursor_.through >= channel_->bulletin().through() || lossless_through_ <= cursor_.restated)
-    return false;
-  if (!finals_wait_since_) finals_wait_since_ = context_.runtime.now();
-  return context_.runtime.now() >= *finals_wait_since_ + kTurn;
+  return restating_ && !restating_->outcome && cursor_.through < bulletin.through() &&
+         restating_->number <= bulletin.restated() && bulletin.restated() <= lossless_through_ &&
+         context_.runtime.now() >= *overtaking_from_;
 }
 
 Cursor ViewSubscription::cursor_after_final(Timestamp end) const {
@@ -205,6 +213,7 @@ Cursor ViewSubscription::cursor_after_final(Timestamp end) const {
 Task<> ViewSubscription::send_live(SharedEdition final) {
   const Timestamp end = final->result.window.end;
   try {
+    const Turns::Turn posting = co_await posting_.take();
     co_await send_closed(final, cursor_after_final(end), Priority::kPane);
   } catch (const Error&) {
     unpaged_through_ = end;
@@ -214,19 +223,11 @@ Task<> ViewSubscription::send_live(SharedEdition final) {
 
 Task<> ViewSubscription::send_history(Timestamp through) {
   const auto cursor_after = [&](Timestamp end) { return cursor_after_final(end); };
-  const auto should_yield = [&] {
-    return cursor_.restated < channel_->bulletin().restated() && !is_overtaking();
-  };
-  std::shared_ptr<History> history;
-  if (co_await send_all(history, cursor_.through, through, {cursor_.restated}, retained_from_, cursor_after,
-                        should_yield))
-    advance(through);
+  const History::Terms terms{restating_ ? restating_->number : cursor_.restated};
+  if (co_await send_all(cursor_.through, through, terms, retained_from_, cursor_after)) advance(through);
 }
 
 Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
-  // Where it had got to in a restatement that has since been folded into this one is of no use.
-  if (cursor_.restated + 1 < restatement.number)
-    cursor_ = {cursor_.view, cursor_.through, restatement.number - 1};
   const bool is_loss = restatement.cause == partition::Restatement::Cause::kLoss;
   const Timestamp last = std::min(cursor_.through, restatement.watermark);
   const Timestamp retained_from =
@@ -241,13 +242,11 @@ Task<> ViewSubscription::send_restated(partition::Restatement restatement) {
     const auto cursor_after = [&](Timestamp end) {
       return Cursor{cursor_.view, cursor_.through, cursor_.restated, end};
     };
-    if (!co_await send_all(restated_history_, ends.begin - 1us, ends.end - 1us, terms, retained_from,
-                           cursor_after, [&] { return finals_are_due(); }))
-      co_return;
+    while (!co_await send_all(std::max(ends.begin - 1us, cursor_.restating_through), ends.end - 1us, terms,
+                              retained_from, cursor_after))
+      co_await outbox_.wait_for_room();
   }
-  restated_history_ = nullptr;
   if (is_loss) co_await withdraw_after(restatement.watermark);
-  cursor_ = {cursor_.view, cursor_.through, restatement.number};
 }
 
 TimeRange ViewSubscription::worth_announcing(TimeRange ends) const {
@@ -267,6 +266,7 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
   for (TimeRange window = windows.first_ending_after(ends.begin - 1us); window.end < ends.end;
        window = windows.next(window)) {
     co_await outbox_.wait_for_room();
+    const Turns::Turn posting = co_await posting_.take();
     co_await send_closed(std::make_shared<Edition>(WindowResult{window, Status::kRestated}), cursor_,
                          Priority::kScan);
   }
@@ -275,14 +275,13 @@ Task<> ViewSubscription::withdraw_after(Timestamp watermark) {
 
 // False if it gave up its turn early, because the subscriber stalled or others wait. The cursor says where.
 // It fails if retention has cut into a window that starts at or after `retained_from`.
-Task<bool> ViewSubscription::send_all(std::shared_ptr<History>& history, Timestamp after, Timestamp through,
-                                      History::Terms terms, Timestamp retained_from,
-                                      std::function<Cursor(Timestamp end)> cursor_after,
-                                      std::function<bool()> should_yield) {
+Task<bool> ViewSubscription::send_all(Timestamp after, Timestamp through, History::Terms terms,
+                                      Timestamp retained_from,
+                                      std::function<Cursor(Timestamp end)> cursor_after) {
   Turns::Turn turn = co_await outbox_.backlog().take_turn();
   const Instant turn_ends = context_.runtime.now() + kTurn;
   if (!outbox_.has_room()) co_return false;
-  while (after < through) {
+  for (std::shared_ptr<History> history; after < through;) {
     if (!history || !history->can_go_on_from(after, terms))
       history = channel_->history(after, through, terms);
     if (after == history->windows().through()) {
@@ -304,24 +303,26 @@ Task<bool> ViewSubscription::send_all(std::shared_ptr<History>& history, Timesta
     if (edition->is_paged()) turn = nullptr;
     try {
       const Timer yielding = context_.runtime.after(kSlowHistory, [&turn] { turn = nullptr; });
+      const Turns::Turn posting = co_await posting_.take();
       co_await send_closed(edition, cursor_after(after), Priority::kScan);
     } catch (const Error&) {
       history->abandon();
       throw;
     }
-    if (should_yield()) co_return false;
     if (!turn) turn = co_await outbox_.backlog().take_turn();
     while (!co_await outbox_.wait_for_room(context_.runtime.now() + kTurn / 10)) {
       if (outbox_.backlog().has_queue()) co_return false;
     }
-    if (outbox_.backlog().has_queue() && context_.runtime.now() >= turn_ends) co_return false;
+    const bool restatement_waits =
+        restating_ ? restating_->outcome.has_value() : cursor_.restated < channel_->bulletin().restated();
+    if ((outbox_.backlog().has_queue() || restatement_waits) && context_.runtime.now() >= turn_ends)
+      co_return false;
   }
   co_return true;
 }
 
+// The caller has the turn of posting_.
 Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priority priority) {
-  is_posting_ = true;
-  const auto posted = on_release([this] { is_posting_ = false; });
   const WindowResult& result = edition->result;
   retained_from_ = std::min(retained_from_, result.window.begin);
   const auto sent = provisional_.find(result.window.end);
@@ -333,15 +334,24 @@ Task<> ViewSubscription::send_closed(SharedEdition edition, Cursor next, Priorit
   if (result.rows.rows > 0 || edition->is_paged() || result.error || last_revision > 0) {
     const Delivery delivery{edition, nullptr, last_revision + 1, as_given(next), options_.json};
     if (edition->is_paged()) {
-      co_await send_pages(delivery);
+      try {
+        co_await send_pages(delivery);
+      } catch (const Error& error) {
+        // A window that has been begun cannot be begun again, nor followed by another.
+        if (stage_ == Stage::kWithinWindow) outbox_.fail(error);
+        throw;
+      }
     } else {
       const bool more_follows = priority == Priority::kPane && channel_->bulletin().final_after(next.through);
       co_await post(delivery, priority, more_follows);
     }
     revision_max_ = std::max(revision_max_, delivery.revision);
   }
-  cursor_ = next;
-  advance(next.through);
+  if (is_restated) {
+    cursor_.restating_through = next.restating_through;
+  } else {
+    advance(next.through);
+  }
 }
 
 Task<> ViewSubscription::send_pages(Delivery delivery) {
@@ -360,8 +370,9 @@ Task<> ViewSubscription::send_pages(Delivery delivery) {
 Task<ViewSubscription::Posted> ViewSubscription::post(Delivery delivery, Priority priority,
                                                       bool more_follows) {
   const bool is_for_all = priority != Priority::kScan && !options_.filter;
-  while (true) {
+  for (Turns::Turn with_memory;;) {
     std::vector<EventPtr> events = co_await renderer_->events_for(delivery, priority);
+    with_memory = nullptr;
     if (events.empty()) co_return Posted::kNothing;
     const Posted posted = events.back()->more ? Posted::kPart : Posted::kEnd;
     if (outbox_.admits(events, is_for_all)) {
@@ -379,7 +390,7 @@ Task<ViewSubscription::Posted> ViewSubscription::post(Delivery delivery, Priorit
     } catch (const Error& error) {
       spdlog::debug("a subscriber's events cannot wait on disk: {}", error.message());
     }
-    co_await sleep(context_.runtime, kStall / 2);
+    with_memory = co_await outbox_.backlog().wait_for_memory();
   }
 }
 

@@ -32,6 +32,11 @@ class ViewSubscription {
 
   enum class Posted : uint8_t { kNothing, kPart, kEnd };  // Of a window.
 
+  struct Restating {
+    uint32_t number = 0;
+    std::optional<Result<>> outcome;
+  };
+
   struct Sent {
     SharedEdition edition;
     uint32_t revision = 0;
@@ -42,9 +47,10 @@ class ViewSubscription {
   Task<> move_to(SharedView successor);
   Task<Timestamp> before_newest_final(Timestamp watermark);
   Task<bool> step();
-  Task<> catch_up_with_restatements();
-  bool is_overtaking() const;
-  bool finals_are_due();
+  Task<> follow_restatements();
+  void begin_restatement(const partition::Marks& marks);
+  Task<> run_restatement(partition::Restatement restatement);
+  bool can_overtake() const;
   Cursor cursor_after_final(Timestamp end) const;
   Task<> send_live(SharedEdition final);
   Task<> send_history(Timestamp through);
@@ -52,9 +58,8 @@ class ViewSubscription {
   // Those of the windows that end in `ends` which are sent after a loss even if they are empty.
   TimeRange worth_announcing(TimeRange ends) const;
   Task<> withdraw_after(Timestamp watermark);
-  Task<bool> send_all(std::shared_ptr<History>& history, Timestamp after, Timestamp through,
-                      History::Terms terms, Timestamp retained_from,
-                      std::function<Cursor(Timestamp end)> cursor_after, std::function<bool()> should_yield);
+  Task<bool> send_all(Timestamp after, Timestamp through, History::Terms terms, Timestamp retained_from,
+                      std::function<Cursor(Timestamp end)> cursor_after);
   Task<> send_closed(SharedEdition edition, Cursor next, Priority priority);
   Task<> send_pages(Delivery delivery);
   Task<Posted> post(Delivery delivery, Priority priority, bool more_follows = false);
@@ -82,15 +87,19 @@ class ViewSubscription {
   // The mergers may no longer have the pages of the bulletin's finals that end by this.
   Timestamp unpaged_through_ = kBeginningOfTime;
   std::map<Timestamp, Sent> provisional_;  // By end.
-  bool is_posting_ = false;                // A closed window, which must not be left half sent.
-  // While it lacks restatements.
-  std::shared_ptr<History> restated_history_;  // It reads on while finals overtake.
-  uint32_t lossless_through_ = 0;              // None of those up to this one is a loss.
-  std::optional<Instant> finals_wait_since_;
-  Instant overtaking_until_;
   uint32_t revision_max_ = 0;
   Timestamp closed_through_ = kBeginningOfTime;  // The furthest that the bulletin has been.
   Timestamp reported_through_ = kBeginningOfTime;
+
+  Turns posting_;  // One closed window at a time.
+  std::optional<Restating> restating_;
+  Signal restatement_ended_;
+  // Of the restatements that it lacks, it has seen those through the first, and none through the second is a
+  // loss.
+  uint32_t checked_through_ = 0;
+  uint32_t lossless_through_ = 0;
+  std::optional<Instant> overtaking_from_;  // While it lacks any.
+  TaskScope restating_tasks_;
 };
 
 }  // namespace millrace::window

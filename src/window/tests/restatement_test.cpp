@@ -130,6 +130,28 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
   expect_finals(view);
 }
 
+TEST_F(Restatements, OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals) {
+  costs = {.cores = 4, .job = 20ms};
+  form();
+  const TestView& view = create(
+      {.window = {1s, 1s}, .terms = {{compare("district", "=", "1"), [](const Record& record, TimeRange) {
+                                        return record.district == 1;
+                                      }}}});
+  write({}, kStart);
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kStart});
+  world->run_for(3s);
+  std::vector<Record> late(60);
+  for (Timestamp time = kStart - 61h; Record& record : late) record.time = time += 1h;
+  late.back().district = 1;
+  write(late, {});
+  world->run(partition::restate(*router, table->id, {.end = kStart}));
+  records.push_back(late.back());
+  for (Timestamp time = kStart; time < kStart + 40s; time += 1s, world->run_for(1s))
+    write(std::vector<Record>{{1, time, 1}}, time + 1s);
+  EXPECT_TRUE(told[view.def->id].closed().contains(late.back().time + 1s));
+  expect_finals(view);
+}
+
 TEST_F(Restatements, ThoseOfOtherPeriodsDoNotKeepALargeWindowFromBeingRecomputed) {
   costs = {.cores = 4, .counted = {{"window_records_scanned_total", 2us}}};
   form(3, 1, {}, size_t{8} << 20);

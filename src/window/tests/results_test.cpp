@@ -274,6 +274,36 @@ TEST_F(Results, SlowSubscribersAtDifferentWindowsStayWithinTheMemoryAndDelayNoFi
   EXPECT_EQ(metric("query_spill_bytes"), 0);
 }
 
+TEST_F(Results, WithNoRoomOnDiskFilteredFinalsGoAsSoonAsThereIsMemory) {
+  form(3, 1, {}, size_t{32} << 20);
+  nodes[0].machine->disk_faults.capacity_bytes = uint64_t{900} << 20;
+  const TestView& view = create({.window = {1s, 1s}, .keys = {"meter"}});
+  int served = 0;
+  const auto read_one = [&](int number) -> Task<> {
+    const expr::Expr filter =
+        expr::call("<>", {expr::column(0, expr::kBigint), expr::number(std::to_string(number))});
+    const std::unique_ptr<Subscription> subscription =
+        nodes[0].windows->subscribe({.views = {view.def},
+                                     .finals_only = true,
+                                     .from = kStart - 1min,
+                                     .json = true,
+                                     .filters = {{view.def->id, filter}}});
+    while (std::ranges::count(co_await subscription->next(), Event::Type::kWindow, &Event::type) == 0) {
+    }
+    co_await sleep(nodes[0].machine->runtime(), 100ms);
+    ++served;
+  };
+  TaskScope readers;
+  for (int number = 0; number < 100; ++number) readers.spawn(read_one(number));
+  std::vector<Record> some(8000, {.time = kStart - 1min});
+  for (int64_t meter = 0; Record& record : some) record.meter = meter++;
+  write(some, {});
+  world->run_for(3s);
+  write({}, kStart);
+  EXPECT_TRUE(world->run_until([&] { return served == 100; }, 5s));
+  EXPECT_EQ(metric("query_spilled_bytes_total"), 0);
+}
+
 TEST_F(Results, SlowSubscribersOfManySmallWindowsDoNotFillTheMemoryUntilTheyAreEvicted) {
   form(3, 1, {}, size_t{32} << 20);
   const TestView& view = create({.window = {1s, 1s}, .keys = {"meter"}});
@@ -420,6 +450,28 @@ TEST_F(Results, AViewWithMoreRowsThanFitInMemoryGetsItsFinalsAndHoldsUpNoOther) 
       std::ranges::copy(event->rows.columns[0].as<int64_t>(), std::back_inserter(meters));
   }
   EXPECT_TRUE(std::ranges::is_sorted(meters));
+}
+
+TEST_F(Results, AWindowThatWasTooLargeForMemoryLeavesTheDiskOnceItIsSent) {
+  form(3, 1, {}, size_t{8} << 20);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
+  for (Timestamp time = kStart - 1min; time < kStart - 20s; time += 10s) {
+    std::vector<Record> some(2000, {.time = time});
+    for (int64_t meter = 0; meter < 60'000; write(some, {})) {
+      for (Record& record : some) record.meter = meter++;
+    }
+  }
+  write({}, kStart);
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kBeginningOfTime});
+  int64_t most_bytes = 0;
+  ASSERT_TRUE(world->run_until(
+      [&] {
+        most_bytes = std::max(most_bytes, metric("query_spill_bytes"));
+        return told[view.def->id].final_through >= kStart - 20s;
+      },
+      2min));
+  EXPECT_GT(most_bytes, 0);
+  EXPECT_LT(most_bytes, metric("query_spilled_bytes_total") / 2);
 }
 
 TEST_F(Results, ViewsComeAndGoUnderLoadWithoutDisturbingOthers) {
