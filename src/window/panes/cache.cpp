@@ -393,11 +393,11 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   updated_.notify();
 }
 
-// Neither one view that exceeds its allowance nor a reader's may be everybody's trouble. And a first reading
-// is of records that have been taken already.
+// Neither one view that exceeds its allowance nor a reader's may be everybody's trouble. And a long first
+// reading is no sign of too many writes, unless it is for a set that a scan has left out.
 bool PaneCache::slows_writes(const Job& job) {
   const Entry& entry = *job.entry;
-  return !entry.is_reading_all() &&
+  return (!entry.is_reading_all() || entry.was_left_out) &&
          (!entry.is_slow || (!entry.is_readers && entry.panes.recipe().keeps_allowance));
 }
 
@@ -410,10 +410,12 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const bool was_slow = std::ranges::any_of(job.update.passes, &Pass::is_slow);
   entry.is_slow |= was_slow;
   if (!entry.panes.finish(std::move(job.update))) {
+    entry.was_left_out = was_slow;
     if (!is_seal) entry.enter(was_slow ? Entry::State::kResting : Entry::State::kCrowded, now);
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
+    entry.was_left_out = false;
     const Instant last = std::exchange(entry.filled_at, now);
     const bool is_pressed =
         4 * (scanned_at - began_at) > std::clamp(now - last, kPressedFillEvery, kFillEvery);

@@ -59,6 +59,7 @@ class PaneCache {
     Instant state_since;
     bool is_updating = false;
     bool is_slow = false;                      // It is updated alone, for pulls that are apart.
+    bool was_left_out = false;                 // For that, and has yet to read its open records again.
     bool is_readers = false;                   // As in PanesWanted.
     size_t waiters = 0;                        // Such pulls, while it is.
     std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
