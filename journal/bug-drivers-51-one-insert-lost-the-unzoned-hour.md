@@ -6,10 +6,10 @@
 
 **Cause.** Only the readers of files and `COPY` watched for a key that comes twice in such an hour.
 
-**Fix.** An `INSERT` notes which of its constants were taken for UTC in such an hour, and refuses a key that has one twice. A Kafka message is watched as a request is.
+**Fix.** An `INSERT` notes which of its constants, parameters or columns of local timestamps were taken for UTC in such an hour, and refuses a key that has one twice. A Kafka message is watched as a request is.
 
-The rest is K1. The executions of a driver's batch, and Kafka messages, are requests of their own, and may be resends. Not watched either are times that a query gives, and text parameters of type `timestamptz`, which are parsed before the statement is bound.
+The rest is K1. The executions of a driver's batch, and Kafka messages, are requests of their own, and may be resends. A cast within a query is the user's own choice, as it is with a zone.
 
 **Cost.** A long `INSERT` that repeats such a row is read the slow way.
 
-**Test.** `test_one_insert_without_a_zone_does_not_lose_a_pass`, which failed before, and `Decode.AKeyOfTheRepeatedHourMayComeInTwoMessagesButNotTwiceInOne`.
+**Test.** `test_one_insert_without_a_zone_does_not_lose_a_pass`, and `test_unzoned_times_that_are_no_literals_do_not_lose_a_pass`, which failed before, and `Decode.AKeyOfTheRepeatedHourMayComeInTwoMessagesButNotTwiceInOne`.

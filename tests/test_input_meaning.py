@@ -7,7 +7,7 @@ import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from datetime import datetime
 from decimal import Decimal
 from typing import Any
@@ -222,14 +222,27 @@ def test_one_insert_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster,
     assert meters.count() == 2 * count
 
 
-@pytest.mark.xfail(reason="drivers-51: a text parameter is parsed before its statement is bound",
-                   raises=AssertionError)
-def test_text_parameters_without_a_zone_do_not_lose_a_pass(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("way", ["text", "datetime", "execute", "query"])
+def test_unzoned_times_that_are_no_literals_do_not_lose_a_pass(shared_cluster: Cluster, way: str) -> None:
     meters = Meters(shared_cluster[0], view=False)
-    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, %s), (1, %s)".encode()
-    with meters.node.connect() as connection, suppress(psycopg.DataError):
-        connection.execute(insert, ["2025-10-26 02:30"] * 2)
-    assert meters.count() != 1
+    into = f"INSERT INTO {meters.table} (meter, ts)"
+    with meters.node.connect() as connection:
+        connection.execute(f"PREPARE p AS {into} VALUES (1, $1), (1, $2)".encode())
+
+        def insert_twice(time: str) -> None:
+            statements = {"execute": f"EXECUTE p('{time}', '{time}')",
+                          "query": f"""{into} SELECT 1, t FROM generate_series(1, 2),
+                                       (VALUES (timestamp '{time}')) AS times(t)"""}
+            if way in statements:
+                connection.execute(statements[way].encode())
+            else:
+                value = time if way == "text" else datetime.fromisoformat(time)
+                connection.execute(f"{into} VALUES (1, %s), (1, %s)".encode(), [value] * 2)
+
+        with pytest.raises(psycopg.DataError, match="comes twice"):
+            insert_twice("2025-10-26 02:30")
+        insert_twice("2025-10-27 02:30" if way == "query" else "2025-10-26 02:30+00:00")
+    assert meters.count() == 1
 
 
 def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:

@@ -63,20 +63,22 @@ Expr convert(Expr value, Type to, const Context& context);
 
 // `value` is a constant text or local timestamp.
 Expr convert_noting_unzoned(const Expr& value, Context context) {
-  const std::shared_ptr<std::set<int64_t>> noted = std::move(context.unzoned_times);
+  const std::shared_ptr<Unzoned> noted = std::move(context.unzoned);
   Expr time = convert(value, kTimestamp, context);
   if (!time.is_constant() || time.is_null() || !format::UnzonedTimes::is_watched(time.as<int64_t>()))
     return time;
   const bool is_date = value.type == kText && !value.value->contains(':');
   context.zone = "<+01>-01";
-  if (!is_date && convert(value, kTimestamp, context) != time) noted->insert(time.as<int64_t>());
+  if (!is_date && convert(value, kTimestamp, context) != time) noted->times.insert(time.as<int64_t>());
   return time;
 }
 
 Expr convert(Expr value, Type to, const Context& context) {
-  if (context.unzoned_times && to == kTimestamp && value.is_constant() && !value.is_null() &&
+  if (context.unzoned && to == kTimestamp && value.is_constant() && !value.is_null() &&
       (value.type == kText || value.type.id == TypeId::kLocalTimestamp))
     return convert_noting_unzoned(value, context);
+  if (context.unzoned && to == kTimestamp && value.type.id == TypeId::kLocalTimestamp && !value.is_constant())
+    context.unzoned->may_be_any = true;
   const bool untyped = std::exchange(value.untyped, false);
   if (value.type == to) return value;
   if (value.is_null()) return null(to);

@@ -75,6 +75,12 @@ struct Expr {
   std::strong_ordering operator<=>(const Expr&) const;
 };
 
+// The times that were taken for UTC for want of a zone, of those that some zone has twice.
+struct Unzoned {
+  std::set<int64_t> times;
+  bool may_be_any = false;  // A column of local timestamps is converted.
+};
+
 // What a session contributes to the meaning of an expression.
 struct Context {
   std::string zone = "UTC";
@@ -84,9 +90,7 @@ struct Context {
   Duration into_transaction{};  // From `now` until the statement began.
   // For values that can never be corrected: no local time that the zone has twice, or never, is converted.
   bool refuses_unclear_times = false;
-  // If set, it collects the constants that were taken for UTC for want of a zone, if some zone has them
-  // twice.
-  std::shared_ptr<std::set<int64_t>> unzoned_times;
+  std::shared_ptr<Unzoned> unzoned;  // If set, conversions add to it.
 };
 
 Expr column(uint32_t index, Type type);

@@ -190,12 +190,15 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   Environment environment = environment_of(session);
   environment.catalog = co_await session.draft.catalog();
   environment.parameters.emplace();
-  const Prepared prepared = find_prepared(session, execute.name);
+  Prepared prepared = find_prepared(session, execute.name);
   if (execute.n_params != prepared.parameter_types.size()) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
   if (prepared.statement.text().empty()) co_return completed("EXECUTE");
   environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
+  const auto unzoned = std::make_shared<expr::Unzoned>();
+  if (prepared.refuses_unclear_times && environment.context.zone == "UTC")
+    environment.context.unzoned = unzoned;
   const auto evaluate = [environment, statement, types = prepared.parameter_types] {
     Binder binder{environment};
     std::vector<Column> values;
@@ -205,6 +208,7 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   };
   std::vector<Column> parameters =
       co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
+  prepared.unzoned_times = unzoned->times;
   co_return co_await run(session, prepared, {std::move(parameters)});
 }
 
@@ -212,6 +216,8 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
   environment.array_parameters = prepared.array_parameters;
+  if (!prepared.unzoned_times.empty())
+    environment.context.unzoned = std::make_shared<expr::Unzoned>(prepared.unzoned_times);
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   check_columns(prepared, bound->command.columns.value_or(Schema()));

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/time.h"
 #include "query/execution.h"
@@ -33,6 +34,7 @@ struct Prepared {
   ArrayParameters array_parameters;
   std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
   bool refuses_unclear_times = false;   // Among its parameters. See expr::Context.
+  std::set<int64_t> unzoned_times;      // Among the values that this copy is to run with. See expr::Unzoned.
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure

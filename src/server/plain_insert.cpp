@@ -89,8 +89,7 @@ class TupleReader {
   int64_t read_time(std::string_view text) {
     const int64_t time = format::parse_timestamp(text, options_);
     format::refuse_unclear_time(text, options_);
-    has_watched_time_ |= options_.zone == absl::UTCTimeZone() && format::UnzonedTimes::is_watched(time) &&
-                         format::is_local_time(text, options_);
+    has_watched_time_ |= format::UnzonedTimes::is_watched(text, time, options_);
     return time;
   }
 

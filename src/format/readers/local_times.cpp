@@ -226,6 +226,10 @@ bool UnzonedTimes::is_watched(int64_t micros) {
   return is_usual || has_repeated_time(micros, micros);
 }
 
+bool UnzonedTimes::is_watched(std::string_view text, int64_t micros, const Options& values) {
+  return values.zone == absl::UTCTimeZone() && is_watched(micros) && is_local_time(text, values);
+}
+
 Error UnzonedTimes::repeated_key(std::string_view time, std::string_view advice) {
   return {kInvalidDatetime, "the key with \"{}\" comes twice, in a night when clocks go back{}",
           excerpt(time),
@@ -235,7 +239,7 @@ Error UnzonedTimes::repeated_key(std::string_view time, std::string_view advice)
 }
 
 void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
-  if (!is_watched(micros) || !is_local_time(text, values_)) return;
+  if (!is_watched(text, micros, values_)) return;
   const uint64_t key = XXH3_64bits_withSeed(&micros, sizeof micros, series());
   if ((key & unsampled_) != 0) return;
   if (!seen_.insert(key).second) {

@@ -119,6 +119,8 @@ class UnzonedTimes {
 
   static bool is_on_such_a_day(int64_t time);
   static bool is_watched(int64_t micros);
+  // And was taken for UTC for want of a zone. `text` was parsed as `micros`.
+  static bool is_watched(std::string_view text, int64_t micros, const Options& values);
   static Error repeated_key(std::string_view time, std::string_view advice = {});
   // Throws if the series has had this time before. `text` was parsed as `micros`, and `series` gives a hash.
   void check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series);

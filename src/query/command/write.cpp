@@ -1,5 +1,5 @@
 // INSERT, UPDATE, DELETE, TRUNCATE and CALL.
-#include <unordered_set>
+#include <absl/container/flat_hash_set.h>
 
 #include "column/builder.h"
 #include "column/kernels.h"
@@ -30,23 +30,27 @@ bool reads(Plan& plan, partition::TableId table) {
 // As format::UnzonedTimes, for the rows of one statement.
 class UnzonedKeys {
  public:
-  explicit UnzonedKeys(std::shared_ptr<const std::set<int64_t>> times) : times_(std::move(times)) {}
+  explicit UnzonedKeys(std::shared_ptr<const expr::Unzoned> unzoned) : unzoned_(std::move(unzoned)) {}
 
   void check(const partition::TableDef& table, const Batch& rows) {
-    if (!times_ || times_->empty()) return;
+    if (!unzoned_ || (unzoned_->times.empty() && !unzoned_->may_be_any)) return;
     const std::vector<uint64_t> keys = hash_rows(rows, table.key);
     const Column& times = rows.columns[table.event_time];
     for (size_t row = 0; row < rows.rows; ++row) {
       const int64_t time = times.as<int64_t>()[row];
-      if (!times_->contains(time) || seen_.insert(keys[row]).second) continue;
+      if (!(unzoned_->may_be_any ? format::UnzonedTimes::is_watched(time) : unzoned_->times.contains(time)))
+        continue;
+      if (seen_.size() < kKeysMax ? seen_.insert(keys[row]).second : !seen_.contains(keys[row])) continue;
       throw format::UnzonedTimes::repeated_key(
           absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(time), absl::UTCTimeZone()));
     }
   }
 
  private:
-  std::shared_ptr<const std::set<int64_t>> times_;
-  std::unordered_set<uint64_t> seen_;
+  static constexpr size_t kKeysMax = 900'000;  // The first, which are enough to show a night in local time.
+
+  std::shared_ptr<const expr::Unzoned> unzoned_;
+  absl::flat_hash_set<uint64_t> seen_;
 };
 
 Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
@@ -240,7 +244,8 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   const Target target(binder, *insert.relation);
   expr::Context storing = binder.environment.context;
   storing.refuses_unclear_times = target.stream != nullptr;
-  if (target.stream && storing.zone == "UTC") storing.unzoned_times = std::make_shared<std::set<int64_t>>();
+  if (target.stream && storing.zone == "UTC" && !storing.unzoned)
+    storing.unzoned = std::make_shared<expr::Unzoned>();
   // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
     binder.environment.context = storing;
@@ -262,7 +267,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   }
   return {{},
           [target, plan = std::move(plan), traits = PlanTraits(binder),
-           unzoned = storing.unzoned_times](SessionState& session) mutable {
+           unzoned = storing.unzoned](SessionState& session) mutable {
             return insert_rows(session, target, std::move(plan), traits, UnzonedKeys(unzoned));
           },
           rows};

@@ -219,8 +219,11 @@ Task<> Conversation::bind(Message message) {
       bound.parameters.push_back(parse_parameter(value, formats.binary(index), types[index],
                                                  declared_oid(bound.prepared, index), options));
       if (bound.prepared.refuses_unclear_times && types[index].id == TypeId::kTimestamp &&
-          !formats.binary(index))
+          !formats.binary(index)) {
         format::refuse_unclear_time(value, options);
+        const int64_t time = bound.parameters.back().as<int64_t>()[0];
+        if (format::UnzonedTimes::is_watched(value, time, options)) bound.prepared.unzoned_times.insert(time);
+      }
     }
   }
   std::vector<int16_t> result_codes = read_list<int16_t>(message);
