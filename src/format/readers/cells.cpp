@@ -83,8 +83,9 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   const size_t start = has_colons ? colon - 2 : before.find_last_not_of("0123456789") + 1;
   if (start > before.size()) return;
   const std::string_view from = trim(before.substr(start));
-  const char lead = start == 0 ? '\0' : text[start - 1];
-  const bool is_iso = lead == 'T';
+  const size_t lead_at = before.find_last_not_of("0123456789", std::min(colon, before.size()) - 1);
+  const char lead = lead_at == std::string_view::npos ? '\0' : text[lead_at];
+  const bool is_iso = lead == 'T' || (lead == 't' && lead_at > 0 && is_digit(text[lead_at - 1]));
   if (has_colons ? !to.contains(':')
                  : from.size() != 4 || to.size() != 4 || !std::ranges::all_of(to, is_digit) ||
                        !(is_iso || is_space(lead)))
@@ -96,7 +97,8 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
     return first % 100 * 60 + digits_value(in.take_digits()) % 100;
   };
   const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
-  const bool is_a_zones = minutes(to) >= 60 && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
+  const bool is_a_zones =
+      (minutes(to) >= 60 || (is_iso && minutes(to) == 0)) && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
   // With the load's own offset, the start of a span is the same time.
   const auto may_be_span = [&] {
     return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);

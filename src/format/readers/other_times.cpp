@@ -42,7 +42,11 @@ void OtherTimes::note_distance(size_t column, int64_t micros, int64_t event_time
   if (track.distances.size() == kDistancesMax && !track.distances.contains(length)) return;
   Distance& distance = track.distances[length];
   if (++distance.rows > kRowsFollowed || distance.is_step || length == 0) return;
-  for (const int64_t neighbour : {event_time - length, micros}) track.awaited[{series(), neighbour}] = length;
+  // An end may be inclusive, as in 02:00:00 to 02:14:59.
+  const int64_t short_by = kMicrosPerMinute - length % kMicrosPerMinute;
+  const int64_t step = length > 0 && short_by <= kMicrosPerSecond ? length + short_by : length;
+  for (const int64_t neighbour : {event_time - step, event_time + step})
+    track.awaited[{series(), neighbour}] = length;
 }
 
 // A few intervals may be cut short, as a meter's last is. Among delays, one may equal the step by chance.

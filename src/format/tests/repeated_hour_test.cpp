@@ -145,7 +145,7 @@ Loaded load_with_another_time(const Export& form, const std::function<int64_t()>
 
 TEST(RepeatedHour, AnotherTimeThatBoundsAnIntervalIsPlaced) {
   for (const Export& form : exports()) {
-    for (const int64_t distance : {-form.step, int64_t{0}, form.step})
+    for (const int64_t distance : {-form.step, int64_t{0}, form.step - 1, form.step})
       EXPECT_EQ(load_with_another_time(form, [&] { return distance; }).right, form.night().size())
           << distance;
   }
