@@ -19,6 +19,7 @@
 | K43 | `burst-4-death` | 2.2 s without an acknowledgement, and a final of 5.9 s | Yes |
 
 - **Cause.** In those that repeat, the nodes had no processor to spare, or one final had millions of rows. A final's work grows with its rows and with the windows that close together, and neither has a bound.
-- **Fix.** None.
+- **Fix.** None. Slowing feeds once finals are 0.75 s late, and not 1.5 s, was tried side by side: the worst final went from 9.1 s to 6.8 in the burst, and from 6.0 s to 8.6 in the outage.
+  That is within the noise and still over 5 s, so it was left out.
 - **Cost.** None.
 - **Test.** test_the_last_of_many_finals_is_on_time is expected to fail. With 6,000 windows it passes in under a second. The others depend on a machine's speed, and have none.
