@@ -5,6 +5,8 @@
 - **Cause.** Panes take about ten times as much unpacked as they do on the way, and were charged only afterwards. Assembling a window takes about 100 bytes a group, and was not charged at all.
 - **Fix.** In part. A merger or reader estimates what an answer will take, and asks for less time, or fewer groups, if that is too much. A merger reserves room before it
   assembles a revision, and a leader keeps room for its largest filler to grow. That load now peaks at 234 MiB. The estimate alone left 264 MiB at 1M meters, where the set fits and is published.
-  At 5M meters and 500,000 records a second, mergers still reach 266 MiB about when they shed the set, probably as its tables double.
+  At 5M meters and 500,000 records a second, nodes still reach 255 to 266 MiB about when they shed the set. I first blamed the merger's tables. A trace of the peak
+  around each of its steps showed otherwise: on both mergers it rose between steps, while they held 1 to 22 MiB of panes, and last just after the set was shed. That points to the leaders' scans
+  on the same nodes, for catching up and recomputing. A heap profile gave nothing in time, and no change was tried.
 - **Cost.** Where the views' memory is nearly full, a large set is suspended, or goes without revisions, sooner. A window with a row for each meter [fails sooner](bug-capacity-1-fewer-rows-fit.md) too.
 - **Test.** `test_millions_of_meters_at_one_instant`, which fails on 0.3.0; `test_a_window_of_millions_of_meters`, which need not; and `test_a_view_by_meter_under_steady_load`, now with 5M meters and expected to fail.

@@ -200,7 +200,7 @@ def test_a_final_of_as_many_rows_as_release_0_3_0_gave(small: Cluster, rows: int
     assert (window["status"], len(window["rows"])) == ("final", 3)
 
 
-@pytest.mark.xfail(reason="record-3: a merger's tables double before it sheds their set",
+@pytest.mark.xfail(reason="record-3: some work around the shedding of a set is not charged",
                    raises=AssertionError, strict=False)
 def test_a_view_by_meter_under_steady_load(small: Cluster) -> None:
     load = "bench grid --seed 1 --meters 5000000 --speed 2 --seconds 45 --queries 1 --analysts 0 --meter-view"

@@ -139,6 +139,22 @@ def test_a_subscriber_that_resumes_after_the_clocks_loss_gets_nothing_from_befor
         assert next_with(messages, status="restated")["window_end"] == at(50)
 
 
+def test_lost_saved_windows_bring_a_subscriber_nothing_from_before_it_began(cluster: Cluster) -> None:
+    meters = Meters(cluster[2])
+    meters.node.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = 'forever')")
+    meters.save(*(reading(1, second) for second in range(1, 50, 10)), progress=at(50))
+    eventually(lambda: meters.node.sql("SELECT saved_through FROM millrace.views")[0][0])
+    cluster.await_health()
+    with subscribe(cluster[2], view=meters.view, emit="final", since=at(40)) as messages:
+        next_with(messages, window_end=at(50))
+        for node in cluster.nodes[:2]:
+            node.wipe()
+        cluster.run("recover", "--accept-loss")
+        eventually(lambda: meters.send(reading(1, 51), feed="north", progress=at(60)).status == 200)
+        while (window := next_with(messages, type="window"))["window_end"] != at(60):
+            assert window["window_end"] == at(50)
+
+
 def test_views_are_restated_when_a_diverged_replica_is_discarded(cluster: Cluster) -> None:
     """Nothing tells how long ago its group went on without it."""
     meters = Meters(cluster[1], partitions=1)

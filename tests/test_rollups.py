@@ -243,14 +243,23 @@ def test_a_top_with_more_ties_than_fit_a_node_is_saved(make_cluster: Callable[..
     assert node.sql("SELECT count(*), sum(k), max(place) FROM r") == [(1_500_000, 750_000 * 1_500_001, 1)]
 
 
-@pytest.mark.xfail(reason="core-25: revise_every is part of the plan",
-                   raises=psycopg.errors.InvalidTableDefinition)
 def test_a_rollup_can_be_revised_more_often(cluster: Cluster) -> None:
-    cluster[0].sql("CREATE TABLE t (ts timestamptz PRIMARY KEY) WITH (event_time = ts, partitions = 1)")
-    for seconds in 10, 1:
-        cluster[0].sql(f"""CREATE OR REPLACE MATERIALIZED VIEW v
-                           WITH (retention = 'forever', revise_every = '{seconds} s') AS
-                           SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 day') GROUP BY 1""")
+    meters = Meters(cluster[0], view=False)
+
+    def define(revise_every: str) -> None:
+        meters.node.sql(f"""CREATE OR REPLACE MATERIALIZED VIEW {meters.view}
+                            WITH (retention = 'forever', revise_every = '{revise_every}')
+                            AS {meters.select(TUMBLE)}""")
+
+    define("1 hour")
+    meters.save(reading(1, 1), progress=at(10))
+    eventually(lambda: meters.node.sql("SELECT saved_through FROM millrace.views")[0][0])
+    define("100 ms")
+    assert meters.node.sql("SELECT saved_through IS NOT NULL FROM millrace.views") == [(True,)]
+    with subscribe(cluster[1], view=meters.view) as messages:
+        for meter in 1, 2, 3:
+            meters.save(reading(meter, 11))
+            assert [row["meter"] for row in next_with(messages, status="provisional")["rows"]] == [meter]
 
 
 def test_a_large_window_of_one_instant_is_saved(make_cluster: Callable[..., Cluster]) -> None:

@@ -196,6 +196,13 @@ void apply_change(State& state, ReplaceView replace) {
   check_same(view.name, old ? old->id : 0, view.id);
   if (!old || view.table != old->table)
     throw Error(sqlstate::kInvalidView, "view \"{}\" must keep its table", view.name);
+  if (replace.keeps_results) {
+    check_same(view.name, old->plan_id(), view.plan_id());
+    ViewDef revised = *old;
+    revised.plan = std::move(view.plan);
+    revised.sql = std::move(view.sql);
+    return put(state.views, std::move(revised));
+  }
   if (saved_windows_of(state, view.id)) {
     throw Error(
         sqlstate::kInvalidView,

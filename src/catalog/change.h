@@ -75,6 +75,9 @@ struct CreateView {
 // with.
 struct ReplaceView {
   ViewDef view;
+  Since<4> since_4;
+  // It computes just what the plan with its plan_id() does, so all that goes by that id stays.
+  bool keeps_results = false;
 };
 
 // Creates it; or if it has an id, replaces that view, whose columns it must begin with.

@@ -226,15 +226,11 @@ Task<bool> announce_losses(Client& client, const catalog::State& state, std::spa
         survivors[group.group.index] = group.yielding ? partition::Replicas() : group.survivors;
       is_needed |= must_be_announced(group, state);
     }
-    // Nobody knows which windows those were, so all that still have their records are saved again.
-    if (std::ranges::any_of(stuck,
-                            [&](const Stuck& group) { return has_windows_of(group.group, *table, state); })) {
-      survivors[0] = {};
-      is_needed = true;
-    }
-    if (!is_needed) continue;
+    const bool loses_windows = std::ranges::any_of(
+        stuck, [&](const Stuck& group) { return has_windows_of(group.group, *table, state); });
     try {
-      co_await partition::announce_loss(router, table->id, std::move(survivors));
+      if (is_needed) co_await partition::announce_loss(router, table->id, std::move(survivors));
+      if (loses_windows) co_await partition::announce_lost_windows(router, table->id);
     } catch (const Error& error) {
       fmt::print(
           client.out,

@@ -135,10 +135,9 @@ bool Replica::prepare_for_loss() {
 // As `recover` would have. For saved windows, all that still have their records are saved again.
 Task<> Replica::announce_own_loss() {
   constexpr Duration kElectionTimeMax = 10s;
-  const bool holds_records = !context_.table->rollup;
   try {
-    co_await announce_loss(context_.router, holds_records ? context_.table->id : context_.saves_windows_of,
-                           holds_records ? store_.header() : Header{});
+    co_await (context_.table->rollup ? announce_lost_windows(context_.router, context_.saves_windows_of)
+                                     : announce_loss(context_.router, context_.table->id, store_.header()));
     loss_announced_until_ = context_.runtime.now() + kElectionTimeMax;
   } catch (const Error& error) {
     spdlog::warn("partition {} of {} waits to announce a loss: {}", partition_, context_.table->name,

@@ -10,7 +10,7 @@ void CompiledViews::follow_catalog() {
   std::map<ViewId, Slot> before = std::exchange(slots_, {});
   for (const auto& [name, def] : state_->views) {
     Slot& known = before[ViewId{def->plan_id()}];
-    const bool is_same = known.def && known.def->name == def->name;
+    const bool is_same = known.def && known.def->name == def->name && known.def->plan == def->plan;
     slots_[ViewId{def->plan_id()}] = is_same ? std::move(known) : Slot{def};
   }
 }

@@ -38,6 +38,9 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
     const Duration size = window_size_of(*view);
     if (size > demands[view->table].window_size) demands[view->table] = {state.version, name, size};
   }
+  for (const auto& [name, view] : state.views) {
+    if (view->replacement != 0) demands[view->table].replaced_views.push_back(name);
+  }
   for (const auto& [name, table] : state.tables) {
     if (!table->rollup) continue;
     const auto view = catalog::find(state.views, table->rollup->view);

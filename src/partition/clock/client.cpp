@@ -122,6 +122,10 @@ Task<> announce_loss(Router& router, TableId table, Header kept) {
   co_await command(router, table, ClockCommand::Lose{kept.seal, kept.restated, router.runtime().random()});
 }
 
+Task<> announce_lost_windows(Router& router, TableId table) {
+  co_await command(router, table, ClockCommand::Lose{kBeginningOfTime, 0, router.runtime().random(), true});
+}
+
 void check_feed_name(std::string_view feed) {
   constexpr size_t kBytesMax = 200;
   const auto is_control = [](char c) { return static_cast<unsigned char>(c) < ' '; };

@@ -53,5 +53,8 @@ Task<> restate(Router& router, TableId table, TimeRange period);
 Task<> announce_loss(Router& router, TableId table, std::map<PartitionId, Replicas> survivors);
 // The same for one partition that goes on from `kept`.
 Task<> announce_loss(Router& router, TableId table, Header kept);
+// The same for partitions of a roll-up of `table`. Nobody knows which windows they had, so all that still
+// have their records are saved again.
+Task<> announce_lost_windows(Router& router, TableId table);
 
 }  // namespace millrace::partition

@@ -132,6 +132,7 @@ struct ClockCommand {
     Timestamp seal = kEndOfTime;
     uint32_t restated = UINT32_MAX;
     uint64_t token = 0;
+    bool of_saved_windows = false;  // It is a roll-up's partitions that do, and no record is lost.
   };
   struct NoteSaved {
     TableId saved_in;

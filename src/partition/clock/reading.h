@@ -42,8 +42,8 @@ struct Restatement {
   // Records before this were gone or going when it was issued, and so were their windows.
   Timestamp retained_from = kBeginningOfTime;
 
-  // The empty `period` of a loss of the clock's own state. No record is known to be gone, but a restatement
-  // of any time may be.
+  // The empty `period` of a loss of the clock's own state, or of saved windows. No record is known to be
+  // gone, but a restatement of any time may be.
   static constexpr TimeRange kForgotten{kBeginningOfTime, kBeginningOfTime};
   bool is_precaution() const { return cause == Cause::kLoss && period == kForgotten; }
 
@@ -59,6 +59,7 @@ struct ViewDemands {
   size_t nodes = 0;  // Of the cluster, without those that are lost.
   WindowEnds window_ends;
   TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
+  std::vector<std::string> replaced_views;
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.

@@ -339,6 +339,12 @@ void Timekeeper::follow_views(const ViewDemands& views) {
   if (views.catalog_version <= record_.catalog_version) return;
   if (views.window_size > record_.window_size_max) record_.marks.expiring_before = kBeginningOfTime;
   record_.catalog_version = views.catalog_version;
+  if (views.window_size < record_.window_size_max && record_.marks.watermark &&
+      std::ranges::count(views.replaced_views, record_.longest_view) > 0) {
+    record_.replaced_size = std::max(record_.replaced_size, record_.window_size_max);
+    record_.replaced_size_until = *record_.marks.watermark + std::min<Duration>(record_.replaced_size, 1h);
+  }
+  if (views.replaced_views.empty()) record_.replaced_size = {};
   if (!record_.keeps_for_dropped_view() || views.window_size >= record_.window_size_max) {
     record_.longest_view = views.longest_view;
     record_.window_size_max = views.window_size;
@@ -393,8 +399,9 @@ void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*mom
 }
 
 void Timekeeper::apply(const ClockCommand::Lose& command, const Moment& moment) {
-  if (std::exchange(record_.restate_token, command.token) != command.token)
-    add_loss(command.seal, command.restated, moment);
+  if (std::exchange(record_.restate_token, command.token) == command.token) return;
+  add_loss(command.seal, command.restated, moment);
+  if (command.of_saved_windows) record_.marks.recent_restatements.back().period = Restatement::kForgotten;
 }
 
 // This clock may itself have lost its last states, whose numbers other nodes still hold. So both numbers go
@@ -555,6 +562,8 @@ std::string Timekeeper::retention_held_by(const Moment& moment) const {
   if (const RollupMark* behind =
           rollups.behind(record_.marks.restatements_issued(), watermark >= due ? due : kBeginningOfTime))
     return fmt::format("view {}, which has yet to save its windows", behind->name);
+  if (record_.replaced_size > record_.window_size_max && watermark < due + record_.replaced_size)
+    return "a view whose windows were lately made shorter";
   if (watermark >= due + record_.window_size_max)
     return rollups.longest() != nullptr ? "view " + rollups.longest()->name : "";
   std::string view = "view " + record_.longest_view;
@@ -621,9 +630,12 @@ void Timekeeper::follow_retention(const Moment& moment) {
   if (moment.now - expired_at_ < step) return;
   expired_at_ = moment.now;
 
-  if (record_.window_size_max > Duration::zero())
-    due = std::min(due, std::min(published_through(moment, step), lately_restated_from(moment)) -
-                            record_.window_size_max);
+  if (record_.window_size_max > Duration::zero()) {
+    const Timestamp published = published_through(moment, step);
+    if (published >= record_.replaced_size_until) record_.replaced_size = {};
+    due = std::min(due, std::min(published, lately_restated_from(moment)) -
+                            std::max(record_.window_size_max, record_.replaced_size));
+  }
   if (due > marks.expiring_before) marks.expiring_before = std::max(marks.expiring_before, floor_to(due, 1s));
 }
 

@@ -50,6 +50,10 @@ struct ClockRecord {
 
   Since<4> since_4;
   Landmarks landmarks;
+  // The subscribers of a view whose windows became shorter have yet to read those since their last final. So
+  // its old size still holds retention back, until the windows through that time have been published.
+  Duration replaced_size{};
+  Timestamp replaced_size_until = kBeginningOfTime;
 
   static ClockRecord from_saved(Bytes saved);
 

@@ -86,6 +86,7 @@ Bytes widened_plan(const catalog::ViewDef& view, uint32_t table_columns) {
   std::ranges::for_each(plan.keys, widen);
   for (expr::State& state : plan.states) for_each_expr(state, widen);
   plan.table_columns = table_columns;
+  plan.revise_every.reset();
   window::keep_first_meanings(plan);
   if (plan.top)
     std::ranges::transform(plan.top->partition, plan.top->partition.begin(), expr::grouping_order);
@@ -100,6 +101,18 @@ bool repeats_rollup(const catalog::State& state, const catalog::ViewDef& view) {
   return catalog::saved_windows_of(state, view.id) && old->table == view.table &&
          old->columns == view.columns &&
          widened_plan(*old, table_columns) == widened_plan(view, table_columns);
+}
+
+// Its query stays the one that was stored, with that release's meanings.
+std::optional<catalog::ReplaceView> with_new_revise_every(const catalog::ViewDef& old,
+                                                          const catalog::ViewDef& repeated) {
+  window::ViewPlan plan = window::parse_plan(old.plan);
+  const std::optional<Duration> revise_every = window::parse_plan(repeated.plan).revise_every;
+  if (std::exchange(plan.revise_every, revise_every) == revise_every) return std::nullopt;
+  catalog::ReplaceView replace{.view = old, .keeps_results = true};
+  replace.view.plan = to_bytes(plan);
+  replace.view.sql = repeated.sql;
+  return replace;
 }
 
 }  // namespace
@@ -145,12 +158,15 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   } else if (!repeats_rollup(*environment.catalog, view)) {
     view.authors = authors_of_replacement(environment, view.id);
     steps.emplace_back(catalog::ReplaceView{view});
-  } else if (const auto kept = window::old_meanings(environment.catalog->views.at(view.name)->plan);
-             !kept.empty()) {
-    session.warn(Error(code::kWarning,
-                       "view \"{}\" has saved windows, so it keeps an earlier release's meanings of {}; "
-                       "to have today's, RENAME it, and create another",
-                       view.name, fmt::join(kept, ", ")));
+  } else {
+    const catalog::ViewDef& old = *environment.catalog->views.at(view.name);
+    if (auto replace = with_new_revise_every(old, view)) steps.emplace_back(std::move(*replace));
+    if (const auto kept = window::old_meanings(old.plan); !kept.empty()) {
+      session.warn(Error(code::kWarning,
+                         "view \"{}\" has saved windows, so it keeps an earlier release's meanings of {}; "
+                         "to have today's, RENAME it, and create another",
+                         view.name, fmt::join(kept, ", ")));
+    }
   }
   if (!steps.empty()) expect_open_fields(*environment.catalog, view, steps);
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {

@@ -179,27 +179,28 @@ Task<> ShardReplica::follow_layout() {
 
 Task<> ShardReplica::adopt(Layout layout, std::vector<SharedView> views) {
   using Plan = std::pair<std::map<ViewId, Member>, std::vector<SharedPaneSet>>;
-  auto [members, sets] =
-      co_await offload(context_.runtime, Priority::kRevision,
-                       [layout = std::move(layout), views = std::move(views), before = planned_] {
-                         Plan plan;
-                         for (const SharedView& view : views) plan.first[view->id()] = {view};
-                         for (const Layout::Set& planned : layout.sets) {
-                           const SharedPaneSet set = runnable(planned.def, before);
-                           if (!set) continue;
-                           plan.second.push_back(set);
-                           for (const ViewId id : planned.views) {
-                             const auto member = plan.first.find(id);
-                             const auto known = before.find(id);
-                             if (member == plan.first.end()) continue;
-                             const bool is_same = known != before.end() && known->second.set == set->id;
-                             member->second.binding =
-                                 is_same ? known->second.binding : window::bind(member->second.view, *set);
-                             if (member->second.binding) member->second.set = set->id;
-                           }
-                         }
-                         return plan;
-                       });
+  auto [members, sets] = co_await offload(
+      context_.runtime, Priority::kRevision,
+      [layout = std::move(layout), views = std::move(views), before = planned_] {
+        Plan plan;
+        for (const SharedView& view : views) plan.first[view->id()] = {view};
+        for (const Layout::Set& planned : layout.sets) {
+          const SharedPaneSet set = runnable(planned.def, before);
+          if (!set) continue;
+          plan.second.push_back(set);
+          for (const ViewId id : planned.views) {
+            const auto member = plan.first.find(id);
+            const auto known = before.find(id);
+            if (member == plan.first.end()) continue;
+            const bool is_same = known != before.end() && known->second.set == set->id &&
+                                 known->second.view->def->plan == member->second.view->def->plan;
+            member->second.binding =
+                is_same ? known->second.binding : window::bind(member->second.view, *set);
+            if (member->second.binding) member->second.set = set->id;
+          }
+        }
+        return plan;
+      });
   planned_ = std::move(members);
   for (SharedPaneSet& set : sets) {
     if (!sets_.contains(set->id)) add_set(std::move(set));

@@ -213,6 +213,9 @@ void Tenure::note_demand(const Set& set) {
     if (!set.publisher.is_slow(binding->view->id()))
       demand.finals_after = std::min(demand.finals_after, outlet->bulletin.through());
     if (!outlet->wants_revisions()) continue;
+    // It was set by a longer revise_every, if it is later than this.
+    outlet->revise_at = std::min(outlet->revise_at,
+                                 context_.runtime.now() + binding->view->revise_every() + 2 * kLivePaneMax);
     demand.revise_at = std::min(demand.revise_at, outlet->revise_at);
     demand.revise_every = std::min(demand.revise_every, binding->view->revise_every());
   }

@@ -241,16 +241,34 @@ TEST_F(Deliveries, ACursorOutlastsALongerReplacementUnlessRetentionHasPassedIt) 
   expect_retired();
 }
 
-// Expected to fail (parts-2): it claims the shorter query's past windows, which nothing keeps any more.
 TEST_F(Deliveries, ACursorOutlastsAShorterReplacementThatFreesRetention) {
-  form();
-  const TestView& view = create({.window = {1h, 1h}});
-  write(std::vector<Record>{{1, kHour - 1s}, {1, kHour}, {1, kHour + 20min}}, kHour + 30min);
+  form(3, 1, {.retention = 1min});
+  const TestView& view = create({.window = {10min, 10min}});
+  feed_for(5min, 2);
   const std::string cursor = first_cursor(all_views());
-  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
-  world->run(partition::expire(*router, table->id, kHour + 25min));
+  const TestView shorter{{.window = {10s, 10s}}, replace(view, {.window = {10s, 10s}})};
+  feed_for(2min, 2);
+  subscribe(1, {.views = {shorter.def}, .after = {cursor}});
   world->run_for(10s);
-  subscribe(1, {.views = {shorter}, .after = {cursor}});
+  EXPECT_FALSE(subscription_error);
+  expect_finals(shorter, Cursor::parse(cursor).through);
+
+  feed_for(10min, 2);
+  EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, world->wall_time() - 2min);
+}
+
+// Expected to fail (core-28): only progress has a newer cursor, and SQL and lines of JSON leave that out.
+TEST_F(Deliveries, TheCursorOfAQuietViewsLastFinalOutlastsRetention) {
+  form();
+  const TestView& view = create(
+      {.window = {10s, 10s}, .terms = {{compare("district", "=", "1"), [](auto&&...) { return true; }}}});
+  subscribe(0, {.views = {view.def}, .finals_only = true, .from = kHour});
+  write(std::vector<Record>{{1, kHour, 1}, {1, kHour + 10min}, {1, kHour + 1h}}, kHour + 2h);
+  world->run_for(10s);
+  world->run(partition::expire(*router, table->id, kHour + 30min));
+  world->run_for(10s);
+  ASSERT_FALSE(subscription_error);
+  subscribe(1, {.views = {view.def}, .after = {told[view.def->id].cursor}});
   world->run_for(10s);
   const std::string code = subscription_error ? std::string(subscription_error->code()) : "ok";
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "72000");
