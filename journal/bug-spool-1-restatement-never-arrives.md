@@ -6,4 +6,4 @@
   that it had sent, so it never got through a long stretch without any.
 - **Fix.** It is no longer cancelled. It runs beside the finals, and the two only take turns to post a window.
 - **Cost.** None.
-- **Test.** `Restatements.OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals`.
+- **Test.** `Restatements.OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** A run of history is trimmed by the memory that its windows take, and one on disk takes almost none.
 - **Fix.** It lets go of such a window before it reads the next. A subscriber that is still sending it keeps it until then.
 - **Cost.** None.
-- **Test.** `Results.AWindowThatWasTooLargeForMemoryLeavesTheDiskOnceItIsSent`.
+- **Test.** `Results.AWindowThatWasTooLargeForMemoryLeavesTheDiskOnceItIsSent`, which fails without the fix.

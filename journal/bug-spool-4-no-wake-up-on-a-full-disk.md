@@ -5,4 +5,4 @@
 - **Cause.** One whose window found room neither in memory nor on disk slept for a second, however soon memory was freed.
 - **Fix.** They queue, and each is woken when there is memory.
 - **Cost.** None.
-- **Test.** `Results.WithNoRoomOnDiskFilteredFinalsGoAsSoonAsThereIsMemory`.
+- **Test.** `Results.WithNoRoomOnDiskFilteredFinalsGoAsSoonAsThereIsMemory`, which fails without the fix.

@@ -131,7 +131,7 @@ TEST_F(Restatements, LiveFinalsOvertakeOneThatTakesLongToSend) {
 }
 
 TEST_F(Restatements, OneThatTakesLongToFindItsFirstWindowArrivesBesideLiveFinals) {
-  costs = {.cores = 4, .job = 20ms};
+  costs = {.cores = 4, .job = 100ms};
   form();
   const TestView& view = create(
       {.window = {1s, 1s}, .terms = {{compare("district", "=", "1"), [](const Record& record, TimeRange) {
