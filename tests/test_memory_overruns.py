@@ -243,6 +243,45 @@ def test_views_with_long_lists(small: Cluster) -> None:
     assert small[0].sql("SELECT count(*) >= 12 FROM millrace.views") == [(True,)]
 
 
+def test_transactions_do_not_pass_the_limit_on_plans_together(small: Cluster) -> None:
+    create_table(small[0], "kw int", partitions=3)
+    meters = ", ".join(map(str, range(5000)))
+    with small[0].connect() as first, small[1].connect() as second:
+        for name, connection in [("a", first), ("b", second)]:
+            connection.execute("BEGIN")
+            for number in range(10):
+                connection.execute(f"""CREATE MATERIALIZED VIEW {name}{number} AS SELECT window_end, sum(kw)
+                                       FROM TUMBLE(t, ts, '10 seconds') WHERE id IN ({meters})
+                                       GROUP BY 1""".encode())
+        first.execute("COMMIT")
+        with pytest.raises(psycopg.Error, match="--memory"):
+            second.execute("COMMIT")
+    assert small[2].sql("SELECT count(*) FROM millrace.views") == [(10,)]
+
+
+def test_a_stored_view_that_is_far_past_the_limit_on_plans_fails_alone(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "2GiB"])
+    cluster.form()
+    create_table(cluster[0], "kw int", partitions=3)
+    for name, meters in [("many", 150000), ("few", 2)]:
+        cluster[0].sql(f"""CREATE MATERIALIZED VIEW {name} AS SELECT window_end, sum(kw)
+                           FROM TUMBLE(t, ts, '10 seconds')
+                           WHERE id IN ({", ".join(map(str, range(meters)))}) GROUP BY 1""")
+    insert(cluster[0], 2, "1")
+
+    def restart_with(memory: str) -> None:
+        for node in cluster.nodes:
+            node.arguments[node.arguments.index("--memory") + 1] = memory
+        cluster.restart()
+
+    restart_with("128MiB")
+    assert cluster[1].sql("SELECT sum FROM few") == [(1,)]
+    with pytest.raises(psycopg.errors.OutOfMemory, match="--memory"):
+        cluster[1].sql("SELECT sum FROM many")
+    restart_with("2GiB")
+    assert cluster[1].sql("SELECT sum FROM many") == [(2,)]
+
+
 def test_a_view_with_long_computed_keys(small: Cluster) -> None:
     create_table(small[0], "name text", partitions=4)
     insert(small[0], 20000, "'meter-' || g")

@@ -521,7 +521,7 @@ Result<State> changed(State state, const Change& change, uint32_t layout) {
       forget_grants_on_dropped(state);
     if (layout < 3) return state;
     remember_lost_owners(before, change, state);
-    if (const auto* together = std::get_if<Together>(&change)) check_room(before, together->sizes, state);
+    if (const auto* together = std::get_if<Together>(&change)) check_room(before, *together, state);
     return state;
   } catch (const Error& error) {
     return std::unexpected(error);

@@ -218,6 +218,9 @@ struct Together {
   Since<3> since_3;
   std::optional<Authority> authority;  // Which must hold before the first step.
   std::map<uint32_t, uint64_t> sizes;  // For the reference tables that have no `bytes`.
+  Since<4> since_4;
+  std::optional<uint64_t>
+      memory_bytes;  // The proposing node's, which limits the plans of materialized views.
 };
 
 // Stored by position: add new kinds at the end.

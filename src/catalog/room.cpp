@@ -49,7 +49,29 @@ void check_growth(uint64_t before, uint64_t after, uint64_t limit, std::string_v
   throw Error(sqlstate::kLimitExceeded, "{} would together exceed {} MiB; {}", what, limit >> 20, advice);
 }
 
+uint64_t plan_bytes(const State& state) {
+  uint64_t bytes = 0;
+  for (const auto& [name, view] : state.views) bytes += view->plan.size();
+  return bytes;
+}
+
+// Readers cannot leave an administrator without room.
+void check_plans(const State& before, const Together& change, const State& after) {
+  const bool is_admin = !change.authority || before.allows(change.authority->actor.user, Right::kAdmin);
+  const uint64_t limit = plan_bytes_max(*change.memory_bytes) / 4 * (is_admin ? 4 : 3);
+  if (plan_bytes(after) <= std::max(plan_bytes(before), limit)) return;
+  throw Error(
+      sqlstate::kLimitExceeded,
+      "the plans of materialized views would together exceed {} KiB, which is all that this node's --memory "
+      "allows; shorten their lists of constants, drop some, or give the nodes more memory",
+      limit >> 10);
+}
+
 }  // namespace
+
+// A compiled view, and its pane set on leaders and mergers, take some 32 times its stored plan. All of them
+// may have a quarter of a node's memory.
+uint64_t plan_bytes_max(uint64_t memory_bytes) { return std::max(memory_bytes / 128, uint64_t{1} << 20); }
 
 TableSizes unrecorded_sizes(const State& state) {
   TableSizes sizes;
@@ -59,7 +81,8 @@ TableSizes unrecorded_sizes(const State& state) {
   return sizes;
 }
 
-void check_room(const State& before, const TableSizes& unrecorded, State& after) {
+void check_room(const State& before, const Together& change, State& after) {
+  const TableSizes& unrecorded = change.sizes;
   for (auto& [name, table] : after.reference_tables) {
     if (table == find(before.reference_tables, name)) continue;
     const auto measured = std::make_shared<ReferenceTable>(*table);
@@ -69,6 +92,7 @@ void check_room(const State& before, const TableSizes& unrecorded, State& after)
   check_growth(reference_bytes(before, unrecorded), reference_bytes(after, unrecorded), kReferenceBytesMax,
                "reference tables", "a large table needs an event_time");
   if (before.views == after.views && before.plain_views == after.plain_views) return;
+  if (change.memory_bytes) check_plans(before, change, after);
   const ViewBytes old(before);
   const ViewBytes views(after);
   check_growth(old.all, views.all, kViewBytesMax, "the definitions of views", "drop some");

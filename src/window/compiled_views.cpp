@@ -2,12 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/room.h"
+
 namespace millrace::window {
+
+// Views that were made by an earlier release, or with more memory, may be past the limit on plans. They run
+// while they leave the node a quarter of its memory.
+std::set<ViewId> CompiledViews::too_large() const {
+  std::set<std::pair<size_t, ViewId>> by_size;
+  for (const auto& [name, def] : state_->views) by_size.emplace(def->plan.size(), ViewId{def->plan_id()});
+  std::set<ViewId> left_out;
+  for (size_t bytes = 0; const auto& [size, id] : by_size) {
+    bytes += size;
+    if (bytes > 3 * catalog::plan_bytes_max(memory_.limit_bytes())) left_out.insert(id);
+  }
+  return left_out;
+}
 
 void CompiledViews::follow_catalog() {
   if (state_ && state_->version == catalog_.state()->version) return;
   state_ = catalog_.state();
   std::map<ViewId, Slot> before = std::exchange(slots_, {});
+  for (const ViewId id : std::exchange(too_large_, too_large())) {
+    if (!too_large_.contains(id)) before.erase(id);
+  }
   for (const auto& [name, def] : state_->views) {
     Slot& known = before[ViewId{def->plan_id()}];
     const bool is_same = known.def && known.def->name == def->name && known.def->plan == def->plan;
@@ -54,6 +72,13 @@ SharedView CompiledViews::compiled(const std::shared_ptr<const catalog::ViewDef>
 SharedView CompiledViews::compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const {
   const partition::TablePtr table = catalog::find(state_->tables, def->table);
   if (!table) throw Error(sqlstate::kUndefinedTable, "the table of view \"{}\" has been dropped", def->name);
+  if (too_large_.contains(ViewId{def->plan_id()})) {
+    throw Error(
+        sqlstate::kOutOfMemory,
+        "view \"{}\" does not fit this node's --memory beside the others; shorten the views' lists of "
+        "constants, drop some, or give the nodes more memory",
+        def->name);
+  }
   return compile(def, *table);
 }
 

@@ -8,7 +8,7 @@ namespace millrace::window {
 
 class CompiledViews {
  public:
-  explicit CompiledViews(catalog::Service& catalog) : catalog_(catalog) {}
+  CompiledViews(catalog::Service& catalog, const MemoryBudget& memory) : catalog_(catalog), memory_(memory) {}
 
   // These go by the catalog's present state.
   bool exists(ViewId id);
@@ -29,11 +29,14 @@ class CompiledViews {
   };
 
   void follow_catalog();
+  std::set<ViewId> too_large() const;
   SharedView compile_now(const std::shared_ptr<const catalog::ViewDef>& def) const;
 
   catalog::Service& catalog_;
+  const MemoryBudget& memory_;
   std::shared_ptr<const catalog::State> state_;
   std::map<ViewId, Slot> slots_;
+  std::set<ViewId> too_large_;
 };
 
 }  // namespace millrace::window

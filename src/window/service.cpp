@@ -83,7 +83,7 @@ Task<Duration> finals_behind(partition::Router& router, partition::TablePtr tabl
 class Service::Impl {
  public:
   Impl(Rpc& rpc, catalog::Service& catalog, partition::Host& partitions, partition::Router& router)
-      : views(catalog),
+      : views(catalog, router.runtime().memory()),
         context(catalog, views, partitions, router),
         pane_server(context),
         shards(context),

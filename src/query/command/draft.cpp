@@ -101,7 +101,9 @@ Task<> Draft::add_rows(CatalogPtr seen, uint32_t reference_table, Batch rows, ca
 }
 
 void Draft::record(const CatalogPtr& seen, std::vector<Edit> edits, catalog::Authority authority) {
-  catalog::Together together{.authority = authority, .sizes = catalog::unrecorded_sizes(*seen)};
+  catalog::Together together{.authority = authority,
+                             .sizes = catalog::unrecorded_sizes(*seen),
+                             .memory_bytes = engine_->runtime().memory().limit_bytes()};
   for (const Edit& edit : edits) together.steps.push_back(edit.step);
   catalog::State state = or_throw(drafted(*seen, std::move(together)));
   uint32_t next_id = catalog::next_draft_id(*seen);
@@ -166,7 +168,9 @@ Task<> Draft::move_added_rows_to(const catalog::State& state) {
 }
 
 catalog::Together Draft::change(const catalog::State& state) const {
-  catalog::Together together{.authority = authority_, .sizes = catalog::unrecorded_sizes(state)};
+  catalog::Together together{.authority = authority_,
+                             .sizes = catalog::unrecorded_sizes(state),
+                             .memory_bytes = engine_->runtime().memory().limit_bytes()};
   for (const auto& edit : edits_) together.steps.push_back(edit->step);
   return together;
 }

@@ -35,28 +35,6 @@ void check_retention(const Environment& environment, const catalog::ViewDef& vie
               table->name);
 }
 
-// A compiled view, and its pane set on leaders and mergers, take some 32 times its stored plan. All of them
-// may have a quarter of a node's memory, and readers cannot leave an administrator without room.
-void check_memory(const Environment& environment, const catalog::ViewDef& view, size_t memory_bytes) {
-  constexpr size_t kPlanBytesMin = size_t{1} << 20;
-  const bool is_admin = environment.catalog->allows(environment.user, Right::kAdmin);
-  const size_t limit = std::max(memory_bytes / 128, kPlanBytesMin) / 4 * (is_admin ? 4 : 3);
-  size_t bytes = view.plan.size();
-  for (const auto& [name, other] : environment.catalog->views) {
-    if (name != view.name) {
-      bytes += other->plan.size();
-    } else if (view.id == 0 || other->plan.size() >= view.plan.size()) {
-      return;  // Nothing grows.
-    }
-  }
-  if (bytes <= limit) return;
-  throw Error(
-      sqlstate::kLimitExceeded,
-      "the plans of materialized views would together exceed {} KiB, which is all that this node's --memory "
-      "allows; shorten their lists of constants, drop some, or give the nodes more memory",
-      limit >> 10);
-}
-
 // Zero if the name is free.
 uint32_t id_to_replace(const Environment& environment, const auto& views, const std::string& name,
                        std::string_view kind) {
@@ -151,7 +129,6 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   view.id = may_replace
                 ? id_to_replace(environment, environment.catalog->views, view.name, "materialized view")
                 : 0;
-  check_memory(environment, view, session.engine.runtime().memory().limit_bytes());
   std::vector<catalog::Step> steps;
   if (view.id == 0) {
     steps = with_owner(environment, catalog::CreateView{view});

@@ -130,7 +130,7 @@ Task<std::optional<Bytes>> ShardReplica::answer(GetLayout request) {
   const bool is_laid_out = !layout.views.empty() && layout.views.back() >= request.newest_view;
   if (!is_laid_out && state->next_id <= std::to_underlying(request.newest_view))
     throw Error(sqlstate::kBusy, "the merger has yet to hear of the view");
-  if (state->version <= layout.catalog_version || ids_of(views) == layout.views) co_return to_bytes(layout);
+  if (state->version < layout.catalog_version || ids_of(views) == layout.views) co_return to_bytes(layout);
   const Bytes next = co_await offload(context_.runtime, Priority::kRevision,
                                       [layout, views = std::move(views), version = state->version] {
                                         return to_bytes(revised(layout, views, version));
@@ -185,6 +185,8 @@ Task<> ShardReplica::adopt(Layout layout, std::vector<SharedView> views) {
         Plan plan;
         for (const SharedView& view : views) plan.first[view->id()] = {view};
         for (const Layout::Set& planned : layout.sets) {
+          const auto is_here = [&](ViewId id) { return plan.first.contains(id); };
+          if (std::ranges::none_of(planned.views, is_here)) continue;
           const SharedPaneSet set = runnable(planned.def, before);
           if (!set) continue;
           plan.second.push_back(set);
