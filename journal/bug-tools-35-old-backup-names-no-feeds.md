@@ -6,4 +6,4 @@
 - **Fix.** None is possible from the backup: records do not name their feed. Leaving the restore's own feed open would hold the watermark, but it would stall the finals of
   tables that have one sender or none with a name, and then be named as missing in each. `restore` and the manual now say to open the feeds first, and `CALL restate` takes in what was late.
 - **Cost.** None.
-- **Test.** test_a_stored_backup_is_restored_whole checks that `restore` says so. None shows the late records, since no stored backup had a named feed.
+- **Test.** test_a_stored_backup_is_restored_whole checks that `restore` says so. test_a_feed_that_was_open_at_a_backup_of_0_3_is_open_again is expected to fail.

@@ -1,6 +1,6 @@
 """Three nodes' data directories, with what 0.2.0 or 0.3.0 stored and later releases read otherwise.
 
-Run with MILLRACE_BIN set to either program, this file writes its archive in tests/stored/struck/.
+Run with MILLRACE_BIN set to either program, this file writes its archives in tests/stored/struck/.
 """
 
 import tempfile
@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 import stored_cluster
-from cluster import Node, eventually, millrace
+from cluster import Cluster, Node, eventually, millrace
 from stored_cluster import ADMIN, START
 
 ARCHIVES = stored_cluster.ARCHIVES / "struck"
@@ -31,15 +31,24 @@ def drop_an_owner(node: Node) -> None:
     node.sql("CREATE USER ann PASSWORD 'hers'; GRANT SELECT ON his TO ann; DROP USER bob", **ADMIN)
 
 
+def back_up_an_open_feed(cluster: Cluster) -> None:
+    cluster[0].sql("CALL open_feed('t', 'north')", **ADMIN)
+    stored_cluster.run_as_admin(cluster, "backup", cluster.directory / "backup")
+    stored_cluster.pack([cluster.directory / "backup"], stored_cluster.archive_in(ARCHIVES, "-backup"))
+
+
 def main() -> None:
-    strike = {"0.2.0": print_a_negative_zero, "0.3.0": drop_an_owner}[millrace("--version").stdout.split()[1]]
     with (tempfile.TemporaryDirectory() as directory,
           closing(stored_cluster.cluster_in(Path(directory), NODE_PORTS)) as cluster):
         cluster.form()
         cluster[0].sql("""CREATE TABLE t (ts timestamptz PRIMARY KEY, x float8)
                           WITH (event_time = 'ts', partitions = 1)""")
         cluster[0].sql("CREATE USER root PASSWORD 'his'")
-        strike(cluster[0])
+        if millrace("--version").stdout.split()[1] == "0.2.0":
+            print_a_negative_zero(cluster[0])
+        else:
+            back_up_an_open_feed(cluster)
+            drop_an_owner(cluster[0])
         stored_cluster.kill_and_pack(cluster, ARCHIVES)
 
 

@@ -147,6 +147,14 @@ def test_a_grant_ends_with_an_owner_that_0_3_dropped(tmp_path: Path) -> None:
         node.sql("TABLE his", **READER)
 
 
+@pytest.mark.xfail(reason="tools-35: a backup of 0.3.0 does not name its feeds", raises=pytest.fail.Exception)
+def test_a_feed_that_was_open_at_a_backup_of_0_3_is_open_again(cluster: Cluster, tmp_path: Path) -> None:
+    stored.unpack(stored_struck.ARCHIVES / "0.3.0-backup.tar.xz", tmp_path)
+    cluster.run("restore", tmp_path / "backup")
+    if ("north",) not in cluster[0].sql("SELECT feed FROM millrace.feeds WHERE state = 'open'", **ADMIN):
+        pytest.fail("finals would not wait for it")
+
+
 def as_newer_document(old: bytes) -> bytes:
     version = struct.pack("<I", NEWER)
     return version + struct.pack("<I", crc32c(version + old[8:])) + old[8:]
