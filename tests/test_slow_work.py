@@ -1,9 +1,6 @@
 """Slow work of one view, restatement or new leader holds up no other finals."""
 
-import itertools
 import os
-import re
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,7 +11,6 @@ import psycopg
 import pytest
 
 from cluster import Cluster, Node, eventually
-from test_logins import basic
 
 MakeCluster = Callable[..., Cluster]
 Background = Callable[[Node, str], Future[object]]
@@ -98,7 +94,7 @@ def test_finals_keep_up_with_the_writes_that_are_taken(make_cluster: MakeCluster
     await_final(cluster[0], 120)
 
 
-@pytest.mark.xfail(reason="load-3: writes are not slowed for one view that exceeds its allowance",
+@pytest.mark.xfail(reason="load-3: live feeds are never slowed for a view that has no processor left",
                    raises=psycopg.errors.QueryCanceled)
 def test_no_more_is_taken_than_a_costly_view_can_finish(cluster: Cluster) -> None:
     create_table(cluster[0], partitions=1)
@@ -107,12 +103,12 @@ def test_no_more_is_taken_than_a_costly_view_can_finish(cluster: Cluster) -> Non
     await_final(cluster[0], 30, view="costly")
 
 
-def create_fairly_slow_views(node: Node, **login: str) -> None:
+def create_fairly_slow_views(node: Node) -> None:
     """Each takes some 20 microseconds a record."""
     for view in range(24):
         node.sql(f"""CREATE MATERIALIZED VIEW v{view} AS SELECT window_end,
                      sum(regexp_count(repeat('a', {40 + view} + id % 2) || id, 'a')) AS count
-                     {WINDOWS}""", **login)
+                     {WINDOWS}""")
 
 
 def test_many_fairly_slow_views_stop_no_others_finals(make_cluster: MakeCluster) -> None:
@@ -125,91 +121,6 @@ def test_many_fairly_slow_views_stop_no_others_finals(make_cluster: MakeCluster)
         await_final(cluster[0], second + 10, seconds=60, view="v23")
     insert(cluster[0], 300000, 20)
     await_final(cluster[0], 30)
-
-
-def feed_live(node: Node, request: int, headers: dict[str, str] | None = None) -> None:
-    """Brings over a second's work for the fairly slow views, and moves a millisecond through event time."""
-    first = request * 5000
-    rows = "".join(f"{meter},{request / 1000:.3f}\n" for meter in range(first, first + 5000))
-    path = f"/v1/tables/t/records?feed=behind&epoch=s&progress={request / 1000:.3f}"
-    eventually(lambda: node.http(path, "id,ts\n" + rows, headers).status == 200)
-
-
-def test_a_live_feed_is_slowed_for_views_that_lack_processors(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(arguments=["--threads", 1])
-    cluster.form()
-    node = cluster[0]
-    create_table(node, partitions=1)
-    create_fairly_slow_views(node)
-    feed_live(node, 0)
-    node.sql("SELECT * FROM v23")
-    seen = threading.Event()
-
-    def send() -> int:
-        for request in itertools.count(1):
-            feed_live(node, request)
-            if seen.wait(0.5):  # The pace of the feed.
-                break
-        return request + 1
-
-    with ThreadPoolExecutor() as pool:
-        requests = pool.submit(send)
-        try:
-            eventually(lambda: node.sql("SELECT 1 FROM millrace.feeds WHERE slowed_by = 'finals'"))
-        finally:
-            seen.set()
-        node.sql("; ".join(f"DROP MATERIALIZED VIEW v{view}" for view in range(24)))
-    assert node.sql("SELECT count(*) FROM t") == [(5000 * requests.result(),)]
-
-
-def test_a_slowed_load_neither_fails_nor_turns_late(make_cluster: MakeCluster,
-                                                    in_background: Background) -> None:
-    """It waits for longer than its patience of 8 s, and than the timeout of its hold."""
-    cluster = make_cluster(arguments=["--threads", 1])
-    cluster.form()
-    node = cluster[0]
-    create_table(node, partitions=1)
-    node.sql("ALTER TABLE t SET (feed_timeout = '6 seconds')")
-    create_fairly_slow_views(node)
-    feed_live(node, 0)
-    node.sql("SELECT * FROM v23")
-    sent: list[Future[object]] = []
-
-    def is_slowed() -> bool:
-        if not sent or sent[-1].done():
-            sent.append(in_background(node, f"""INSERT INTO t SELECT g, to_timestamp({len(sent) + 1})
-                                                FROM generate_series(1, 400000) g"""))
-        time.sleep(1)  # The pace of the loads.
-        return "Slowed by finals" in cluster.run("status").stdout
-
-    eventually(is_slowed)
-    node.sql("CALL close_feed('t', 'behind')")
-    path = "/v1/tables/t/records?feed=ahead&epoch=s&progress=1000"
-    for _ in range(10):
-        assert node.http(path, "id,ts\n").status == 200
-        time.sleep(1)
-    node.sql("; ".join(f"DROP MATERIALIZED VIEW v{view}" for view in range(24)))
-    for load in sent:
-        load.result()
-    assert node.sql("SELECT count(*) FROM t") == [(5000 + 400000 * len(sent),)]
-
-
-def test_no_feed_is_slowed_for_a_readers_views(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(arguments=["--threads", 1])
-    cluster.form()
-    node, boss = cluster[0], {"user": "boss", "password": "b0ss"}
-    create_table(node, partitions=1)
-    node.sql("CREATE USER boss PASSWORD 'b0ss'; CREATE USER ana PASSWORD 'hers'; GRANT SELECT ON t TO ana")
-    create_fairly_slow_views(node, user="ana", password="hers")
-    feed_live(node, 0, basic(**boss))
-    node.sql("SELECT * FROM v23", **boss)
-    slowed = []
-    for request in range(1, 21):
-        feed_live(node, request, basic(**boss))
-        time.sleep(0.5)  # The pace of the feed.
-        pages = "".join(each.http("/metrics", headers=basic(**boss)).body.decode() for each in cluster.nodes)
-        slowed.append(re.findall(r'intake_full_micros_total.*"finals".*', pages))
-    assert slowed[12] == slowed[-1]  # The first scans were everybody's.
 
 
 @pytest.mark.parametrize("minutes", [2, 15, 60])

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "feed/delivery.h"
-
 namespace millrace::feed {
 namespace {
 
@@ -19,8 +17,6 @@ constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
 // Progress that is still undelivered after this is left for the feed's next request to supersede.
 constexpr Duration kDeliveryPatience = 30s;
-// It still runs, or a stream that is always throttled would hold the watermark for good.
-constexpr int kThrottledTimeoutFactor = 12;
 
 Result<> verdict_on(std::optional<Timestamp> stated, const Result<ReportReceipt>& receipt) {
   if (!receipt) return std::unexpected(receipt.error());
@@ -58,17 +54,6 @@ Task<> Channel::announce(uint64_t request) {
 void Channel::hold_from(uint64_t request, Timestamp time) {
   std::optional<Timestamp>& earliest = accounts_.at(request).earliest;
   earliest = std::min(earliest.value_or(time), time);
-}
-
-void Channel::note_throttled(uint64_t request) {
-  const auto found = accounts_.find(request);
-  if (found == accounts_.end()) return;
-  Account& account = found->second;
-  const Instant now = runtime_.now();
-  const Duration waited = std::min(now - std::exchange(account.throttled_at, now), Heard::kThrottledFor);
-  const Duration excused = waited - waited / kThrottledTimeoutFactor;
-  account.excused += excused;
-  account.renewed_at = std::min(account.renewed_at.value_or(account.began_at) + excused, now);
 }
 
 std::shared_ptr<void> Channel::note_write() {

@@ -26,12 +26,7 @@ class Channel {
   void hold_from(uint64_t request, Timestamp time);
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
   void renew_hold(uint64_t request) { accounts_.at(request).renewed_at = runtime_.now(); }
-  // Says that its rows wait for the table's views. Its hold's timeout runs far slower meanwhile.
-  void note_throttled(uint64_t request);
-  Duration age_of(uint64_t request) const {
-    const Account& account = accounts_.at(request);
-    return runtime_.now() - account.began_at - account.excused;
-  }
+  Duration age_of(uint64_t request) const { return runtime_.now() - accounts_.at(request).began_at; }
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);
@@ -45,8 +40,6 @@ class Channel {
   struct Account {
     Instant began_at;
     std::optional<Instant> renewed_at;
-    Instant throttled_at = began_at;
-    Duration excused{};  // For that.
     partition::TimeSample times;
     std::optional<Timestamp> earliest;
     bool announced = false;

@@ -74,12 +74,11 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   if (number_) keep_hold(rows.rows);
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
-  Shipment write{.feeds = {{channel->feed()}},
-                 .rows = std::move(rows),
-                 .aside_as = aside_as,
-                 .spellings = std::move(spellings)};
-  if (number_) write.on_throttled = [channel, number = *number_] { channel->note_throttled(number); };
-  std::vector<Outcome> outcomes = co_await sender_.send(std::move(write), deadline, origin);
+  std::vector<Outcome> outcomes = co_await sender_.send({.feeds = {{channel->feed()}},
+                                                         .rows = std::move(rows),
+                                                         .aside_as = aside_as,
+                                                         .spellings = std::move(spellings)},
+                                                        deadline, origin);
   --writes_unfinished_;
   tally_.add(outcomes);
   if (!number_ || aside_as) co_return outcomes;

@@ -14,6 +14,7 @@ using partition::Outcome;
 using partition::PartitionId;
 using partition::Redirects;
 using partition::WriteRows;
+using EpochNeeded = std::optional<partition::Epoch>;
 
 // Small enough that a leader's loop is never busy with one message for long.
 constexpr size_t kPieceRowsMax = 128 << 10;
@@ -67,10 +68,10 @@ std::optional<Timestamp> typical_time(const partition::TableDef& table, const Sh
 }
 
 Task<> deliver_piece(partition::Router& router, const partition::TableDef& table, const Shipment& write,
-                     Instant deadline, Route route, std::span<Outcome> outcomes, Heard& heard) {
+                     Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const std::vector<PartitionId> partition_of_row = partitions_of(table, write.rows, write.unparsed());
   if (route == Route::kCheapest &&
-      co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, heard))
+      co_await send_through_relays(router, table, write, partition_of_row, deadline, outcomes, needed))
     co_return;
   const auto is_answered = [&](uint32_t row) { return outcomes[row] != Outcome::kUnacknowledged; };
   const RowsByPartition rows_of(partition_of_row, table.partitions.size());
@@ -119,9 +120,8 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     if (reply->outcomes.size() != rows.size())
       co_return fail(sqlstate::kProtocolViolation, "a reply lacks rows");
     for (size_t i = 0; i < rows.size(); ++i) outcomes[rows[i]] = reply->outcomes[i];
-    if (reply->is_throttled) heard.note_throttled(partitions, router.runtime().now());
     if (!write.epoch || reply->epoch <= *write.epoch) co_return std::move(reply->redirected);
-    heard.epoch_needed = std::max(heard.epoch_needed.value_or(0), reply->epoch);
+    needed = std::max(needed.value_or(0), reply->epoch);
     co_return Redirects();
   };
   const auto send_if_led = [&](Address node, std::vector<PartitionId> partitions) -> Task<Result<Redirects>> {
@@ -147,10 +147,10 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
 }
 
 Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& table, Shipment write,
-                         Instant deadline, Route route, std::span<Outcome> outcomes, Heard& heard) {
+                         Instant deadline, Route route, std::span<Outcome> outcomes, EpochNeeded& needed) {
   const Batch rows = write.rows;
   if (rows.rows <= 1 || (rows.rows <= kPieceRowsMax && entry_bytes_max(table, write) <= kPieceBytesMax)) {
-    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes, heard);
+    co_return co_await deliver_piece(router, table, write, deadline, route, outcomes, needed);
   }
   const size_t half = rows.rows / 2;
   const partition::FeedNames feeds = write.feeds;
@@ -158,12 +158,12 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
   write.rows = copy_of(rows, 0, half);
   write.feeds = feeds.slice(0, half);
   write.spellings = spellings.slice(0, half);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half), heard);
-  if (heard.epoch_needed || router.runtime().now() >= deadline) co_return;
+  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.first(half), needed);
+  if (needed || router.runtime().now() >= deadline) co_return;
   write.rows = copy_of(rows, half, rows.rows);
   write.feeds = feeds.slice(half, rows.rows);
   write.spellings = spellings.slice(half, rows.rows);
-  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half), heard);
+  co_await deliver_in_pieces(router, table, write, deadline, route, outcomes.subspan(half), needed);
 }
 
 }  // namespace
@@ -171,16 +171,8 @@ Task<> deliver_in_pieces(partition::Router& router, const partition::TableDef& t
 Task<Delivery> deliver(partition::Router& router, partition::TablePtr table, Shipment write, Instant deadline,
                        Route route) {
   Delivery delivery{std::vector(write.rows.rows, Outcome::kUnacknowledged)};
-  Heard heard{write.on_throttled};
-  co_await deliver_in_pieces(router, *table, write, deadline, route, delivery.outcomes, heard);
-  delivery.epoch_needed = heard.epoch_needed;
-  if (heard.throttled_until.empty()) co_return delivery;
-  const std::vector<PartitionId> partition_of_row = partitions_of(*table, write.rows, write.unparsed());
-  for (size_t row = 0; row < partition_of_row.size(); ++row) {
-    if (delivery.outcomes[row] != Outcome::kUnacknowledged) continue;
-    delivery.is_throttled = heard.throttled_until[partition_of_row[row]] > router.runtime().now();
-    if (!delivery.is_throttled) break;
-  }
+  co_await deliver_in_pieces(router, *table, std::move(write), deadline, route, delivery.outcomes,
+                             delivery.epoch_needed);
   co_return delivery;
 }
 

@@ -25,7 +25,8 @@ constexpr size_t kRequestsMax = UINT16_MAX;  // What FeedNames can tell apart.
 
 Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
-                               Instant deadline, std::span<Outcome> outcomes, Heard& heard) {
+                               Instant deadline, std::span<Outcome> outcomes,
+                               std::optional<partition::Epoch>& epoch_needed) {
   Runtime& runtime = router.runtime();
   const partition::Branches& branches = router.branches(table);
   if (branches.is_flat() || partitions.size() >= kDirectRowsPerNode * branches.node_count()) co_return false;
@@ -58,9 +59,8 @@ Task<bool> send_through_relays(partition::Router& router, const partition::Table
       if (outcomes[rows[i]] == Outcome::kUnacknowledged && !is_listed)
         left.push_back({partitions[rows[i]], {}});
     }
-    if (reply && reply->is_throttled) heard.note_throttled(some, runtime.now());
     if (!reply || !write.epoch || reply->epoch_needed <= write.epoch) co_return left;
-    heard.epoch_needed = std::max(heard.epoch_needed, reply->epoch_needed);
+    epoch_needed = std::max(epoch_needed, reply->epoch_needed);
     co_return partition::Redirects();
   };
   const auto used = std::views::keys(rows_of);
@@ -145,11 +145,11 @@ Task<> Relay::depart(partition::TablePtr table, Party party) {
                    .gathered_for = is_slow(*table) ? 0ms : pacer_.period(),
                    .reading = passengers.front().request.reading,
                    .spellings = std::move(spellings)};
-    const auto [outcomes, epoch_needed, is_throttled] =
+    const auto [outcomes, epoch_needed] =
         co_await deliver(router_, table, std::move(write), runtime.now() + kPatience, Route::kDirect);
     for (auto end = outcomes.begin(); const Passenger& passenger : passengers) {
       const auto begin = std::exchange(end, end + static_cast<ptrdiff_t>(passenger.request.rows.rows));
-      passenger.answer.set(Delivery{{begin, end}, epoch_needed, is_throttled});
+      passenger.answer.set(Delivery{{begin, end}, epoch_needed});
     }
   } catch (const Error& error) {
     for (const Passenger& passenger : passengers) passenger.answer.set(std::unexpected(error));

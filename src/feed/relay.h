@@ -32,7 +32,8 @@ struct RelayRows {
 // on which the leaders have the last word. A relay that fails, or is full, is never a reason.
 Task<bool> send_through_relays(partition::Router& router, const partition::TableDef& table,
                                const Shipment& write, std::span<const partition::PartitionId> partitions,
-                               Instant deadline, std::span<partition::Outcome> outcomes, Heard& heard);
+                               Instant deadline, std::span<partition::Outcome> outcomes,
+                               std::optional<partition::Epoch>& epoch_needed);
 
 // Serves RelayRows on a node.
 class Relay {

@@ -11,8 +11,7 @@ Task<std::vector<Outcome>> Sender::send(Shipment write, Instant deadline, Origin
   const Route route = write.aside_as || terms_.is_restored ? Route::kDirect : Route::kCheapest;
   Delivery delivery = co_await deliver(router_, current_, as_of_now(write, origin), deadline, route);
   std::vector<Outcome>& outcomes = delivery.outcomes;
-  if (delivery.is_throttled) deadline = std::max(deadline, router_.runtime().now() + Heard::kThrottledFor);
-  if (delivery.epoch_needed ? !co_await renew(*delivery.epoch_needed, deadline) : !delivery.is_throttled)
+  if (!delivery.epoch_needed || !co_await renew(*delivery.epoch_needed, deadline))
     co_return std::move(outcomes);
 
   const Rows refused =

@@ -29,7 +29,7 @@ class Sender {
       : router_(router), read_under_(table), current_(std::move(table)), terms_(std::move(terms)) {}
 
   // As deliver(). If a partition has a newer epoch, this catches up with the catalog and meets the terms
-  // again. Rows that only wait for the table's views outlast the deadline.
+  // again.
   Task<std::vector<partition::Outcome>> send(Shipment write, Instant deadline, Origin origin);
 
  private:

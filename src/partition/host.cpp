@@ -23,8 +23,7 @@ Host::Host(Router& router, consensus::Host& groups, lsm::Scheduler& scheduler)
       intake_(
           router.runtime(), [&scheduler] { return shortage_of(scheduler); },
           [&scheduler] { return scheduler.is_stuck(); },
-          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); },
-          [this](TableId table) { return strain_of_ ? strain_of_(table) : Strain(); }),
+          [this](TableId table) { return finals_are_late_ && finals_are_late_(table); }),
       pacer_(router.runtime()),
       poll_(router.rpc()),
       totals_(router.runtime().metrics()),
@@ -139,13 +138,9 @@ std::shared_ptr<ShardGroup> Host::shard_group(TableId table, uint32_t index) con
   return found->second->shard_groups()[index];
 }
 
-std::shared_ptr<void> Host::yield_to_finals(Precedence::FinalsAreLate are_late, Intake::StrainOf strain_of) {
+std::shared_ptr<void> Host::yield_to_finals(Precedence::FinalsAreLate are_late) {
   finals_are_late_ = std::move(are_late);
-  strain_of_ = std::move(strain_of);
-  return on_release([this] {
-    finals_are_late_ = nullptr;
-    strain_of_ = nullptr;
-  });
+  return on_release([this] { finals_are_late_ = nullptr; });
 }
 
 std::vector<ReplicaStatus> Host::status() const {

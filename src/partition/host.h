@@ -65,10 +65,8 @@ class Host {
   // The partitions' replicas on this node, without the clocks'.
   std::vector<ReplicaStatus> status() const;
   std::vector<Slowdown> slowdowns(TableId table) const { return intake_.slowdowns(table); }
-  // Feeds with a backlog give way to finals that `are_late`, and all feeds to views that lack processors,
-  // until the result is destroyed.
-  [[nodiscard]] std::shared_ptr<void> yield_to_finals(Precedence::FinalsAreLate are_late,
-                                                      Intake::StrainOf strain_of);
+  // Feeds with a backlog give way to finals that `are_late`, until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> yield_to_finals(Precedence::FinalsAreLate are_late);
 
  private:
   std::shared_ptr<HostedTable> find(TableId table) const;
@@ -82,7 +80,6 @@ class Host {
   lsm::Scheduler& scheduler_;
   lsm::Courier courier_;
   Precedence::FinalsAreLate finals_are_late_;
-  Intake::StrainOf strain_of_;
   Intake intake_;
   Pacer pacer_;
   ClockPoll poll_;

@@ -187,8 +187,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   Intake::Place place = leads_any ? co_await await_turn(request, sender, rows) : nullptr;
   if (!place) {
     totals_.add(Outcome::kUnacknowledged, rows);
-    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions), 0,
-                               leads_any && context_.intake.is_throttled(table()->id)};
+    co_return WriteRows::Reply{std::vector(rows, Outcome::kUnacknowledged), redirects(partitions)};
   }
 
   const std::shared_ptr<void> admitted = context_.pacer.admit(rows, request.batch_rows);
@@ -203,8 +202,7 @@ Task<WriteRows::Reply> HostedTable::write(WriteRows request, const Address& send
   for (size_t i = 0; i < counts.size(); ++i) totals_.add(static_cast<Outcome>(i), counts[i]);
   std::vector<PartitionId> unfinished;
   for (const uint32_t frame : outcomes.unfinished_frames) unfinished.push_back(partitions[frame]);
-  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch,
-                             context_.intake.is_throttled(table()->id)};
+  co_return WriteRows::Reply{std::move(outcomes.of_rows), redirects(std::move(unfinished)), outcomes.epoch};
 }
 
 Redirects HostedTable::not_led(std::vector<PartitionId> partitions) const {
@@ -227,10 +225,9 @@ Task<Intake::Place> HostedTable::await_turn(WriteRows& request, const Address& s
       request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
   const size_t bytes =
       request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading);
-  return context_.intake.admit(
-      {std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
-       bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h), rows},
-      [&request] { request = {}; });
+  return context_.intake.admit({std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
+                                bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h)},
+                               [&request] { request = {}; });
 }
 
 void HostedTable::submit(const std::shared_ptr<Write>& write, std::span<const PartitionId> partitions) {

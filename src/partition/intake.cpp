@@ -8,13 +8,10 @@ namespace {
 using Cause = Slowdown::Cause;
 
 constexpr Duration kWatchPeriod = 20ms;
-constexpr Duration kThrottlePeriod = 50ms;
 // Short of the longest that a sender waits for an answer.
 constexpr Duration kWaitMax = 20s;
 // Leaders leave a node whose disk is full or fails its flushes, so its senders should look for them.
 constexpr Duration kDiskWaitMax = 1s;
-// Well short of any sender's patience.
-constexpr Duration kThrottledWaitMax = 1500ms;
 constexpr Duration kInvitationLifetime = 1s;
 constexpr Duration kSlowdownMin = 250ms;
 constexpr size_t kSlowdownsMax = 256;
@@ -22,12 +19,11 @@ constexpr size_t kSlowdownsMax = 256;
 }  // namespace
 
 Intake::Intake(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
-               Precedence::FinalsAreLate finals_are_late, StrainOf strain_of)
+               Precedence::FinalsAreLate finals_are_late)
     : runtime_(runtime),
       shortage_(std::move(shortage)),
       is_stuck_(std::move(is_stuck)),
       precedence_(std::move(finals_are_late)),
-      strain_of_(std::move(strain_of)),
       charge_(runtime.memory()) {}
 
 Intake::~Intake() { std::exchange(invitations_, {}); }
@@ -76,24 +72,7 @@ Cause Intake::why_waiting(const FeedKey& feed) const {
   return precedence_.reined_by(feed).value_or(why_full().value_or(Cause::kEarlierWrites));
 }
 
-bool Intake::is_throttled(TableId table) const {
-  const auto found = throttles_.find(table);
-  return found != throttles_.end() && found->second.is_closed() && !shortage_();
-}
-
-void Intake::adjust_throttles() {
-  const Instant now = runtime_.now();
-  if (now - throttles_adjusted_at_ < kThrottlePeriod) return;
-  throttles_adjusted_at_ = now;
-  for (auto& [table, throttle] : throttles_) {
-    throttle.observe(now, strain_of_(table));
-    precedence_.set_closed(table, throttle.is_closed());
-  }
-  std::erase_if(throttles_, [](const auto& throttle) { return throttle.second.is_idle(); });
-}
-
 void Intake::let_in() {
-  adjust_throttles();
   while (!waiters_.empty() && !why_full() && let_one_in()) {
   }
   account();
@@ -110,11 +89,6 @@ bool Intake::let_one_in() {
   const Waiter waiter = std::move(waiters_.extract(*number).mapped());
   const Request& request = waiter.request;
   waiting_bytes_ -= request.waiting_bytes;
-  const TableId table = request.feed.table;
-  if (!throttles_.contains(table)) throttles_.try_emplace(table, now, strain_of_(table));
-  Throttle& throttle = throttles_.at(table);
-  throttle.take(request.rows);
-  precedence_.set_closed(table, throttle.is_closed());
   if (waiter.has_rows) {
     *waiter.place = begin_work(request);
   } else {
@@ -175,11 +149,6 @@ void Intake::watch() {
   const Duration wait_max = shortage_() == Cause::kDiskSpace || is_stuck_() ? kDiskWaitMax : kWaitMax;
   while (!waiters_.empty() && now - waiters_.begin()->second.arrived_at >= wait_max)
     stop_waiting(waiters_.begin()->first);
-  for (auto next = waiters_.begin();
-       next != waiters_.end() && now - next->second.arrived_at >= kThrottledWaitMax;) {
-    const auto& [number, waiter] = *next++;
-    if (is_throttled(waiter.request.feed.table)) stop_waiting(number);
-  }
 
   // A place that ends lets others in, so not while the invitations are being gone through.
   std::vector<Place> unclaimed;

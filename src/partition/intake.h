@@ -6,7 +6,6 @@
 #include "base/async.h"
 #include "partition/precedence.h"
 #include "partition/slowdown.h"
-#include "partition/throttle.h"
 #include "partition/work_limit.h"
 
 namespace millrace::partition {
@@ -20,7 +19,6 @@ class Intake {
   using Place = std::shared_ptr<void>;
   // Why the node can take nothing at all, if so.
   using Shortage = std::function<std::optional<Slowdown::Cause>()>;
-  using StrainOf = std::function<Strain(TableId)>;
 
   struct Request {
     FeedKey feed;
@@ -28,20 +26,15 @@ class Intake {
     size_t waiting_bytes = 0;
     size_t working_bytes = 0;
     Duration age{};  // Since its sender first tried.
-    size_t rows = 0;
   };
 
   // While it `is_stuck`, a shortage of memory will not end by itself.
   Intake(Runtime& runtime, Shortage shortage, std::function<bool()> is_stuck,
-         Precedence::FinalsAreLate finals_are_late, StrainOf strain_of);
+         Precedence::FinalsAreLate finals_are_late);
   ~Intake();
 
   // Null if the request is to be sent again now: because `let_go` was called, or it has waited too long.
   Task<Place> admit(Request request, std::function<void()> let_go);
-
-  // Whether the table's writes wait for its views, and for nothing else. They are then soon to be sent again,
-  // which tells their senders so.
-  bool is_throttled(TableId table) const;
 
   // The table's feeds that are kept waiting, or some hundreds of them.
   std::vector<Slowdown> slowdowns(TableId table) const;
@@ -72,7 +65,6 @@ class Intake {
   size_t waiting_bytes_max() const { return runtime_.memory().limit_bytes() / 40; }
   std::optional<Slowdown::Cause> why_full() const;
   Slowdown::Cause why_waiting(const FeedKey& feed) const;
-  void adjust_throttles();
   void let_in();
   bool let_one_in();
   void stop_waiting(uint64_t number);
@@ -87,9 +79,6 @@ class Intake {
   std::function<bool()> is_stuck_;
   Precedence precedence_;
   WorkLimit limit_;
-  StrainOf strain_of_;
-  std::map<TableId, Throttle> throttles_;
-  Instant throttles_adjusted_at_;
   uint64_t last_number_ = 0;
 
   // These two are by number, so the oldest come first.

@@ -19,8 +19,8 @@ constexpr Duration kFrontDepth = 10s;
 // How much a turn by age counts toward a feed's share. If it counted in full, feeds that are ahead would be
 // given as much as the oldest, which would never close the gap.
 constexpr double kWeightOfAge = 0.5;
-// Late finals never slow a feed below twice the pace of the wall clock, whose usage is about this. So a view
-// that is stuck cannot hold up live records. Those are slowed only by a Throttle.
+// Late finals never slow a feed below twice the pace of the wall clock, whose usage is about this. So no
+// view, however heavy or stuck, can hold up live records.
 constexpr Duration kLiveUsage = 3 * kHalfLife;
 // Nor do they stop a feed whose event time tells nothing.
 constexpr double kReinedShareMin = 64 << 10;
@@ -41,7 +41,6 @@ double Precedence::share_of(const Line& line, bool is_awaited) const {
 }
 
 std::optional<Cause> Precedence::reined_by(const Line& line) const {
-  if (closed_.contains(line.table)) return Cause::kFinals;
   const std::optional<Timestamp> time = line.requests.front().time;
   const auto found = reins_.find(line.table);
   if (found == reins_.end() || (time && line.usage.event_micros <= kLiveUsage.count())) return std::nullopt;
@@ -98,12 +97,6 @@ void Precedence::suspend(const FeedKey& feed) {
 void Precedence::resume(const FeedKey& feed) {
   Line& line = line_of(feed);
   amend(line, [&] { --line.suspensions; });
-}
-
-void Precedence::set_closed(TableId table, bool is_closed) {
-  if (is_closed ? !closed_.insert(table).second : closed_.erase(table) == 0) return;
-  for (auto line = lines_.lower_bound({table}); line != lines_.end() && line->first.table == table; ++line)
-    amend(line->second, [] {});
 }
 
 std::optional<Cause> Precedence::reined_by(const FeedKey& feed) const {

@@ -55,8 +55,6 @@ class Precedence {
   // A feed gets no turn until it has been resumed as often as suspended.
   void suspend(const FeedKey& feed);
   void resume(const FeedKey& feed);
-  // While a table is closed, all its feeds are reined in.
-  void set_closed(TableId table, bool is_closed);
   // Why it gets no turn even if the node has room, if it is reined in.
   std::optional<Slowdown::Cause> reined_by(const FeedKey& feed) const;
 
@@ -108,7 +106,6 @@ class Precedence {
   int64_t bytes_owed_to_oldest_ = 0;
   double bytes_per_event_micro_ = 0;  // Of the median feed.
   std::map<TableId, Reins> reins_;
-  std::set<TableId> closed_;
   Instant contended_until_;
   Instant faded_at_;
 };

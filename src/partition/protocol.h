@@ -14,7 +14,6 @@ struct WriteRows {
     std::vector<Outcome> outcomes;  // One for each row.
     Redirects redirected;           // The partitions of the rows that are unacknowledged.
     Epoch epoch = 0;                // The newest that refused a row for being older.
-    bool is_throttled = false;      // Rows wait only for the table's views, so their turn will come.
   };
 
   static constexpr std::string_view kName = "partition.write";

@@ -14,7 +14,7 @@ struct Slowdown {
     kMemory,         // Rows that are not flushed, or are being worked on, fill their share.
     kDiskSpace,      // The disk is nearly full.
     kEarlierWrites,  // The feed's own are overdue.
-    kFinals,         // It brings records, or closes windows, faster than the table's views are computed.
+    kFinals,         // It moves through event time faster than the table's windows are published.
   };
 
   std::string feed;  // Empty for unnamed writes.

@@ -98,11 +98,9 @@ class Service::Impl {
         rpc.serve<ReadSaved>(
             [this](const Caller&, ReadSaved request) { return answer_saved(context, request); }),
         rpc.listen<Nudge>([this](const Address& node, const Nudge& message) { nudge(node, message.role); }),
-        partitions.yield_to_finals(
-            [this](partition::TableId table) {
-              return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
-            },
-            [this](partition::TableId table) { return pane_server.strain(table); })};
+        partitions.yield_to_finals([this](partition::TableId table) {
+          return pane_server.holds_up_finals(table) || shards.finals_are_late(table);
+        })};
     tasks.spawn(close_spill_files(context.runtime, context.spill));
   }
 

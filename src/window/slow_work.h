@@ -17,8 +17,7 @@ class SlowWork : public std::enable_shared_from_this<SlowWork> {
       : runtime_(runtime),
         width_(std::max<size_t>(
             std::min(runtime.memory().limit_bytes() / kBytesPerTurn, runtime.worker_count()), 1)),
-        turns_(runtime, width_),
-        paced_turns_(runtime, width_) {}
+        turns_(runtime, width_) {}
 
   const std::shared_ptr<DearResults>& dear_results() {
     dear_results_->refill(runtime_.now());
@@ -26,12 +25,11 @@ class SlowWork : public std::enable_shared_from_this<SlowWork> {
   }
 
   // As offload_stoppable(), behind other views' finals. It runs with the scans while many jobs are stuck.
-  // Work that writes are slowed for `is_paced`, and does not queue behind the rest.
   template <class Work, class T = std::invoke_result_t<Work&>>
-  Task<T> run(Priority priority, Work work, bool is_paced = false) {
+  Task<T> run(Priority priority, Work work) {
     const std::shared_ptr<SlowWork> self = shared_from_this();
     Turns::Turn turn;
-    if (priority < Priority::kScan) turn = co_await (is_paced ? paced_turns_ : turns_).take();
+    if (priority < Priority::kScan) turn = co_await turns_.take();
     if (!turn || stuck_ >= width_) {
       turn = nullptr;
       co_return co_await offload_stoppable(runtime_, Priority::kScan, std::move(work));
@@ -45,14 +43,12 @@ class SlowWork : public std::enable_shared_from_this<SlowWork> {
 
  private:
   static constexpr Duration kStuckAfter = 1s;
-  // Under three times as many jobs as a queue has turns get stuck. The workers have twice as many threads to
-  // spare.
+  // Up to twice as many jobs as turns get stuck, and the workers have that many threads to spare.
   static constexpr size_t kBytesPerTurn = size_t{64} << 20;
 
   Runtime& runtime_;
   size_t width_;
   Turns turns_;
-  Turns paced_turns_;
   size_t stuck_ = 0;
   std::shared_ptr<DearResults> dear_results_ = std::make_shared<DearResults>();
 };

@@ -63,10 +63,9 @@ class IntakeTest : public testing::Test {
   std::optional<Cause> shortage;
   bool is_stuck = false;
   bool finals_are_late = false;
-  Strain strain;
   Duration age{};
   Intake intake{runtime, [this] { return shortage; }, [this] { return is_stuck; },
-                [this](TableId) { return finals_are_late; }, [this](TableId) { return strain; }};
+                [this](TableId) { return finals_are_late; }};
   std::deque<Call> calls;
 };
 

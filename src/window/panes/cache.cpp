@@ -50,7 +50,6 @@ PaneCache::PaneCache(const Context& context)
     : context_(context),
       long_scans_(context.runtime, kLongScansMax),
       long_scans_apart_(context.runtime, kLongScansApartMax),
-      strains_(context.runtime),
       updated_(context.runtime) {
   tasks_.spawn(tend());
 }
@@ -123,17 +122,13 @@ Task<PaneCache::Reading> PaneCache::read(const PullPanes& request, PullPanes::Re
 
 // Slow sets have turns of their own, and share the workers.
 Task<> PaneCache::scan(partition::TableId table, std::vector<Pass*> passes,
-                       std::span<const partition::View> views, Priority priority, bool is_apart,
-                       bool slows_writes) {
+                       std::span<const partition::View> views, Priority priority, bool is_apart) {
   Turns::Turn turn;
   if (priority == Priority::kScan) turn = co_await (is_apart ? long_scans_apart_ : long_scans_).take();
   scans_apart_ += is_apart ? 1 : 0;
   const auto leave = on_release([this, is_apart] { scans_apart_ -= is_apart ? 1 : 0; });
   const size_t workers = std::max<size_t>(context_.runtime.worker_count() / (is_apart ? scans_apart_ : 1), 1);
-  Pace pace{priority, workers, is_apart};
-  if (slows_writes)
-    pace.strain = strains_.begin(table, std::ranges::none_of(passes, &Pass::is_whole), passes.size());
-  co_await run_passes(context_, table, std::move(passes), views, std::move(pace));
+  co_await run_passes(context_, table, std::move(passes), views, {priority, workers, is_apart});
 }
 
 // It runs in the caller's task, and so ends if the caller gives up.
@@ -370,8 +365,7 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   }
   const Instant began_at = context_.runtime.now();
   try {
-    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow,
-                  priority != Priority::kScan && std::ranges::any_of(jobs, slows_writes));
+    co_await scan(table, std::move(passes), views, priority, !jobs.empty() && jobs[0].entry->is_slow);
     const Instant scanned_at = context_.runtime.now();
     std::vector<Task<>> takings;
     for (auto& [entry, update, as_of] : jobs) {
@@ -393,14 +387,6 @@ Task<> PaneCache::run(partition::TableId table, std::vector<Job> jobs, std::vect
   updated_.notify();
 }
 
-// Neither one view that exceeds its allowance nor a reader's may be everybody's trouble. And a long first
-// reading is no sign of too many writes, unless it is for a set that a scan has left out.
-bool PaneCache::slows_writes(const Job& job) {
-  const Entry& entry = *job.entry;
-  return (!entry.is_reading_all() || entry.was_left_out) &&
-         (!entry.is_slow || (!entry.is_readers && entry.panes.recipe().keeps_allowance));
-}
-
 void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const Instant now = context_.runtime.now();
   Entry& entry = *job.entry;
@@ -410,12 +396,10 @@ void PaneCache::finish(Job job, Instant began_at, Instant scanned_at) {
   const bool was_slow = std::ranges::any_of(job.update.passes, &Pass::is_slow);
   entry.is_slow |= was_slow;
   if (!entry.panes.finish(std::move(job.update))) {
-    entry.was_left_out = was_slow;
     if (!is_seal) entry.enter(was_slow ? Entry::State::kResting : Entry::State::kCrowded, now);
   } else if (is_seal) {
     entry.seals.emplace_back(now, entry.panes.sealed_through());
   } else {
-    entry.was_left_out = false;
     const Instant last = std::exchange(entry.filled_at, now);
     const bool is_pressed =
         4 * (scanned_at - began_at) > std::clamp(now - last, kPressedFillEvery, kFillEvery);

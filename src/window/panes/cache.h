@@ -23,7 +23,6 @@ class PaneCache {
   Task<PullPanes::Reply> answer(PullPanes request, std::vector<Known> sets);
   // Whether finals have long waited for this node's panes.
   bool holds_up_finals(partition::TableId table) const;
-  partition::Strain strain(partition::TableId table) { return strains_.of(table); }
 
  private:
   // What panes must agree on to stand in for each other.
@@ -59,7 +58,6 @@ class PaneCache {
     Instant state_since;
     bool is_updating = false;
     bool is_slow = false;                      // It is updated alone, for pulls that are apart.
-    bool was_left_out = false;                 // For that, and has yet to read its open records again.
     bool is_readers = false;                   // As in PanesWanted.
     size_t waiters = 0;                        // Such pulls, while it is.
     std::optional<Instant> reading_all_since;  // While the update is a first reading of the open records.
@@ -114,8 +112,7 @@ class PaneCache {
   Task<> run(partition::TableId table, std::vector<Job> jobs, std::vector<partition::View> views,
              Priority priority, Future<Result<>> done);
   Task<> scan(partition::TableId table, std::vector<Pass*> passes, std::span<const partition::View> views,
-              Priority priority, bool is_apart, bool slows_writes = false);
-  static bool slows_writes(const Job& job);
+              Priority priority, bool is_apart);
   void finish(Job job, Instant began_at, Instant scanned_at);
 
   Task<> tend();
@@ -128,7 +125,6 @@ class PaneCache {
   Turns long_scans_;
   Turns long_scans_apart_;
   size_t scans_apart_ = 0;
-  Strains strains_;
   Signal updated_;
   Instant hurry_until_;  // Some set may need its next fill soon.
   TaskScope tasks_;

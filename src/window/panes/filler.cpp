@@ -39,14 +39,12 @@ Recipe::Recipe(PaneSetDef def_in, Shard only_in)
 Filler::Filler(SharedRecipe recipe, TimeRange range, Cuts cuts)
     : recipe_(std::move(recipe)), range_(range), cuts_(std::move(cuts)) {}
 
-uint64_t Filler::units_earned() const { return kUnitsGranted + kUnitsPerRecord * records_seen_; }
-
 void Filler::add(expr::Worksheet& records, TimeRange extent, uint32_t event_time, bool is_limited) {
   records_seen_ += records.batch().rows;
   work_ += records.batch().rows * (1 + recipe_->def.classes.dimensions.size());
   if (is_slow_ || !extent.overlaps(range_)) return;
   // What earlier records have left unused is no licence for one to take that long.
-  const uint64_t earned = units_earned();
+  const uint64_t earned = kUnitsGranted + kUnitsPerRecord * records_seen_;
   const uint64_t units_left = is_limited
                                   ? std::min(earned - std::min(units_, earned),
                                              64 * kUnitsGranted + kUnitsPerRecord * records.batch().rows)

@@ -22,9 +22,7 @@ struct Recipe {
   std::vector<expr::Formula> keys;
   std::vector<Type> key_types;
   expr::Tally empty_states;
-  // These two are of its last scan, if any. Only on the event loop.
-  mutable size_t work_per_record = 0;
-  mutable bool keeps_allowance = false;
+  mutable size_t work_per_record = 0;  // In its last scan. Only on the event loop.
 };
 
 using SharedRecipe = std::shared_ptr<const Recipe>;
@@ -54,8 +52,6 @@ class Filler {
   uint64_t records_seen() const { return records_seen_; }
   // It then lacks records.
   bool is_slow() const { return is_slow_; }
-  // Also if it is not limited.
-  bool exceeds_allowance() const { return is_slow_ || units_ > units_earned(); }
   // Whether it lacks records, for an error that not all of its views would have met.
   bool has_failed() const { return has_failed_; }
   size_t pane_count() const { return panes_.size(); }
@@ -72,7 +68,6 @@ class Filler {
     Rows rows;  // Among those selected from the batch in hand.
   };
 
-  uint64_t units_earned() const;
   void select_and_add(expr::Worksheet& records, TimeRange extent, uint32_t event_time);
   template <class Visit>
   void for_each_pane(const Batch& batch, TimeRange extent, uint32_t event_time,

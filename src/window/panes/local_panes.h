@@ -41,7 +41,6 @@ class LocalPanes {
 
   const std::vector<partition::PartitionId>& partitions() const { return partitions_; }
   const PaneSet& set() const { return *set_; }
-  const Recipe& recipe() const { return *recipe_; }
   uint32_t shard_count() const { return shard_count_; }
   Timestamp sealed_through() const { return sealed_through_; }
   bool knows_all() const { return known_until_ == kEndOfTime; }

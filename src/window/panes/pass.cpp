@@ -20,7 +20,7 @@ constexpr Duration kTimedAfter = 750ms;
 constexpr Duration kDearLeftOutAfter = 1750ms;
 // Beside this much for each record, a scan of its own costs little.
 constexpr std::chrono::nanoseconds kDear = 2us;
-// Writes are slowed for a set that stays, so a reader's goes sooner.
+// One that serves a reader goes sooner, since anybody may make those.
 constexpr std::chrono::nanoseconds kDearForReaders = 500ns;
 // With less, its time goes into fetching groups, and comes and goes with the machine's load.
 constexpr uint64_t kDearWorkMin = 64;
@@ -41,11 +41,7 @@ class Job {
  public:
   // Only the first of the jobs that have a pass uses the pass's own filler.
   Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first)
-      : context_(context),
-        priority_(pace.priority),
-        is_limited_(!pace.is_apart),
-        strain_(pace.strain),
-        charge_(context) {
+      : context_(context), priority_(pace.priority), is_limited_(!pace.is_apart), charge_(context) {
     for (Pass* pass : passes)
       fillers_.emplace_back(pass, is_first && pass->filler
                                       ? pass->filler
@@ -70,8 +66,8 @@ class Job {
     for (bool has_more = true; has_more;) {
       const auto step = [scan] { return scan->step(); };
       has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
-                                       : context_.slow_work->run(priority_, step, is_paced()));
-      note_step(*scan);
+                                       : context_.slow_work->run(priority_, step));
+      processor_time_ += scan->take_processor_time();
       if (is_limited_ && has_more) watch_costs(*scan);
       keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
     }
@@ -93,24 +89,9 @@ class Job {
     std::shared_ptr<Filler> filler;
   };
 
-  bool is_paced() const { return strain_ && strain_->counts; }
-
   static void note_cost(const Filler& filler) {
     if (filler.records_seen() == 0) return;
     filler.recipe().work_per_record = filler.work() / filler.records_seen();
-    filler.recipe().keeps_allowance = !filler.exceeds_allowance();
-  }
-
-  void note_step(Scan& scan) {
-    const Duration processor_time = scan.take_processor_time();
-    processor_time_ += processor_time;
-    if (!strain_) return;
-    strain_->processor_time += processor_time;
-    strain_->records +=
-        fillers_.size() * (scan.records_added() - std::exchange(records_noted_, scan.records_added()));
-    strain_->stepped_at = context_.runtime.now();
-    const auto exceeds = [](const Target& target) { return target.filler->exceeds_allowance(); };
-    if (!is_limited_ && std::ranges::any_of(fillers_, exceeds)) strain_->counts = false;
   }
 
   // No allowance bounds the sum of many sets' work, and units tell little of time. So the clock decides.
@@ -166,11 +147,9 @@ class Job {
   const Context& context_;
   Priority priority_;
   bool is_limited_;
-  std::shared_ptr<Strains::Scan> strain_;
   Instant began_at_ = context_.runtime.now();
   Instant timed_at_ = began_at_;
   Duration processor_time_{};
-  uint64_t records_noted_ = 0;
   std::vector<Target> fillers_;
   Charge charge_;
 };

@@ -3,7 +3,6 @@
 
 #include "window/context.h"
 #include "window/panes/filler.h"
-#include "window/panes/strains.h"
 
 namespace millrace::window {
 
@@ -16,10 +15,6 @@ Cuts cuts_for(const PaneSet& set, TimeRange range, std::vector<TimeRange> fine =
 
 // One pane set's need of some records: those within `range` that were logged after `after`.
 struct Pass {
-  bool is_whole() const {
-    return std::ranges::all_of(after, [](const auto& reached) { return reached.second == 0; });
-  }
-
   SharedRecipe recipe;
   TimeRange range;
   Positions after;
@@ -38,9 +33,8 @@ struct Pass {
 
 struct Pace {
   Priority priority;
-  size_t workers;                         // The most that one scan is split among.
-  bool is_apart;                          // Whether the passes may take any time.
-  std::shared_ptr<Strains::Scan> strain;  // If writes may be slowed for them.
+  size_t workers;  // The most that one scan is split among.
+  bool is_apart;   // Whether the passes may take any time.
 };
 
 // Passes that start from the same positions, and overlap in time, share a scan. `views` has all their

@@ -20,7 +20,7 @@ struct PanesWanted {
   Bytes def;  // Its PaneSetDef. Empty unless the node has said that it does not know it.
   TimeRange range;
   std::vector<Receipt> receipts;  // What they cover is left out, if the leader still has it.
-  // It serves a view of a user who is no administrator of the table, so writes are not slowed for it alone.
+  // It serves a view of a user who is no administrator of the table.
   bool is_readers = false;
 };
 

@@ -183,7 +183,6 @@ void Scan::add_some_waiting() {
     sheet_.turn_to(placed(first.batch.slice(0, rows), spec_.columns));
     first.batch = first.batch.slice(rows, first.batch.rows);
   }
-  records_added_ += sheet_.batch().rows;
   if (timing_) return add_timed(extent);
   for (const auto& filler : fillers_) filler->add(sheet_, extent, event_time_, is_limited_);
 }

@@ -42,7 +42,6 @@ class Scan {
   // That its steps have taken since the last call.
   Duration take_processor_time() { return std::exchange(processor_time_, {}); }
   uint64_t records_read() const { return records_read_; }
-  uint64_t records_added() const { return records_added_; }
   // Apart from the fillers'.
   size_t memory_bytes() const { return sheet_.memory_bytes() + (pool_ ? pool_->memory_bytes() : 0); }
 
@@ -87,7 +86,6 @@ class Scan {
   std::deque<Waiting> waiting_;
   expr::Worksheet sheet_;
   uint64_t records_read_ = 0;
-  uint64_t records_added_ = 0;
   std::optional<Timing> timing_;
   Duration processor_time_{};
 };

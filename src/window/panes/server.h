@@ -10,7 +10,6 @@ class PaneServer {
   explicit PaneServer(const Context& context);
 
   bool holds_up_finals(partition::TableId table) const { return cache_.holds_up_finals(table); }
-  partition::Strain strain(partition::TableId table) { return cache_.strain(table); }
 
  private:
   using Find = std::function<Task<PullPanes::Reply>(PullPanes, std::vector<PaneCache::Known>)>;
