@@ -252,9 +252,10 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
         assert tables(node) == tables(behind) and ((older.table,) in tables(node)) == others_run
 
 
-@pytest.mark.parametrize("founders_left", [False, True])
+@pytest.mark.parametrize("founders_left, twist", [
+    (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile")])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
-        make_cluster: Callable[..., Cluster], founders_left: bool) -> None:
+        make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
     cluster.form()
     meters = Meters(cluster[2], view=False, partitions=6)
@@ -269,6 +270,8 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
     eventually(lambda: wiped[0].http("/v1/sql", leading).json().get("rows"))
     for node in wiped if founders_left else []:
         eventually(lambda: cluster.run("drain", node.address, "--remove", check=False).returncode == 0)
+    if twist == "survivor removed":
+        eventually(lambda: cluster.run("drain", survivor.address, "--remove", check=False).returncode == 0)
     meters.save(*(reading(meter, 2) for meter in range(60)))
     for node in cluster.nodes:
         node.wipe() if node in wiped else node.kill()
@@ -277,8 +280,20 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
     meters.node = survivor
     cluster.run("recover", "--accept-loss")
     meters.save(*(reading(meter, 3) for meter in range(60)))
+    if twist == "others reboot meanwhile":
+        survivor.kill()
+        for node in newcomers:
+            node.forget_witness()
     for node in newcomers:
         node.start()
+    if twist == "others reboot meanwhile":   # Which gives their catalog the later version.
+        eventually(lambda: newcomers[0].http("/v1/sql", "CREATE TABLE IF NOT EXISTS a (n int)").status == 200)
+        newcomers.append(cluster.add_node())   # Its moves leave floors past the survivor's logs.
+        placed = f"SELECT 1 FROM millrace.replicas WHERE node = '{newcomers[-1].address}' AND role = 'leader'"
+        eventually(lambda: newcomers[0].http("/v1/sql", placed).json().get("rows"))
+        survivor.start()
+        eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
+        eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
 
     def has_settled() -> bool:
         cluster.run("recover", "--accept-loss", check=False)

@@ -48,6 +48,12 @@ void Copy::discard_lost_tables() {
 void Copy::advance(StatePtr state, Bytes change) {
   if (state->version <= newest_->version || (newest_->cluster != 0 && state->cluster != newest_->cluster))
     return;
+  if (last_resumption(*state) < last_resumption(*newest_)) {
+    if (rival_version_ < newest_->version)
+      spdlog::error("refusing the catalog of nodes that know nothing of this one's recovery");
+    rival_version_ = std::max(rival_version_, state->version);
+    return advanced_.notify();
+  }
   if (change.empty() || state->version != newest_->version + 1) {
     recent_.clear();
     recent_bytes_ = 0;
@@ -64,7 +70,7 @@ void Copy::advance(StatePtr state, Bytes change) {
 bool Copy::absorb(const Update& update) {
   if (update.whole) {
     advance(update.whole);
-    return true;
+    return update.whole->version <= newest_->version || update.whole->version > rival_version_;
   }
   if (update.after > newest_->version) return false;
   for (size_t next = newest_->version - update.after; next < update.changes.size(); ++next) {

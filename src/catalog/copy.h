@@ -42,9 +42,13 @@ class Copy {
   // Whether the last try to write it failed, so that a restart would bring back an older one.
   bool is_unsaved() const { return is_unsaved_; }
 
+  // The latest version that was refused, since it knew nothing of this copy's last loss. It is that of nodes
+  // which the loss left out. Their floors would have replicas deleted that have gone on since.
+  uint64_t rival_version() const { return rival_version_; }
+
   // Both ignore what is no news. `change` led to `state` from the version before, and may be empty.
   void advance(StatePtr state, Bytes change = {});
-  // False if changes are missing between this copy and the update.
+  // False if changes are missing between this copy and the update, or if it is a rival's.
   bool absorb(const Update& update);
 
   // For a copy that is at `version`.
@@ -60,6 +64,7 @@ class Copy {
   StatePtr newest_ = std::make_shared<State>();
   std::deque<Bytes> recent_;  // The last changes before newest_.
   size_t recent_bytes_ = 0;
+  uint64_t rival_version_ = 0;
   Leftovers leftovers_;
   bool must_discard_ = false;
   bool is_unsaved_ = false;

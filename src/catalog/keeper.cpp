@@ -119,6 +119,11 @@ std::optional<consensus::Term> Keeper::pending_loss() const {
   return std::nullopt;
 }
 
+uint64_t Keeper::rival_lead() const {
+  const uint64_t own = stored_.state->version;
+  return own == copy_.newest()->version && copy_.rival_version() > own ? copy_.rival_version() - own : 0;
+}
+
 bool Keeper::is_superseded() const {
   const State& copy = *copy_.newest();
   return stored_.state && !is_current() && copy.losses != stored_.state->losses &&
@@ -156,7 +161,9 @@ Task<> Keeper::catch_up() {
     } else if (const std::optional<consensus::Term> loss = pending_loss()) {
       command = Resumption::after(*stored_.state, *loss, runtime.wall_time(), runtime.random());
     } else {
-      command = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
+      auto precaution = Precaution::in(*stored_.state, group().term(), runtime.wall_time(), runtime.random());
+      precaution.skip.version += rival_lead();
+      command = precaution;
     }
     if (!co_await group_.propose(to_stored(command))) co_await sleep(runtime, 100ms);
   }

@@ -47,7 +47,11 @@ class Keeper : private consensus::SmallMachine {
   bool is_current() const { return stored_.state && stored_.state->version >= copy_.newest()->version; }
   // The term of a loss that the state does not allow for yet.
   std::optional<consensus::Term> pending_loss() const;
-  bool has_resumed() const { return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()); }
+  // How far the state must skip for a rival's nodes to take it.
+  uint64_t rival_lead() const;
+  bool has_resumed() const {
+    return !pending_loss() && !Precaution::is_due(*stored_.state, group().term()) && rival_lead() == 0;
+  }
   // Whether other keepers have resumed the catalog, not knowing that it had moved here.
   bool is_superseded() const;
   Task<> gather_copies();

@@ -82,6 +82,15 @@ State resumed(State state, const Precaution& precaution) {
   return state;
 }
 
+consensus::Term last_resumption(const State& state) {
+  static_assert(2 * kIdsSkippedAsPrecaution <= kIdsSkipped);
+  consensus::Term last = 0;
+  for (const Loss& loss : state.losses) {
+    if (loss.end_id - loss.first_id >= kIdsSkipped) last = std::max(last, loss.term);
+  }
+  return last;
+}
+
 consensus::Term left_behind_in(const State& before, const State& after) {
   const auto missed = std::ranges::mismatch(before.losses, after.losses).in2;
   return missed != after.losses.end() && before.version > missed->last_version ? missed->term : 0;

@@ -46,6 +46,9 @@ struct Precaution {
 State resumed(State state, const Resumption& resumption);
 State resumed(State state, const Precaution& precaution);
 
+// The term of the latest loss, or zero. Precautions do not count.
+consensus::Term last_resumption(const State& state);
+
 // The term in which the catalog went on without some of the changes that `before` has, or zero.
 consensus::Term left_behind_in(const State& before, const State& after);
 

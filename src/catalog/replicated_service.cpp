@@ -177,14 +177,19 @@ Task<> ReplicatedService::keep_in_touch() {
 }
 
 // One that missed the cluster's move to other nodes knows nobody to ask. It may even have been recovered, and
-// so have the catalog that counts.
+// so have the catalog that counts. If it was removed meanwhile, only the addresses to join still name it.
 Task<> ReplicatedService::keep_asking_silent_nodes() {
-  for (;;) {
+  for (consensus::Term asked_in = 0;;) {
     co_await sleep(runtime_, heartbeat_interval(*state_));
     if (!steward_ || !keeper_->leading()) continue;
+    // A new leader cannot tell yet which are silent.
+    const bool is_new = std::exchange(asked_in, steward_term_) != steward_term_;
     std::vector<Task<>> comparisons;
     for (const NodeDef& node : steward_->nodes_in_touch()) {
-      if (node.state == NodeState::kLost) comparisons.push_back(compare_copies(node.address));
+      if (is_new || node.state == NodeState::kLost) comparisons.push_back(compare_copies(node.address));
+    }
+    for (const Address& node : options_.join) {
+      if (!state_->find_node(node)) comparisons.push_back(compare_copies(node));
     }
     co_await when_all(runtime_, std::move(comparisons));
   }
@@ -338,6 +343,8 @@ Task<Result<std::optional<Error>>> ReplicatedService::decide(Consult request) {
     steward_.emplace(rpc_, *this, options_.replace_after, options_.slack_bytes);
   }
   steward_->hear_from(request.from);
+  // A node that was recovered apart may take this one for its leader, and is then not silent.
+  if (request.version > copy_.newest()->version) tasks_.spawn(compare_copies(request.from));
 
   // Once a read has shown that a change in doubt was not made, it must never be.
   if (request.proposal ? request.proposal->expiry.run != run_ || request.proposal->expiry.at <= runtime_.now()

@@ -65,6 +65,14 @@ TEST(Losses, APrecautionBecomesALossOnlyThroughANodeThatWasAhead) {
   EXPECT_FALSE(Precaution::is_all_that_followed(state, kTerm, 0));
 }
 
+TEST(Losses, APrecautionIsNoResumptionHoweverManyIdsItSkips) {
+  for (const uint64_t random : {uint64_t{0}, UINT64_MAX}) {
+    const State state = after_loss(with_table("t"));
+    EXPECT_EQ(last_resumption(resumed(state, Precaution::in(state, 9, Timestamp(), random))), 7);
+    EXPECT_EQ(last_resumption(resumed(state, Resumption::after(state, 9, Timestamp(), random))), 9);
+  }
+}
+
 TEST(Losses, OnlyANodeThatWasAheadBringsBackALongerRetention) {
   State kept = with_table("t");
   const auto brief = std::make_shared<partition::TableDef>(*kept.tables.at("t"));

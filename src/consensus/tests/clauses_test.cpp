@@ -136,6 +136,23 @@ TEST_F(Clauses, ALeaderThatKnowsNothingOfALossIsTurnedAwayWhateverItsTerm) {
   EXPECT_EQ(world.sent_to<Hello>("c").back().superseded_in, 100);
 }
 
+TEST_F(Clauses, ALeaderYieldsToOneOfItsOwnTermThatWentOnAfterALoss) {
+  win_election();
+  raft.on_message("d", {1, Append{}, 1});
+  settle();
+  EXPECT_EQ(raft.leadership(), nullptr);
+  EXPECT_TRUE(raft.diverged());
+}
+
+TEST_F(Clauses, AFollowerDoesNotTakeTwoLeadersOfATermForOne) {
+  receive("b", 100, Append{});
+  const size_t replies = world.sent_to<AppendReply>("b").size();
+  raft.on_message("d", {100, Rebase{.base = {{100, 20}, 20, {.voters = {"d"}, .last_loss = 100}}}, 100});
+  settle();
+  EXPECT_EQ(world.sent_to<AppendReply>("b").size(), replies);
+  EXPECT_NE(raft.leader(), "b");
+}
+
 // As after a crash between giving up its log and leading.
 TEST_F(Clauses, AReplicaWithFilesAndNoLogSupportsNoneThatLacksWhatTheyHold) {
   world.stored = 5;

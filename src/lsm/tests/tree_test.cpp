@@ -1,4 +1,4 @@
-
+#include <gtest/gtest-spi.h>
 
 #include "lsm/tests/harness.h"
 
@@ -323,6 +323,22 @@ TEST_F(TreeTest, AFlushLeavesTheLastOfTheDiskToTheLog) {
   replica.machine.disk_faults.capacity_bytes = 4 << 20;
   world.run_for(5s);
   EXPECT_GT(replica.tree->stats().components, 0);
+}
+
+// Expected to fail, as lines-2: a flush is bounded in rows, and not in bytes.
+TEST_F(TreeTest, AFlushOfLongTextsTakesASmallPartOfThemAtATime) {
+  Replica replica(world, "c:1", {}, {.memory_bytes = 128 << 20});
+  replica.scheduler->pause_merges(1h);
+  for (int64_t row = 0; row < 3000;) {
+    Records records;
+    for (int i = 0; i < 100; ++i, ++row) records.push_back({fmt::format("{:x<10000}", row), row, row});
+    replica.write(records);
+  }
+  replica.tree->persist_through(replica.tree->position());
+  world.run_for(5s);
+  EXPECT_EQ(replica.tree->stats().records, 3000);
+  const size_t components = replica.tree->stats().components;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(components, 3), "components");
 }
 
 TEST_F(TreeTest, RowsGiveUpMemoryThatTheProcessLacks) {
