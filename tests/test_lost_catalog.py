@@ -253,7 +253,9 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
 
 
 @pytest.mark.parametrize("founders_left, twist", [
-    (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile")])
+    (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
+    pytest.param(True, "others write meanwhile", marks=pytest.mark.xfail(
+        reason="tools-37: a replica that never meets the recovered leader is not reported", strict=False))])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
@@ -280,20 +282,29 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
     meters.node = survivor
     cluster.run("recover", "--accept-loss")
     meters.save(*(reading(meter, 3) for meter in range(60)))
-    if twist == "others reboot meanwhile":
+    if twist and twist.endswith("meanwhile"):
         survivor.kill()
         for node in newcomers:
             node.forget_witness()
     for node in newcomers:
         node.start()
-    if twist == "others reboot meanwhile":   # Which gives their catalog the later version.
+    if twist and twist.endswith("meanwhile"):   # Which gives their catalog the later version.
         eventually(lambda: newcomers[0].http("/v1/sql", "CREATE TABLE IF NOT EXISTS a (n int)").status == 200)
+        if twist == "others write meanwhile":
+            meters.node = newcomers[0]
+            meters.save(*(reading(meter, 4) for meter in range(60)))
         newcomers.append(cluster.add_node())   # Its moves leave floors past the survivor's logs.
         placed = f"SELECT 1 FROM millrace.replicas WHERE node = '{newcomers[-1].address}' AND role = 'leader'"
         eventually(lambda: newcomers[0].http("/v1/sql", placed).json().get("rows"))
         survivor.start()
         eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
         eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
+    if twist == "others write meanwhile":   # Every partition has saved records that the survivor lacks.
+        def stopped() -> set[str]:
+            report = cluster.run("recover", check=False).stdout
+            return set(re.findall(r"(partition \d+) of \w+ has gone on without", report))
+
+        eventually(lambda: len(stopped()) == 6, 10)
 
     def has_settled() -> bool:
         cluster.run("recover", "--accept-loss", check=False)
