@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, Node, eventually
-from meters import at, ndjson, next_with, subscribe
+from meters import Meters, at, ndjson, next_with, reading, subscribe
 
 CREATE = """
     CREATE TABLE passing (meter bigint, ts timestamptz, PRIMARY KEY (meter, ts))
@@ -41,3 +41,16 @@ def test_users_of_a_dropped_table_are_told_so_and_every_node_carries_on(cluster:
             done.set()
     for user in users:
         assert {200, 404} <= user.result() <= {200, 404, 503}
+
+
+def test_a_table_is_dropped_while_its_view_without_panes_is_followed(cluster: Cluster) -> None:
+    for _ in range(3):  # The subscription's end races with its next revision.
+        meters = Meters(cluster[0], view=False)
+        meters.node.sql(f"""CREATE MATERIALIZED VIEW v WITH (revise_every = '100 ms') AS
+                            SELECT window_end, count(*) FILTER (WHERE ts > window_start) AS n
+                            FROM HOP({meters.table}, ts, '1 second', '5 seconds') GROUP BY 1""")
+        meters.save(reading(1, 1))
+        with subscribe(meters.node, view="v") as messages:
+            next_with(messages, status="provisional")
+            meters.node.sql(f"DROP TABLE {meters.table} CASCADE")
+            assert next_with(messages, type="error")["error"]["code"] == "42P01"

@@ -245,6 +245,33 @@ def test_unzoned_times_that_are_no_literals_do_not_lose_a_pass(shared_cluster: C
     assert meters.count() == 1
 
 
+@pytest.mark.xfail(reason="hours-1: a batch of parameters is not watched", raises=pytest.fail.Exception)
+def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    with meters.node.connect() as connection, pytest.raises(psycopg.DataError, match="comes twice"):
+        connection.cursor().executemany(insert, [(1, "2025-10-26 02:30")] * 2)
+
+
+@pytest.mark.xfail(reason="hours-2: any local column makes the event time suspect", raises=psycopg.DataError)
+def test_a_true_duplicate_is_taken_beside_another_local_time(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN installed timestamptz")
+    meters.node.sql(f"""INSERT INTO {meters.table} (meter, ts, installed)
+                        SELECT 1, to_timestamp(1761445800), timestamp '2025-01-05' + g * interval '0'
+                        FROM generate_series(1, 2) g""")
+    assert meters.count() == 1
+
+
+@pytest.mark.xfail(reason="hours-3: only a positive length is rounded", raises=AssertionError)
+def test_a_start_is_placed_by_an_inclusive_end(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN began timestamptz")
+    rows = "".join(f"1,2025-10-26 0{hour}:{minute + 14}:59,2025-10-26 0{hour}:{minute:02}:00\n"
+                   for hour in (0, 1, 2, 2, 3) for minute in (0, 15, 30, 45))
+    assert meters.post("meter,ts,began\n" + rows, "text/csv", zone="Europe/Berlin").status == 200
+
+
 def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     hours = "20251025T23", "20251026T00", "20251026T00", "20251026T01"

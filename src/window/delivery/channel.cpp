@@ -77,7 +77,12 @@ std::shared_ptr<Renderer> Channel::renderer(const SharedView& view, const std::o
 // A view that has no panes has no merger to revise it.
 Task<> Channel::revise_here() {
   Bulletin& bulletin = outlet_->bulletin;
-  for (Duration pause = 100ms;; pause = context_.views.compiled(view_->def)->revise_every()) {
+  // A roll-up's can change, and the view can be dropped.
+  const auto period = [this] {
+    const SharedView current = context_.views.find(view_->id());
+    return (current ? current : view_)->revise_every();
+  };
+  for (Duration pause = 100ms;; pause = period()) {
     co_await sleep(context_.runtime, pause);
     if (revision_subscribers_ == 0) continue;
     WindowReader reader(context_, view_,
