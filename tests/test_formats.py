@@ -98,7 +98,8 @@ def test_a_stored_backup_is_restored_whole(archive: Path, make_cluster: Callable
     stored.unpack(archive, tmp_path)
     cluster = make_cluster()
     cluster.form()
-    assert "CALL open_feed" in cluster.run("restore", tmp_path / "backup").stdout
+    names_no_feeds = archive.name.startswith(("0.1.", "0.2.", "0.3."))
+    assert ("CALL open_feed" in cluster.run("restore", tmp_path / "backup").stdout) == names_no_feeds
     check_whole(cluster[1], archive)
 
 
