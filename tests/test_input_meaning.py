@@ -245,7 +245,6 @@ def test_unzoned_times_that_are_no_literals_do_not_lose_a_pass(shared_cluster: C
     assert meters.count() == 1
 
 
-@pytest.mark.xfail(reason="hours-1: a batch of parameters is not watched", raises=pytest.fail.Exception)
 def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
@@ -253,7 +252,71 @@ def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Clu
         connection.cursor().executemany(insert, [(1, "2025-10-26 02:30")] * 2)
 
 
-@pytest.mark.xfail(reason="hours-2: any local column makes the event time suspect", raises=psycopg.DataError)
+@pytest.mark.parametrize("way", ["text", "datetime", "expression", "pipeline", "block", "pages"])
+def test_a_load_of_many_inserts_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster,
+                                                                    way: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    into = f"INSERT INTO {meters.table} (meter, ts) VALUES "
+    count = 3 if way in ("pipeline", "block") else 1001  # More than one write takes.
+
+    def load(connection: psycopg.Connection[Any], time: str, passes: int) -> None:
+        value = datetime.fromisoformat(time) if way == "datetime" else time
+        rows = [(meter, value) for meter in range(count)] * passes
+        insert = (into + ("(%s + 0, %s)" if way == "expression" else "(%s, %s)")).encode()
+        if way == "pipeline":
+            with connection.pipeline():
+                for row in rows:
+                    connection.execute(insert, row, prepare=False)
+        elif way in ("block", "pages"):  # A second page is cut short, and so is read in another way.
+            size = 1 if way == "block" else count
+            connection.execute("BEGIN")
+            try:
+                for first in range(0, len(rows), size):
+                    page = rows[first:first + size][:None if first == 0 else 3]
+                    connection.execute((into + ",".join(f"({key}, '{time}')" for key, _ in page)).encode())
+            finally:
+                connection.execute("COMMIT")
+        else:
+            connection.cursor().executemany(insert, rows)
+
+    with meters.node.connect() as connection:
+        with pytest.raises(psycopg.DataError, match="comes twice"):
+            load(connection, "2025-10-26 02:30", passes=2)
+        for _ in range(2):
+            load(connection, "2025-10-26 02:30", passes=1)
+        load(connection, "2025-10-26 02:30+00:00", passes=2)
+        load(connection, "2025-10-27 02:30", passes=2)
+        connection.execute("SET TIME ZONE 'Etc/UTC'")
+        load(connection, "2025-10-26 02:30", passes=2)
+    assert meters.count() == 2 * count
+
+
+def test_a_transaction_may_send_that_night_again_after_an_error(shared_cluster: Cluster) -> None:
+    meters, other = Meters(shared_cluster[0], view=False), Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '2025-10-26 02:30')"
+    with meters.node.connect() as connection:
+        connection.execute(f"BEGIN; {insert}; {insert.replace(meters.table, other.table)}".encode())
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("SELECT 1 / 0")
+        connection.execute(f"{insert}; SET millrace.resend = on; {insert}; COMMIT".encode())
+    assert meters.count() == other.count() == 1
+
+
+@pytest.mark.parametrize("local", ["2025-10-26 02:30", datetime(2025, 10, 26, 2, 30)])
+def test_only_the_event_time_of_listed_values_is_watched(shared_cluster: Cluster, local: object) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN installed timestamptz")
+    into, aware = f"INSERT INTO {meters.table} (installed, meter, ts) VALUES ", "2025-10-26 02:30Z"
+    with meters.node.connect() as connection:
+        for values in "(%s, %s, %s)", "(%s, %s + 0, %s)":
+            connection.cursor().executemany((into + values).encode(), [(local, 1, aware)] * 3)
+        for count in 2, 100:
+            connection.execute((into + ",".join([f"('{local}', 1, '{aware}')"] * count)).encode())
+        connection.execute(f"PREPARE p AS {into} ($1, 1, $2), ($1, 1, $2)".encode())
+        connection.execute(f"EXECUTE p('{local}', '{aware}')".encode())
+    assert meters.count() == 1
+
+
 def test_a_true_duplicate_is_taken_beside_another_local_time(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN installed timestamptz")
@@ -263,13 +326,13 @@ def test_a_true_duplicate_is_taken_beside_another_local_time(shared_cluster: Clu
     assert meters.count() == 1
 
 
-@pytest.mark.xfail(reason="hours-3: only a positive length is rounded", raises=AssertionError)
 def test_a_start_is_placed_by_an_inclusive_end(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN began timestamptz")
     rows = "".join(f"1,2025-10-26 0{hour}:{minute + 14}:59,2025-10-26 0{hour}:{minute:02}:00\n"
                    for hour in (0, 1, 2, 2, 3) for minute in (0, 15, 30, 45))
     assert meters.post("meter,ts,began\n" + rows, "text/csv", zone="Europe/Berlin").status == 200
+    assert meters.node.sql(f"SELECT (ts - began)::text FROM {meters.table}") == [("00:14:59",)] * 20
 
 
 def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:

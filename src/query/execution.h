@@ -1,6 +1,8 @@
 // A running statement, as a wire protocol sees it.
 #pragma once
 
+#include <set>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,6 +53,8 @@ class Execution {
   // the user may no longer have them, which goes for those that next() has given and are unsent too.
   virtual Task<> resume();
 
+  // For an INSERT that runs as a COPY: the event times that were taken for UTC. See expr::Unzoned.
+  virtual void watch_unzoned(const std::set<int64_t>& /*times*/) {}
   // Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows);
   // Sets aside input that could not be parsed. Only under Session::sets_invalid_aside().

@@ -196,19 +196,23 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
   }
   if (prepared.statement.text().empty()) co_return completed("EXECUTE");
   environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
-  const auto unzoned = std::make_shared<expr::Unzoned>();
   if (prepared.refuses_unclear_times && environment.context.zone == "UTC")
-    environment.context.unzoned = unzoned;
-  const auto evaluate = [environment, statement, types = prepared.parameter_types] {
+    environment.context.unzoned = std::make_shared<expr::Unzoned>();
+  const auto unzoned = std::make_shared<UnzonedParameters>();
+  const auto evaluate = [environment, statement, unzoned, types = prepared.parameter_types] {
     Binder binder{environment};
     std::vector<Column> values;
-    for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params))
+    for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params)) {
       values.push_back(expr::repeat(*binder.constant(*node, types[values.size()], "EXECUTE")));
+      if (!environment.context.unzoned) continue;
+      for (const int64_t time : std::exchange(environment.context.unzoned->times, {}))
+        unzoned->emplace(values.size() - 1, time);
+    }
     return values;
   };
   std::vector<Column> parameters =
       co_await compute_here_if_short(session.engine.runtime(), Priority::kIntake, evaluate);
-  prepared.unzoned_times = unzoned->times;
+  prepared.unzoned_parameters = *unzoned;
   co_return co_await run(session, prepared, {std::move(parameters)});
 }
 
@@ -216,8 +220,7 @@ Task<ExecutionPtr> bind_and_run(SessionState& session, const Prepared& prepared,
   Environment environment = environment_of(session);
   environment.set_parameters(sets.front());
   environment.array_parameters = prepared.array_parameters;
-  if (!prepared.unzoned_times.empty())
-    environment.context.unzoned = std::make_shared<expr::Unzoned>(prepared.unzoned_times);
+  environment.unzoned_parameters = prepared.unzoned_parameters;
   if (sets.size() > 1) environment.parameter_sets = std::move(sets);
   const std::shared_ptr<Bound> bound = co_await bind(session, std::move(environment), prepared.statement);
   check_columns(prepared, bound->command.columns.value_or(Schema()));
@@ -243,6 +246,7 @@ Task<ExecutionPtr> run(SessionState& session, Prepared prepared, ParameterSets s
       if (!error.is(sqlstate::kChangedMeanwhile) || !session.draft.empty() ||
           session.engine.catalog.state() == before || contention.is_over())
         throw;
+      session.forget_unzoned_keys();
     }
   }
 }

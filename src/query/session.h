@@ -22,6 +22,8 @@ class Service;
 // The parameters that are arrays, from 0, with the types of their elements. Their values are text, written as
 // in format/array.h.
 using ArrayParameters = std::map<uint32_t, Type>;
+// Parameters, from 0, each with a value of it that was taken for UTC for want of a zone. See expr::Unzoned.
+using UnzonedParameters = std::set<std::pair<size_t, int64_t>>;
 
 // A statement whose names and types have been checked. Running it plans it again, against the catalog of
 // that moment.
@@ -32,9 +34,9 @@ struct Prepared {
   // Only for an INSERT of VALUES that reads no table, which Session::execute_batch() can run.
   std::optional<size_t> rows_per_execution;
   ArrayParameters array_parameters;
-  std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
-  bool refuses_unclear_times = false;   // Among its parameters. See expr::Context.
-  std::set<int64_t> unzoned_times;      // Among the values that this copy is to run with. See expr::Unzoned.
+  std::vector<uint32_t> declared_oids;   // For the wire protocol's own use.
+  bool refuses_unclear_times = false;    // Among its parameters. See expr::Context.
+  UnzonedParameters unzoned_parameters;  // Among the values that this copy is to run with.
 };
 
 // Lives on the event loop, and runs one call at a time, though several Executions may be open. Every failure

@@ -2,8 +2,6 @@
 
 #include <re2/re2.h>
 
-#include <unordered_set>
-
 #include "base/async.h"
 #include "format/parse.h"
 #include "format/readers/cells.h"
@@ -30,26 +28,24 @@ class Inserted final : public query::Execution {
 // a COPY, and throws at anything else.
 class TupleReader {
  public:
-  TupleReader(std::string_view text, const Schema& columns, const format::Options& options)
-      : rest_(text), columns_(columns), options_(options), rows_(types_of(columns)) {
+  TupleReader(std::string_view text, const Schema& columns, std::optional<size_t> event_time,
+              const format::Options& options)
+      : rest_(text), columns_(columns), event_time_(event_time), options_(options), rows_(types_of(columns)) {
     for (const Field& column : columns) parsers_.emplace_back(column.type, options);
   }
 
-  Batch read() {
+  // Also gives the event times that are watched. See format::UnzonedTimes.
+  std::pair<Batch, std::set<int64_t>> read() {
     do {
-      const std::string_view from = rest_;
       for (size_t column = 0; column < columns_.size(); ++column) {
         require(take(column == 0 ? "(" : ","));
         read_value(column);
       }
       require(take(")"));
-      // Whether such a row may come twice depends on the table's key.
-      if (std::exchange(has_watched_time_, false))
-        require(watched_rows_.insert(format::trim(from.substr(0, from.size() - rest_.size()))).second);
     } while (take(","));
     take(";");
     require(format::trim(rest_).empty());
-    return rows_.view();
+    return {rows_.view(), std::move(unzoned_times_)};
   }
 
  private:
@@ -71,7 +67,7 @@ class TupleReader {
     ColumnBuilder& out = rows_[column];
     if (take("'")) {
       const std::string_view text = take_string();
-      type.id == TypeId::kTimestamp ? out.add(read_time(text)) : parsers_[column].append(text, out);
+      type.id == TypeId::kTimestamp ? out.add(read_time(text, column)) : parsers_[column].append(text, out);
       require(!take("::") || take(pg::wire_type_of(type).name));
     } else if (take("null")) {
       require(!columns_[column].not_null);
@@ -86,10 +82,11 @@ class TupleReader {
     }
   }
 
-  int64_t read_time(std::string_view text) {
+  int64_t read_time(std::string_view text, size_t column) {
     const int64_t time = format::parse_timestamp(text, options_);
     format::refuse_unclear_time(text, options_);
-    has_watched_time_ |= format::UnzonedTimes::is_watched(text, time, options_);
+    if (column == event_time_ && format::UnzonedTimes::is_watched(text, time, options_))
+      unzoned_times_.insert(time);
     return time;
   }
 
@@ -120,12 +117,12 @@ class TupleReader {
 
   std::string_view rest_;
   const Schema& columns_;
+  std::optional<size_t> event_time_;
   const format::Options& options_;
   std::vector<format::ValueParser> parsers_;
   BatchBuilder rows_;
   std::string string_;
-  bool has_watched_time_ = false;  // In the row that is being read. See format::UnzonedTimes.
-  std::unordered_set<std::string_view> watched_rows_;
+  std::set<int64_t> unzoned_times_;
 };
 
 }  // namespace
@@ -142,17 +139,19 @@ Task<std::unique_ptr<query::Execution>> try_plain_insert(Runtime& runtime, query
 
   std::unique_ptr<query::Execution> copy;
   Batch rows;
+  std::set<int64_t> unzoned_times;
   try {
     copy = co_await session.execute(query::Statement::parse(fmt::format("COPY {} FROM STDIN", target)).at(0));
-    rows = co_await offload(
+    std::tie(rows, unzoned_times) = co_await offload(
         runtime, Priority::kIntake,
-        [text = std::string(tuples), columns = copy->columns(),
+        [text = std::string(tuples), columns = copy->columns(), event_time = copy->copy_options().event_time,
          options = query::format_options(session.show("TimeZone"), session.show("DateStyle"))] {
-          return TupleReader(text, columns, options).read();
+          return TupleReader(text, columns, event_time, options).read();
         });
   } catch (const Error&) {
     co_return nullptr;
   }
+  copy->watch_unzoned(unzoned_times);
   co_await copy->write(std::move(rows));
   co_await copy->finish();
   co_return std::make_unique<Inserted>("INSERT 0" + copy->tag().substr(std::strlen("COPY")));

@@ -12,8 +12,6 @@
 namespace millrace::format {
 namespace {
 
-constexpr size_t kKeysSeenMax = 1'800'000;
-
 // What the clock on the wall showed. Nothing if the text has an offset, names another zone, or is only a
 // date.
 std::optional<absl::Time> wall_time(std::string_view text, Options values) {
@@ -240,16 +238,19 @@ Error UnzonedTimes::repeated_key(std::string_view time, std::string_view advice)
 
 void UnzonedTimes::check(std::string_view text, int64_t micros, absl::FunctionRef<uint64_t()> series) {
   if (!is_watched(text, micros, values_)) return;
-  const uint64_t key = XXH3_64bits_withSeed(&micros, sizeof micros, series());
-  if ((key & unsampled_) != 0) return;
-  if (!seen_.insert(key).second) {
-    misses_repeats_ = unsampled_ != 0;
-    throw repeated_key(text, conventions_.advise("if it is local time", "zone", "ZONE") +
-                                 conventions_.advise("if not", "zone", "UTC"));
-  }
-  if (seen_.size() < kKeysSeenMax) return;
+  if (seen_.add(XXH3_64bits_withSeed(&micros, sizeof micros, series()))) return;
+  misses_repeats_ = !seen_.is_whole();
+  throw repeated_key(text, conventions_.advise("if it is local time", "zone", "ZONE") +
+                               conventions_.advise("if not", "zone", "UTC"));
+}
+
+bool KeySample::add(uint64_t key) {
+  if ((key & unsampled_) != 0) return true;
+  if (!seen_.insert(key).second) return false;
+  if (seen_.size() < keys_max_) return true;
   unsampled_ = 2 * unsampled_ + 1;
   absl::erase_if(seen_, [&](uint64_t seen) { return (seen & unsampled_) != 0; });
+  return true;
 }
 
 }  // namespace millrace::format

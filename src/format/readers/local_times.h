@@ -110,6 +110,22 @@ class LocalTimes {
   std::vector<Doubt> doubts_;
 };
 
+// The hashes of keys that have come. Of more than a limit it keeps a sample.
+class KeySample {
+ public:
+  explicit KeySample(size_t keys_max) : keys_max_(keys_max) {}
+
+  // False if the key is known to have come before.
+  bool add(uint64_t key);
+  bool is_whole() const { return unsampled_ == 0; }
+  size_t memory_bytes() const { return seen_.capacity() * (sizeof(uint64_t) + 1); }
+
+ private:
+  size_t keys_max_;
+  absl::flat_hash_set<uint64_t> seen_;
+  uint64_t unsampled_ = 0;  // Those with any of these bits are not kept.
+};
+
 // Watches input that was given no zone, and so counts as UTC, for the sign that it is in local time: a key
 // that comes twice at a time that some country has twice.
 class UnzonedTimes {
@@ -128,13 +144,12 @@ class UnzonedTimes {
   // Whether a key has come twice, in an input so large that only a sample of it is watched.
   bool misses_repeats() const { return misses_repeats_; }
 
-  size_t memory_bytes() const { return seen_.capacity() * (sizeof(uint64_t) + 1); }
+  size_t memory_bytes() const { return seen_.memory_bytes(); }
 
  private:
   const Options& values_;
   const Conventions& conventions_;
-  absl::flat_hash_set<uint64_t> seen_;  // Hashes of keys.
-  uint64_t unsampled_ = 0;              // Of a very large input, those with any of these bits are not kept.
+  KeySample seen_{1'800'000};
   bool misses_repeats_ = false;
 };
 

@@ -11,6 +11,14 @@ namespace {
 constexpr size_t kDistancesMax = 32;
 constexpr uint64_t kRowsFollowed = 64;  // For each of them.
 
+// A bound may be inclusive, as in 02:00:00 to 02:14:59. Gives the round step that `length` is just short of,
+// or else `length` itself.
+int64_t rounded_step(int64_t length) {
+  const int64_t step = (length / kMicrosPerSecond + 1) * kMicrosPerSecond;
+  const bool is_round = step % kMicrosPerMinute == 0 || kMicrosPerMinute % step == 0;
+  return is_round && step - length <= step / 4 ? step : length;
+}
+
 }  // namespace
 
 OtherTimes::Track& OtherTimes::track_of(size_t column) {
@@ -42,11 +50,10 @@ void OtherTimes::note_distance(size_t column, int64_t micros, int64_t event_time
   if (track.distances.size() == kDistancesMax && !track.distances.contains(length)) return;
   Distance& distance = track.distances[length];
   if (++distance.rows > kRowsFollowed || distance.is_step || length == 0) return;
-  // An end may be inclusive, as in 02:00:00 to 02:14:59.
-  const int64_t short_by = kMicrosPerMinute - length % kMicrosPerMinute;
-  const int64_t step = length > 0 && short_by <= kMicrosPerSecond ? length + short_by : length;
-  for (const int64_t neighbour : {event_time - step, event_time + step})
-    track.awaited[{series(), neighbour}] = length;
+  for (const int64_t step : {std::abs(length), rounded_step(std::abs(length))}) {
+    for (const int64_t neighbour : {event_time - step, event_time + step})
+      track.awaited[{series(), neighbour}] = length;
+  }
 }
 
 // A few intervals may be cut short, as a meter's last is. Among delays, one may equal the step by chance.

@@ -423,10 +423,10 @@ TEST(Conventions, ASpanOfTimeIsNoOffset) {
   const auto at = [](std::string_view time) {
     return read(told({}), fmt::format("meter,ts\na,2026-02-03{}\n", time));
   };
-  for (const char* span :
-       {" 10:00 - 10:15", " 10:00-10:15", " 9:00-10:00", " 00:00-00:30", " 10:00:00-10:15:00",
-        "T04:00 - 05:00", " 23:45-00:00", " 08:00-10:00", " 00:00-06:00", " 08:00:00-12:00:00",
-        " 22:00-06:00", " 23:00-01:00", " 1000-1015", " 1000 - 1015", " 2200-0600", "T1000-1015"})
+  for (const char* span : {" 10:00 - 10:15", " 10:00-10:15", " 9:00-10:00", " 00:00-00:30",
+                           " 10:00:00-10:15:00", "T04:00 - 05:00", " 23:45-00:00", " 08:00-10:00",
+                           " 00:00-06:00", " 08:00:00-12:00:00", " 22:00-06:00", " 23:00-01:00", " 1000-1015",
+                           " 1000 - 1015", " 2200-0600", "T1000-1015", " 05:30-03:30"})
     EXPECT_THAT(at(span), HasSubstr("span of time")) << span;
   for (const char* time :
        {"T04:00-05:00", " 04:00:00-05:00", " 04:00:00 -05:00", " 04:00-05", "T05:30-03:30", "T0400-0500",
@@ -434,6 +434,8 @@ TEST(Conventions, ASpanOfTimeIsNoOffset) {
     EXPECT_EQ(at(time), R"(1:["a","2026-02-03T09:00:00Z",null])") << time;
   EXPECT_THAT(read(told({{"zone", "Europe/Berlin"}}), "meter,ts\na,2026-02-03 22:00-06:00\n"),
               HasSubstr("span of time"));
+  EXPECT_EQ(read(told({{"zone", "America/St_Johns"}}), "meter,ts\na,2026-02-03 05:30-03:30\n"),
+            R"(1:["a","2026-02-03T09:00:00Z",null])");
   EXPECT_EQ(read(told({{"zone", "America/New_York"}}), "meter,ts\na,2026-02-03 04:00-05:00\n"),
             R"(1:["a","2026-02-03T09:00:00Z",null])");
 }

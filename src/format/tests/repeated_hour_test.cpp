@@ -145,10 +145,21 @@ Loaded load_with_another_time(const Export& form, const std::function<int64_t()>
 
 TEST(RepeatedHour, AnotherTimeThatBoundsAnIntervalIsPlaced) {
   for (const Export& form : exports()) {
-    for (const int64_t distance : {-form.step, int64_t{0}, form.step - 1, form.step})
+    for (const int64_t distance : {-form.step, 1 - form.step, int64_t{0}, form.step - 1, form.step})
       EXPECT_EQ(load_with_another_time(form, [&] { return distance; }).right, form.night().size())
           << distance;
   }
+}
+
+TEST(RepeatedHour, AnInclusiveBoundOfAShortIntervalIsPlaced) {
+  for (const int64_t step : {4, 10, 30}) {
+    const Export form{step, 1, false, false};
+    for (const int64_t distance : {-step, 1 - step, step - 1, step})
+      EXPECT_EQ(load_with_another_time(form, [&] { return distance; }).right, form.night().size())
+          << distance;
+  }
+  // Half of a step may as well be a delay.
+  EXPECT_EQ(load_with_another_time({2, 1, false, false}, [] { return 1; }).refused, kHour);
 }
 
 TEST(RepeatedHour, AnotherTimeIsNotPlacedByTheDelayOfOtherRows) {
@@ -158,10 +169,15 @@ TEST(RepeatedHour, AnotherTimeIsNotPlacedByTheDelayOfOtherRows) {
     for (size_t slow = 0; slow < night.size(); ++slow) {
       for (const int64_t spread : {1, 200}) {
         size_t row = 0;
-        const Loaded loaded = load_with_another_time(
-            form, [&] { return 60 + random() % spread + (row++ == slow ? kHour : 0); });
-        ASSERT_EQ(loaded.wrong, 0) << form.step << ' ' << slow;
-        ASSERT_EQ(loaded.right + loaded.refused, night.size());
+        size_t in_the_hour = 0;
+        const Loaded loaded = load_with_another_time(form, [&] {
+          const int64_t delay = 60 + static_cast<int64_t>(random()) % spread + (row == slow ? kHour : 0);
+          in_the_hour += std::abs(night[row++].second + delay) < kHour;
+          return delay;
+        });
+        ASSERT_EQ(std::tuple(loaded.right, loaded.wrong, loaded.refused),
+                  std::tuple(night.size() - in_the_hour, 0, in_the_hour))
+            << form.step << ' ' << slow;
       }
     }
   }

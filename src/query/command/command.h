@@ -1,6 +1,7 @@
 // Statements, between being bound and being run.
 #pragma once
 
+#include "format/readers/local_times.h"
 #include "query/activity.h"
 #include "query/bind/binder.h"
 #include "query/command/draft.h"
@@ -44,6 +45,7 @@ struct Session::State {
     Timestamp began;
     uint64_t cursors_declared = 0;  // Before it.
     bool has_queried = false;
+    std::optional<format::KeySample> unzoned_keys;  // See check_unzoned_keys().
   };
 
   // What a transaction leaves the settings as.
@@ -67,6 +69,10 @@ struct Session::State {
   void check_may_change() const;
   // Records have been saved, or may be. From here on, ROLLBACK fails.
   void note_write();
+  // Something has failed, so what the transaction has written may be sent again.
+  void forget_unzoned_keys() {
+    if (current) current->unzoned_keys.reset();
+  }
   bool in_transaction() const { return block || grouping; }
   // Call as each statement starts, or is prepared.
   void note_statement();

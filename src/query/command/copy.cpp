@@ -61,11 +61,12 @@ CopyOptions copy_options(Nodes definitions) {
 
 class CopyIn : public Execution {
  public:
-  CopyIn(SessionState& session, std::unique_ptr<Writer> writer, Schema table, std::vector<uint32_t> listed,
+  CopyIn(SessionState& session, std::unique_ptr<Writer> writer, Target target, std::vector<uint32_t> listed,
          CopyOptions options)
       : session_(session),
         deadline_(session.deadline()),
-        table_(std::move(table)),
+        target_(std::move(target)),
+        table_(target_.columns()),
         listed_(std::move(listed)),
         options_(std::move(options)),
         writer_(std::move(writer)) {
@@ -77,6 +78,8 @@ class CopyIn : public Execution {
   const CopyOptions& copy_options() const override { return options_; }
   std::string tag() const override { return fmt::format("COPY {}", count_); }
 
+  void watch_unzoned(const std::set<int64_t>& times) override { unzoned_.times = times; }
+
   Task<> write(Batch rows) override {
     Batch whole{.rows = rows.rows};
     for (uint32_t column = 0; column < table_.size(); ++column) {
@@ -84,6 +87,7 @@ class CopyIn : public Execution {
       whole.columns.push_back(given == listed_.end() ? Column::all_null(table_[column].type, rows.rows)
                                                      : std::move(rows.columns[given - listed_.begin()]));
     }
+    check_unzoned_keys(session_, target_, unzoned_, whole);
     return in_time(writer_->write(std::move(whole)));
   }
 
@@ -101,7 +105,9 @@ class CopyIn : public Execution {
 
   SessionState& session_;
   std::optional<Instant> deadline_;
-  Schema table_;
+  Target target_;
+  const Schema& table_;
+  expr::Unzoned unzoned_;
   std::vector<uint32_t> listed_;
   Schema columns_;
   CopyOptions options_;
@@ -116,7 +122,7 @@ Task<ExecutionPtr> copy_in(SessionState& session, Target target, std::vector<uin
     if (listed[field] == target.stream->event_time) options.event_time = field;
   }
   std::unique_ptr<Writer> writer = co_await open_writer(session, target);
-  co_return std::make_unique<CopyIn>(session, std::move(writer), target.columns(), std::move(listed),
+  co_return std::make_unique<CopyIn>(session, std::move(writer), target, std::move(listed),
                                      std::move(options));
 }
 

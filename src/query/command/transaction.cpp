@@ -254,6 +254,7 @@ void Session::note_failure() {
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
+    state_->forget_unzoned_keys();
   } else {
     state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);

@@ -1,10 +1,7 @@
 // INSERT, UPDATE, DELETE, TRUNCATE and CALL.
-#include <absl/container/flat_hash_set.h>
-
 #include "column/builder.h"
 #include "column/kernels.h"
 #include "expr/evaluator.h"
-#include "format/readers/local_times.h"
 #include "lsm/scheduler.h"
 #include "partition/clock/client.h"
 #include "query/command/reference_table.h"
@@ -27,34 +24,8 @@ bool reads(Plan& plan, partition::TableId table) {
   return found;
 }
 
-// As format::UnzonedTimes, for the rows of one statement.
-class UnzonedKeys {
- public:
-  explicit UnzonedKeys(std::shared_ptr<const expr::Unzoned> unzoned) : unzoned_(std::move(unzoned)) {}
-
-  void check(const partition::TableDef& table, const Batch& rows) {
-    if (!unzoned_ || (unzoned_->times.empty() && !unzoned_->may_be_any)) return;
-    const std::vector<uint64_t> keys = hash_rows(rows, table.key);
-    const Column& times = rows.columns[table.event_time];
-    for (size_t row = 0; row < rows.rows; ++row) {
-      const int64_t time = times.as<int64_t>()[row];
-      if (!(unzoned_->may_be_any ? format::UnzonedTimes::is_watched(time) : unzoned_->times.contains(time)))
-        continue;
-      if (seen_.size() < kKeysMax ? seen_.insert(keys[row]).second : !seen_.contains(keys[row])) continue;
-      throw format::UnzonedTimes::repeated_key(
-          absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(time), absl::UTCTimeZone()));
-    }
-  }
-
- private:
-  static constexpr size_t kKeysMax = 900'000;  // The first, which are enough to show a night in local time.
-
-  std::shared_ptr<const expr::Unzoned> unzoned_;
-  absl::flat_hash_set<uint64_t> seen_;
-};
-
 Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, PlanTraits traits,
-                               UnzonedKeys unzoned) {
+                               expr::Unzoned unzoned) {
   Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
   const bool reads_first = target.stream && reads(plan, target.stream->id);
@@ -62,7 +33,7 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
   Pages pages;
   while (std::optional<Batch> batch = co_await rows.next()) {
-    if (target.stream) unzoned.check(*target.stream, *batch);
+    check_unzoned_keys(session, target, unzoned, *batch);
     if (reads_first) {
       pages.push_back(co_await keep(runtime, rows.run().memory, std::move(*batch)));
     } else {
@@ -73,8 +44,9 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
 
-Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows) {
+Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows, expr::Unzoned unzoned) {
   const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  check_unzoned_keys(session, target, unzoned, rows);
   co_await writer->write(std::move(rows));
   co_return completed(fmt::format("INSERT 0 {}", co_await writer->finish()));
 }
@@ -82,7 +54,8 @@ Task<ExecutionPtr> insert_batch(SessionState& session, Target target, Batch rows
 // A driver's batch is usually VALUES ($1, $2, ...), whose parameters can be converted a column at a time.
 // Nothing for any other statement. It has been bound for the first set, and so is valid.
 std::optional<Batch> parameters_as_rows(const Environment& environment, const PgQuery__InsertStmt& insert,
-                                        const Schema& table) {
+                                        const Target& target) {
+  const Schema& table = target.columns();
   const auto& sets = environment.parameter_sets;
   const Nodes lists = MILLRACE_LIST(*insert.select_stmt->select_stmt, values_lists);
   if (sets.empty() || lists.size() != 1) return std::nullopt;
@@ -103,8 +76,12 @@ std::optional<Batch> parameters_as_rows(const Environment& environment, const Pg
       if (set[parameter].type != given.type()) return std::nullopt;
       given.append(set[parameter], 0, 1);
     }
-    const Expr converted =
-        expr::assign(expr::column(0, given.type()), table[columns[i]].type, environment.context);
+    expr::Context context = environment.context;
+    if (context.unzoned && columns[i] != target.stream->event_time) context.unzoned.reset();
+    for (const auto& [index, time] : environment.unzoned_parameters) {
+      if (context.unzoned && index == parameter) context.unzoned->times.insert(time);
+    }
+    const Expr converted = expr::assign(expr::column(0, given.type()), table[columns[i]].type, context);
     rows.columns[columns[i]] = expr::Evaluator(converted).evaluate({{given.view()}, rows.rows});
   }
   return rows;
@@ -244,33 +221,35 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
   const Target target(binder, *insert.relation);
   expr::Context storing = binder.environment.context;
   storing.refuses_unclear_times = target.stream != nullptr;
-  if (target.stream && storing.zone == "UTC" && !storing.unzoned)
-    storing.unzoned = std::make_shared<expr::Unzoned>();
+  const auto unzoned = std::make_shared<expr::Unzoned>();
+  if (target.stream && storing.zone == "UTC") storing.unzoned = unzoned;
+  const std::optional<uint32_t> event_time =
+      target.stream ? std::optional(target.stream->event_time) : std::nullopt;
   // Drivers add casts to the values that they list. In a query, a cast is the user's own choice.
   if (insert.select_stmt && insert.select_stmt->select_stmt->n_values_lists > 0)
     binder.environment.context = storing;
-  Plan plan = bind_insert(binder, insert, target.columns(), storing);
+  Plan plan = bind_insert(binder, insert, target.columns(), event_time, storing);
   const std::optional<size_t> rows = count_plain_values(insert, plan);
-  if (std::optional<Batch> batch = parameters_as_rows(binder.environment, insert, target.columns())) {
+  if (std::optional<Batch> batch = parameters_as_rows(binder.environment, insert, target)) {
     return {{},
-            [target, batch = std::move(*batch)](SessionState& session) {
-              return insert_batch(session, target, batch);
+            [target, batch = std::move(*batch), unzoned](SessionState& session) {
+              return insert_batch(session, target, batch, *unzoned);
             },
             rows};
   }
   for (size_t set = 1; set < binder.environment.parameter_sets.size(); ++set) {
     binder.environment.set_parameters(binder.environment.parameter_sets[set]);
     binder.copied_nodes = 0;
-    Plan more = bind_insert(binder, insert, target.columns(), storing);
+    Plan more = bind_insert(binder, insert, target.columns(), event_time, storing);
     std::ranges::move(std::get<Values>(more.source).rows,
                       std::back_inserter(std::get<Values>(plan.source).rows));
   }
-  return {{},
-          [target, plan = std::move(plan), traits = PlanTraits(binder),
-           unzoned = storing.unzoned](SessionState& session) mutable {
-            return insert_rows(session, target, std::move(plan), traits, UnzonedKeys(unzoned));
-          },
-          rows};
+  return {
+      {},
+      [target, plan = std::move(plan), traits = PlanTraits(binder), unzoned](SessionState& session) mutable {
+        return insert_rows(session, target, std::move(plan), traits, *unzoned);
+      },
+      rows};
 }
 
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {

@@ -28,6 +28,10 @@ class Writer {
 };
 
 Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
+// As format::UnzonedTimes, for the INSERTs of one transaction: a driver sends one load as many statements.
+// `unzoned` is of the event times of `rows`, which have all of the table's columns.
+void check_unzoned_keys(SessionState& session, const Target& target, const expr::Unzoned& unzoned,
+                        const Batch& rows);
 // A transaction holds the watermark of each table that it writes to. Call this when it ends.
 Task<> release_watermarks(SessionState& session);
 

@@ -222,7 +222,8 @@ Task<> Conversation::bind(Message message) {
           !formats.binary(index)) {
         format::refuse_unclear_time(value, options);
         const int64_t time = bound.parameters.back().as<int64_t>()[0];
-        if (format::UnzonedTimes::is_watched(value, time, options)) bound.prepared.unzoned_times.insert(time);
+        if (format::UnzonedTimes::is_watched(value, time, options))
+          bound.prepared.unzoned_parameters.emplace(index, time);
       }
     }
   }
