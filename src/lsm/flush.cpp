@@ -1,5 +1,7 @@
 #include "lsm/flush.h"
 
+#include <ranges>
+
 #include "lsm/keys.h"
 #include "lsm/merge_policy.h"
 
@@ -8,7 +10,6 @@ namespace {
 
 constexpr size_t kCarriedBytesMax = 2 << 20;
 constexpr size_t kCarriedDecodedBytesMax = 8 << 20;
-constexpr size_t kSharedPartBytesMax = 64 << 20;
 
 // The earliest time that at most `count` of `times` reach.
 Timestamp after_all_but(const Column& times, size_t count) {
@@ -28,6 +29,19 @@ std::vector<TimeRange> cut_by_time(const Column& times, const StrayRules& rules)
     parts.insert(parts.begin(), {kBeginningOfTime, parts.front().begin});
   }
   return parts;
+}
+
+// How many of the first of `rows`, which ascend, take about `bytes` at most. At least one, if there are any.
+size_t count_within(const PackedRows::View& all, const auto& rows, size_t bytes) {
+  size_t count = 0;
+  while (count < rows.size()) {
+    const size_t in_chunk = std::ranges::lower_bound(rows, all.chunk_end(rows[count])) - rows.begin() - count;
+    const size_t each = all.row_bytes(rows[count]);
+    if (in_chunk * each > bytes) return count + bytes / each + 1;
+    bytes -= in_chunk * each;
+    count += in_chunk;
+  }
+  return count;
 }
 
 // The strays whose fate is still open.
@@ -136,16 +150,21 @@ RowSource FlushPart::source() && {
 }
 
 std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySplit& strays, size_t rows_max,
-                                      Timestamp settled_before) {
+                                      size_t bytes_max, Timestamp settled_before) {
   std::vector<FlushPart> parts;
   for (Strays& joining : strays.joining) {
-    if (joining.rows.size() > rows_max) strays.written.push_back(std::exchange(joining, {}));
+    if (joining.rows.size() > std::min(rows_max, count_within(joining.all, joining.rows, bytes_max)))
+      strays.written.push_back(std::exchange(joining, {}));
   }
   for (const auto& [all, rows, last_position] : strays.written) {
     const size_t count = rows.size() / (rows_max + rows_max / 2) + 1;
     for (size_t i = 0; i < count; ++i) {
-      const Rows some(rows.begin() + rows.size() * i / count, rows.begin() + rows.size() * (i + 1) / count);
-      parts.emplace_back().add({all, some, last_position});
+      RowSpan left(rows.begin() + rows.size() * i / count, rows.begin() + rows.size() * (i + 1) / count);
+      while (!left.empty()) {
+        const Rows some(left.begin(), left.begin() + count_within(all, left, bytes_max));
+        parts.emplace_back().add({all, some, last_position});
+        left = left.subspan(some.size());
+      }
     }
   }
   size_t part_bytes = 0;
@@ -154,11 +173,13 @@ std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySp
     const bool shares = i > 0 && slices[i - 1].time.end == slice.time.begin &&
                         floor_to(slice.time.begin, kBucketWidths[0]) < slice.time.begin &&
                         slice.time.end <= settled_before && parts.back().rows() + slice.size() <= rows_max &&
-                        part_bytes + slice.memory_bytes <= kSharedPartBytesMax;
+                        part_bytes + slice.memory_bytes <= bytes_max;
     part_bytes = (shares ? part_bytes : 0) + slice.memory_bytes;
-    for (size_t begin = 0; begin < slice.size(); begin += rows_max) {
+    for (size_t begin = 0, end = 0; begin < slice.size(); begin = end) {
+      const auto rows = std::views::iota(begin, std::min(slice.size(), begin + rows_max));
+      end = begin + count_within(slice.rows, rows, bytes_max);
       FlushPart& part = shares ? parts.back() : parts.emplace_back();
-      part.add(slice, begin, std::min(slice.size(), begin + rows_max));
+      part.add(slice, begin, end);
       part.add(std::exchange(strays.joining[i], {}));
     }
   }

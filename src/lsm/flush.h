@@ -59,9 +59,10 @@ class FlushPart {
   Position last_position_ = 0;
 };
 
-// Cuts `slices`, which ascend, into parts of about `rows_max` at most. Settled neighbours in one bucket share
-// a part, which saves merging them and copying them twice when a backlog or a load is flushed.
+// Cuts `slices`, which ascend, into parts of about `rows_max` and `bytes_max` at most. Settled neighbours in
+// one bucket share a part, which saves merging them and copying them twice when a backlog or a load is
+// flushed.
 std::vector<FlushPart> cut_into_parts(std::span<const SliceView> slices, StraySplit& strays, size_t rows_max,
-                                      Timestamp settled_before);
+                                      size_t bytes_max, Timestamp settled_before);
 
 }  // namespace millrace::lsm

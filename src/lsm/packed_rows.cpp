@@ -12,9 +12,17 @@ using Chunk = PackedRows::Chunk;
 
 // Unpacked, and apart from the characters of strings.
 constexpr size_t kChunkBytesMax = size_t{2} << 20;
+// With more than this, rows are packed however few they are. A tail takes three times its size as it grows.
+constexpr size_t kTailCharsMax = size_t{2} << 20;
 
 size_t rows_per_chunk(std::span<const Type> types, size_t rows_max) {
   return std::min(rows_max, kChunkBytesMax / slot_bytes(types) + 1);
+}
+
+size_t chars_of(const Batch& batch) {
+  size_t chars = 0;
+  for (const Column& column : batch.columns) chars += column.strings.chars.size();
+  return chars;
 }
 
 // They are about equally long, so the first guess is seldom far off.
@@ -34,6 +42,15 @@ const Chunk& chunk_of(std::span<const Chunk> chunks, size_t packed_rows, size_t 
 size_t PackedRows::View::chunk_end(size_t row) const {
   return row < packed_rows() ? chunk_of(chunks_, packed_rows(), row).end
                              : std::min(size(), row + 2 * chunk_rows_);
+}
+
+size_t PackedRows::View::row_bytes(size_t row) const {
+  if (row >= packed_rows()) return chars_of(tail_) / tail_.rows;
+  const Chunk& chunk = chunk_of(chunks_, packed_rows(), row);
+  size_t bytes = 0;
+  for (const PackedColumn& column : std::span(chunk.columns, chunk.column_count))
+    bytes += column.memory_bytes();
+  return bytes / (chunk.end - chunk.begin);
 }
 
 Column PackedRows::View::read_within_chunk(uint32_t column, size_t begin, size_t end) const {
@@ -152,12 +169,20 @@ void PackedRows::append(const Batch& batch, RowSpan rows, size_t settled) {
 }
 
 void PackedRows::settle(size_t rows) {
-  if (next_chunk_rows(rows - packed_rows_) == 0) return;
+  if (next_chunk_rows(rows - packed_rows_) == 0) {
+    if (tail_bytes_ <= kTailCharsMax || chars_of(tail_.borrow()) <= kTailCharsMax) return;
+    // The rest of the tail is copied, so that must be the smaller part.
+    if (rows - packed_rows_ <= size_ - rows) return;
+  }
   const BatchBuilder old = std::exchange(tail_, BatchBuilder(types_));
   const Batch tail = old.borrow();
   size_t done = 0;
-  for (; const size_t count = next_chunk_rows(rows - packed_rows_); done += count)
+  const auto pack = [&](size_t count) {
     add_chunk(count, [&](size_t i) { return tail.columns[i].slice(done, done + count); });
+    done += count;
+  };
+  while (const size_t count = next_chunk_rows(rows - packed_rows_)) pack(count);
+  if (done == 0) pack(rows - packed_rows_);
   tail_.append(tail, done, tail.rows);
   after_change();
 }

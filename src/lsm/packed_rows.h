@@ -13,7 +13,7 @@ namespace millrace::lsm {
 
 class PackedRows {
  public:
-  // Where a chunk is. Chunks have about chunk_rows() rows, which are fewer if they are wide.
+  // Where a chunk is. Chunks have about chunk_rows() rows, which are fewer if they are wide or long.
   struct Chunk {
     const PackedColumn* columns;
     uint32_t column_count;  // Columns that were added since are NULL.
@@ -28,6 +28,8 @@ class PackedRows {
     size_t column_count() const { return tail_.columns.size(); }
     // The end of the chunk that holds `row`. A read within one chunk copies nothing more than it unpacks.
     size_t chunk_end(size_t row) const;
+    // The mean in that chunk. Of rows that are yet to be packed, only strings count.
+    size_t row_bytes(size_t row) const;
     Column read(uint32_t column, size_t begin, size_t end) const;
     Batch read(std::span<const uint32_t> columns, size_t begin, size_t end) const;
     // Before reading a column of the chunk that holds `row`.

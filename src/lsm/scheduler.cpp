@@ -65,10 +65,11 @@ size_t Scheduler::narrow_flush_rows_max() const {
   return std::clamp<size_t>(runtime_.memory().limit_bytes() / 16 / kFlushBytesPerRow, 1 << 16, 1 << 20);
 }
 
+size_t Scheduler::flush_bytes_max() const { return narrow_flush_rows_max() * kFlushBytesPerRow; }
+
 // Wide rows make short blocks, of which a flush holds each column.
 size_t Scheduler::flush_rows_max(const Shape& shape) const {
-  const size_t blocks =
-      narrow_flush_rows_max() * kFlushBytesPerRow / kFlushBytesPerBlockColumn / shape.types.size();
+  const size_t blocks = flush_bytes_max() / kFlushBytesPerBlockColumn / shape.types.size();
   return std::min(narrow_flush_rows_max(), (blocks + 1) * (kBlockBytesMax / slot_bytes(shape.types) + 1));
 }
 
@@ -143,8 +144,7 @@ Scheduler::Turn Scheduler::take_turn(size_t& running) {
 
 // Flushes leave about half of the workers to panes, whose finals are waited for.
 void Scheduler::start_flushes() {
-  const size_t affordable =
-      runtime_.memory().limit_bytes() / 8 / (narrow_flush_rows_max() * kFlushBytesPerRow);
+  const size_t affordable = runtime_.memory().limit_bytes() / 8 / flush_bytes_max();
   const size_t flushes_max = std::clamp<size_t>(affordable, 1, runtime_.worker_count() / 2 + 1);
   const size_t routine_max = std::min(routine_flushes_max_, flushes_max);
   for (size_t asked = 0; asked < members_.size() && flushes_running_ < routine_max; ++asked) {

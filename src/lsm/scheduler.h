@@ -85,6 +85,7 @@ class Scheduler {
   }
   // Bounds the time and the memory that one step of a flush takes. A larger slice makes several components.
   size_t flush_rows_max(const Shape& shape) const;
+  size_t flush_bytes_max() const;
   // Likewise for a merge, which holds a decoded block and a page of the index for each input.
   size_t merge_inputs_max(const Shape& shape) const;
   // Whether entries that were deferred should wait for a flush before more of them are decoded.

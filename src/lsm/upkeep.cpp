@@ -215,8 +215,8 @@ Task<> Upkeep::run_flush(bool to_free_memory) {
   StraySplit strays = co_await offload(
       runtime_, Priority::kFlush,
       [strays = plan.strays, shape = plan.shape, rules] { return split_strays(strays, shape, rules); });
-  for (FlushPart& part :
-       cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape), rules.settled_before)) {
+  for (FlushPart& part : cut_into_parts(written, strays, scheduler_.flush_rows_max(plan.shape),
+                                        scheduler_.flush_bytes_max(), rules.settled_before)) {
     edit.added.push_back(co_await write(std::move(part), plan.shape));
     flush_moved_at_ = runtime_.now();
   }

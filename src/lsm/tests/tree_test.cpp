@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "lsm/packed_rows.h"
 #include "lsm/tests/harness.h"
 
 namespace millrace::lsm {
@@ -325,7 +326,6 @@ TEST_F(TreeTest, AFlushLeavesTheLastOfTheDiskToTheLog) {
   EXPECT_GT(replica.tree->stats().components, 0);
 }
 
-// Expected to fail, as lines-2: a flush is bounded in rows, and not in bytes.
 TEST_F(TreeTest, AFlushOfLongTextsTakesASmallPartOfThemAtATime) {
   Replica replica(world, "c:1", {}, {.memory_bytes = 128 << 20});
   replica.scheduler->pause_merges(1h);
@@ -337,8 +337,41 @@ TEST_F(TreeTest, AFlushOfLongTextsTakesASmallPartOfThemAtATime) {
   replica.tree->persist_through(replica.tree->position());
   world.run_for(5s);
   EXPECT_EQ(replica.tree->stats().records, 3000);
-  const size_t components = replica.tree->stats().components;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(components, 3), "components");
+  EXPECT_GE(replica.tree->stats().components, 3);
+}
+
+TEST_F(TreeTest, ASliceOfLongTextsIsFlushedInPartsAndItsNeighbourWhole) {
+  Replica replica(world, "c:1", {}, {.memory_bytes = 128 << 20});
+  replica.scheduler->pause_merges(1h);
+  replica.write(readings(0, 50'000));
+  replica.write(readings(10, 10'000));
+  for (int64_t row = 0; row < 300; ++row)
+    replica.write({{fmt::format("{:x<100000}", row), 10 * kSecond + row, row}});
+  replica.tree->persist_through(replica.tree->position());
+  world.run_for(5s);
+  EXPECT_EQ(replica.tree->stats().records, 60'300);
+  EXPECT_GE(replica.tree->stats().components, 5);
+  EXPECT_LE(replica.tree->stats().components, 12);
+}
+
+TEST(PackedRows, LongTextsArePackedHoweverFewTheyAre) {
+  const std::vector<Type> types{{TypeId::kText}};
+  PackedRows rows(types, 4096);
+  const auto text = [](size_t row) { return fmt::format("{:x<{}}", row, row % 1000 < 100 ? 100'000 : 1); };
+  for (size_t row = 0; row < 3000; ++row) {
+    BatchBuilder one(types);
+    one[0].add_string(text(row));
+    rows.append(one.view(), Rows{0}, row - row % 3);
+  }
+  EXPECT_LT(rows.memory_bytes(), 36'000'000);
+  const PackedRows::View view = rows.view(3000);
+  EXPECT_LT(view.chunk_end(0), 50);
+  for (size_t row = 0; row < 3000; ++row) {
+    BorrowedRow loaded;
+    rows.load(row, loaded);
+    ASSERT_TRUE(loaded.cells[0].text == text(row)) << row;
+    ASSERT_TRUE(view.read(0, row, row + 1).string(0) == text(row)) << row;
+  }
 }
 
 TEST_F(TreeTest, RowsGiveUpMemoryThatTheProcessLacks) {
