@@ -1,13 +1,19 @@
 """millrace feed, watch and verify."""
 
+import asyncio
 import gzip
 import json
 import subprocess
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from cluster import PROGRAM, Cluster, eventually
+from cluster import PROGRAM, Cluster, Port, eventually
+from faults.network import Link, Network
 from meters import Meters, at, ndjson, reading
 
 
@@ -122,3 +128,63 @@ def test_a_live_pipe_and_its_watcher_outlast_their_node(cluster: Cluster) -> Non
         finally:
             feeder.kill()
             watcher.kill()
+
+
+class Stalling(Network):
+    """Passes only the beginning of what its node sends to a command that connects while it is armed."""
+
+    is_armed = False
+    stalled = threading.Event()
+
+    async def _forward(self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if link != (0, -1) or not self.is_armed:
+            return await super()._forward(link, reader, writer)
+        left = 100_000
+        with suppress(OSError):
+            while left and (data := await reader.read(left)):
+                writer.write(data)
+                left -= len(data)
+        if not left:
+            self.stalled.set()
+
+
+def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    node, front = cluster[0], Port()
+    back = int(node.address.split(":")[1])
+    node.address = str(front)
+    node.arguments += ["--advertise", node.address]
+    for each in cluster.nodes:
+        each.arguments[each.arguments.index("--join") + 1] = cluster.addresses
+
+    def pids() -> dict[int, int]:
+        return {number: each.process.pid for number, each in enumerate(cluster.nodes) if each.process}
+
+    def seconds_to_leave() -> float:
+        cluster.await_health()
+        network.stalled.clear()
+        network.is_armed = True
+        with subprocess.Popen([PROGRAM, "watch", meters.view, "--json", "--finals", "1", "--from", at(0),
+                               "--cluster", node.address],
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as watcher:
+            try:
+                assert watcher.stdout and watcher.stderr
+                if not network.stalled.wait(30):
+                    return 30
+                node.pause()
+                paused_at = time.monotonic()
+                assert "trying another node" in watcher.stderr.readline()
+                seconds = time.monotonic() - paused_at
+                assert sum(len(json.loads(line).get("rows", [])) for line in watcher.stdout) == 10_000
+                return seconds
+            finally:
+                network.is_armed = False
+                watcher.kill()
+                node.resume()
+
+    with closing(Stalling([front.number], [back], pids)) as network:
+        cluster.form()
+        meters = Meters(cluster[1])
+        meters.save(*(reading(meter, 1) for meter in range(10_000)), progress=at(10))
+        # It sits out 5 s of a mere stall, so only a busy machine needs more than one try.
+        assert any(seconds_to_leave() < 4 for _ in range(5))

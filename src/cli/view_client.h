@@ -5,6 +5,7 @@
 #include "cli/client.h"
 #include "format/parse.h"
 #include "format/print.h"
+#include "partition/router.h"
 #include "server/remote.h"
 
 namespace millrace::cli {
@@ -15,6 +16,7 @@ class ViewClient {
     const catalog::State state = runtime().run(catalog::fetch_state_with(client_.rpc, client_.seeds, name));
     view_ = catalog::find(state.views, name);
     if (!view_) throw Error(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    table_ = catalog::find(state.tables, view_->table);
     nodes_ = client_.seeds;
     for (const catalog::NodeDef& node : state.nodes) nodes_.push_back(node.address);
   }
@@ -26,7 +28,7 @@ class ViewClient {
   // Nothing if the node is unavailable, and then the next call goes to another. Throws any other error.
   template <class Request>
   std::optional<typename Request::Reply> call(const Request& request, Duration timeout) {
-    auto reply = runtime().run(client_.rpc.call(nodes_.front(), request, timeout));
+    auto reply = runtime().run(call_first(request, timeout));
     if (reply || !reply.error().is(sqlstate::kUnavailable)) return or_throw(std::move(reply));
     last_failure_ = reply.error().message();
     if (++failures_ % nodes_.size() == 0)
@@ -39,8 +41,30 @@ class ViewClient {
   const std::string& last_failure() const { return last_failure_; }
 
  private:
+  template <class Request>
+  Task<Result<typename Request::Reply>> call_first(const Request& request, Duration timeout) {
+    TaskScope tasks;
+    tasks.spawn(inquire_after(nodes_.front()));
+    co_return co_await client_.rpc.call(nodes_.front(), request, timeout);
+  }
+
+  // Silence in the middle of a long reply is taken for a stall of the line, unless another node has lost this
+  // one too. That takes a node which shares a group with it.
+  Task<> inquire_after(Address node) {
+    if (!table_) co_return;
+    const std::vector<partition::PartitionId> partitions = table_->partition_ids();
+    const auto shared = std::ranges::find_if(
+        partitions, [&](partition::PartitionId id) { return table_->is_held_by(node, id); });
+    while (shared != partitions.end()) {
+      co_await sleep(runtime(), 200ms);
+      router_.inquire_after(*table_, node, *shared);
+    }
+  }
+
   Client client_;
   window::ViewPtr view_;
+  partition::TablePtr table_;
+  partition::Router router_{client_.rpc, [this](partition::TableId) { return table_; }};
   std::vector<Address> nodes_;
   size_t failures_ = 0;
   std::string last_failure_;
