@@ -1,6 +1,7 @@
 #include "partition/clock/timekeeper.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/random.h"
 
@@ -494,6 +495,49 @@ TEST_F(TimekeeperTest, RetentionFollowsTheViewsOfTheNewestCatalog) {
   EXPECT_EQ(keeper_.retention_held_by(moment_), "");
   pass(2min);
   EXPECT_EQ(keeper_.retention_held_by(moment_), "view load, which waits for feed north");
+}
+
+class ShortenedViewTest : public TimekeeperTest {
+ protected:
+  ShortenedViewTest() {
+    moment_.options = {.retention = 1min, .feed_timeout = std::nullopt};
+    kept_under({.longest_view = "shortened", .window_size = 1h, .replaced_views = {"other"}});
+  }
+
+  Duration kept_under(ViewDemands views) {
+    views.catalog_version = moment_.views.catalog_version + 1;
+    moment_.views = std::move(views);
+    for (int i = 0; i < 4; ++i) {
+      pass(10s);
+      hear({.feed = "north", .stated = {moment_.cluster_time}});
+    }
+    return moment_.cluster_time - marks().expiring_before;
+  }
+
+  bool holds_with(std::vector<std::string> replaced) {
+    return kept_under({.longest_view = "short", .window_size = 1s, .replaced_views = std::move(replaced)}) >
+           1h;
+  }
+};
+
+TEST_F(ShortenedViewTest, ItHoldsRetentionUnderAnyNameUntilItIsDropped) {
+  EXPECT_TRUE(holds_with({"other", "shortened"}));
+  EXPECT_TRUE(holds_with({"other", "renamed"}));
+  EXPECT_FALSE(holds_with({"other"}));
+}
+
+TEST_F(ShortenedViewTest, ItMayTakeTheNameOfADroppedView) {
+  EXPECT_TRUE(holds_with({"other", "shortened"}));
+  EXPECT_TRUE(holds_with({"shortened"}));
+  EXPECT_TRUE(holds_with({"other"}));
+}
+
+// Expected to fail (beside-3): the clock's record does not say for which view it holds.
+TEST_F(ShortenedViewTest, ItsDropFreesRetentionAfterAFailover) {
+  EXPECT_TRUE(holds_with({"other", "shortened"}));
+  fail_over();
+  EXPECT_TRUE(holds_with({"other", "shortened"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(holds_with({"other"})), "holds_with");
 }
 
 TEST_F(TimekeeperTest, TheCutoffMovesOnlyPastRecordsThatAreDeleted) {
