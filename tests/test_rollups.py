@@ -1,7 +1,9 @@
 """Views with a retention of their own, whose windows outlive the table's records."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +14,8 @@ from cluster import Cluster, Node, eventually
 from meters import Meters, at, next_with, reading, subscribe
 
 TUMBLE = "TUMBLE({table}, ts, INTERVAL '10 seconds')"
+PANELESS = """SELECT window_end, count(*) FILTER (WHERE ts >= window_start) AS n
+              FROM TUMBLE({}, ts, '10 seconds') GROUP BY 1"""
 
 
 def create_rollup(meters: Meters, having: str = "") -> None:
@@ -343,3 +347,54 @@ def test_a_saved_window_that_lost_pages_and_records_can_be_read(make_cluster: Ca
     count = f"SELECT count(*) FROM {meters.view} WHERE window_end = "
     assert eventually(lambda: meters.node.sql(f"{count} '{at(10)}'")) == [(1,)]
     assert meters.node.sql(f"{count} '{at(20)}'") == [(200_000,)]
+
+
+@pytest.mark.parametrize("is_restated", [False, True])
+def test_without_its_clock_a_node_reads_a_saved_window_only_if_it_missed_no_restatement(
+        make_cluster: Callable[..., Cluster], is_restated: bool) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=2)
+    query = PANELESS.format(meters.table)  # So no merger tells the reader that it is behind.
+    meters.node.sql(f"CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS {query}")
+    cluster.await_health()
+    held = cluster[0].sql(f"""SELECT node FROM millrace.replicas
+                              WHERE table_name = '{meters.table}' AND partition_id = 0""")
+    with_clock = [node for node in cluster.nodes if (node.address,) in held]
+    reader, meters.node, _ = (node for node in cluster.nodes if node not in with_clock)
+    meters.save(*(reading(meter, 1) for meter in range(10)), progress=at(10))
+    eventually(lambda: reader.sql("SELECT saved_through FROM millrace.views")[0][0])
+    if is_restated:
+        eventually(lambda: meters.send(reading(10, 1)).json().get("aside"))
+        reader.pause()
+        meters.node.sql(f"CALL restate('{meters.table}', '{at(0)}', '{at(10)}')")
+    for node in with_clock:
+        node.kill()
+    reader.resume()
+
+    def read() -> list[tuple[Any, ...]]:
+        with reader.connect() as connection, suppress(psycopg.errors.CannotConnectNow):
+            connection.execute("SET millrace.allow_incomplete = on")
+            found = connection.execute(f"SELECT n, window_status FROM r WHERE window_end = '{at(10)}'")
+            return found.fetchall()
+        return []
+
+    if is_restated:
+        assert [row for row in read() if row[1] != "incomplete"] in ([], [(11, "restated")])
+    else:
+        eventually(lambda: read() == [(10, "final")])
+
+
+@pytest.mark.parametrize("has_panes", [False, True])
+def test_a_subscriber_gets_revisions_by_a_rollups_new_period(cluster: Cluster, has_panes: bool) -> None:
+    meters = Meters(cluster[0], view=False)
+    query = meters.select(TUMBLE) if has_panes else PANELESS.format(meters.table)
+    define = "CREATE OR REPLACE MATERIALIZED VIEW r WITH (retention = 'forever', revise_every = '{}') AS {}"
+    meters.node.sql(define.format("1 hour", query))
+    meters.save(reading(1, 1))
+    with subscribe(cluster[1], view="r") as messages:
+        next_with(messages, status="provisional")
+        meters.save(reading(2, 1))
+        meters.node.sql(define.format("100 ms", query))
+        # Progress comes every 1.5 s.
+        assert any(message.get("status") == "provisional" for message in islice(messages, 10))

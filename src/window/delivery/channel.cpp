@@ -82,8 +82,9 @@ Task<> Channel::revise_here() {
     const SharedView current = context_.views.find(view_->id());
     return (current ? current : view_)->revise_every();
   };
-  for (Duration pause = 100ms;; pause = period()) {
-    co_await sleep(context_.runtime, pause);
+  for (bool is_first = true;; is_first = false) {
+    const Instant since = context_.runtime.now();
+    while (co_await context_.catalog.changes().wait_until(since + (is_first ? 100ms : period()))) continue;
     if (revision_subscribers_ == 0) continue;
     WindowReader reader(context_, view_,
                         {view_->def, {.begin = bulletin.through() + 1us}, true, false, true});

@@ -62,14 +62,12 @@ Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request,
   co_return joined(request, answers);
 }
 
-}  // namespace
+struct Heard {
+  partition::ClockReading reading;
+  bool is_fresh = true;
+};
 
-Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request) {
-  return read_from(context, request, Joiner::For::kBranch);
-}
-
-Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table,
-                                                   Duration patience) {
+Task<Heard> hear_clock(const Context& context, partition::TableId table, Duration patience) {
   const Future<Result<partition::ClockReading>> answer(context.runtime);
   const auto ask = [&]() -> Task<> {
     try {
@@ -86,9 +84,19 @@ Task<partition::ClockReading> latest_clock_reading(const Context& context, parti
   Result<partition::ClockReading> reading = co_await answer;
   if (!reading && reading.error().is(sqlstate::kUnavailable)) {
     const std::shared_ptr<partition::ClockFollower> clock = context.partitions.clock(table);
-    if (clock->reading().version > 0) co_return clock->reading();
+    if (clock->reading().version > 0) co_return {clock->reading(), false};
   }
-  co_return or_throw(std::move(reading));
+  co_return {or_throw(std::move(reading))};
+}
+
+}  // namespace
+
+Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows request) {
+  return read_from(context, request, Joiner::For::kBranch);
+}
+
+Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table) {
+  co_return (co_await hear_clock(context, table, kClockPatience)).reading;
 }
 
 WindowReader::WindowReader(const Context& context, SharedView view, ReadRequest request)
@@ -107,16 +115,31 @@ void WindowReader::require(Timestamp watermark, uint32_t restated) {
 }
 
 Task<> WindowReader::read_marks() {
-  clock_ = co_await latest_clock_reading(
-      context_, view_->table(), request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience);
+  Heard heard = co_await hear_clock(context_, view_->table(),
+                                    request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience);
+  clock_ = std::move(heard.reading);
   const partition::Marks& marks = clock_.marks;
   if (marks.seal() < watermark_min_ || marks.restatements_done() < restated_min_) {
     throw Error(sqlstate::kUnavailable, "the table's clock cannot be reached");
   }
+  // A subscriber or a saver says how far the clock must be, and comes to later restatements in turn.
+  const bool may_be_behind = !heard.is_fresh && watermark_min_ == kBeginningOfTime &&
+                             marks.rollups.of_view(view_->def->plan_id()) != nullptr;
+  doubts_saved_ = may_be_behind && co_await may_have_missed_restatement();
   if (stuck_seal_) clock_.marks.watermark = std::min(*stuck_seal_, marks.seal());
   TimeRange& ends = request_.ends;
   if (request_.finals_only) ends.end = std::min(ends.end, marks.seal() + 1us);
   find_sources();
+}
+
+// A restatement is done only once every partition has finished it, so any one of them can rule that out.
+Task<bool> WindowReader::may_have_missed_restatement() const {
+  const partition::TablePtr table = context_.router.table(view_->table());
+  const Survey found = co_await survey(
+      context_, {table->id, table->partition_ids(), {kEndOfTime - 1us, kEndOfTime}, {.confirmed = true}},
+      kWatchInterval);
+  co_return found.missing.size() == table->partitions.size() ||
+      found.restated > clock_.marks.restatements_done();
 }
 
 // Also passes over the windows that have no source.
@@ -127,7 +150,7 @@ void WindowReader::find_sources() {
   saved_ = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
       rollup && !saved_unreachable_) {
-    const bool is_current = rollup->saved.restated == marks.restatements_done();
+    const bool is_current = !doubts_saved_ && rollup->saved.restated == marks.restatements_done();
     saved_ = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
               std::max(whole_.begin, is_current ? rollup->saved.through + 1us : kBeginningOfTime)};
   }

@@ -50,6 +50,7 @@ class WindowReader final : public Reading {
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
   Task<> read_marks();
+  Task<bool> may_have_missed_restatement() const;
   Task<> begin();
   void find_sources();
   Task<Stretch> take();
@@ -75,6 +76,7 @@ class WindowReader final : public Reading {
   Recomputation recomputation_;
   SavedReader saved_reader_;
   std::optional<Error> saved_unreachable_;
+  bool doubts_saved_ = false;  // A restatement that `clock_` lacks may have outdated the saved windows.
   // The ends of the windows that have all their records, and of those that are saved as they are now.
   TimeRange whole_;
   TimeRange saved_{kEndOfTime, kEndOfTime};
@@ -93,7 +95,6 @@ Task<ReadWindows::Answer> read_shards(const Context& context, ReadWindows reques
 inline constexpr Duration kClockPatience = 8s;
 
 // A reading that includes all progress reported before the call, or else the last that this node heard.
-Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table,
-                                                   Duration patience = kClockPatience);
+Task<partition::ClockReading> latest_clock_reading(const Context& context, partition::TableId table);
 
 }  // namespace millrace::window

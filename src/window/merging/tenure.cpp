@@ -124,6 +124,11 @@ void Tenure::assign(std::span<const SharedPaneSet> sets, std::map<ViewId, Member
     rounds_apart_.erase(id);
     merger_.remove(id);
   }
+  for (const auto& [id, outlet] : board_.outlets()) {
+    if (members_.contains(id) && members.contains(id) &&
+        members.at(id).view->revise_every() < members_.at(id).view->revise_every())
+      outlet->revise_at = {};
+  }
   members_ = std::move(members);
   for (const auto& [id, member] : members_) {
     if (member.set) sets_.at(*member.set)->views.push_back(id);

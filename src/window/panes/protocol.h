@@ -107,6 +107,7 @@ struct SurveyRecords {
     std::optional<TimeRange> extent;
     Timestamp cutoff = kBeginningOfTime;  // See PullPanes.
     Timestamp seal = kEndOfTime;          // The least that these partitions have logged.
+    uint32_t restated = 0;                // The last restatement that any of them has finished.
   };
 
   partition::TableId table;

@@ -115,6 +115,7 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
   for (const partition::View& view : views.served) {
     reply.cutoff = std::max(reply.cutoff, view.header.cutoff);
     reply.seal = std::min(reply.seal, view.header.seal);
+    reply.restated = std::max(reply.restated, view.header.restated);
     const std::optional<TimeRange> extent = view.records.extent(request.range);
     if (extent) widen(reply.extent, intersection(*extent, request.range));
   }
@@ -124,7 +125,8 @@ Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
 Task<GatherSurveys::Reply> PaneServer::answer(GatherSurveys request) const {
   check_known(context_, request.survey.table);
   const Survey found = co_await survey_leaders(context_, std::move(request.survey), request.patience);
-  GatherSurveys::Reply reply{.extent = found.extent, .cutoff = found.cutoff, .seal = found.seal};
+  GatherSurveys::Reply reply{
+      .extent = found.extent, .cutoff = found.cutoff, .seal = found.seal, .restated = found.restated};
   for (const partition::PartitionId id : found.missing) reply.redirects.push_back({id, {}});
   co_return reply;
 }

@@ -20,6 +20,7 @@ Task<Result<partition::Redirects>> add_answer(Task<Result<SurveyRecords::Reply>>
   widen(found.extent, reply->extent);
   found.cutoff = std::max(found.cutoff, reply->cutoff);
   found.seal = std::min(found.seal, reply->seal);
+  found.restated = std::max(found.restated, reply->restated);
   co_return std::move(reply->redirects);
 }
 

@@ -10,6 +10,7 @@ struct Survey {
   std::vector<partition::PartitionId> missing;
   Timestamp cutoff = kBeginningOfTime;  // Of the time before this it can tell nothing.
   Timestamp seal = kEndOfTime;          // The least that a partition has logged.
+  uint32_t restated = 0;                // The last restatement that any has finished.
 };
 
 Task<Survey> survey(const Context& context, SurveyRecords request, Duration patience);
