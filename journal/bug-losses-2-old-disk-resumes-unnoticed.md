@@ -17,4 +17,6 @@
   When most keepers have rebooted, the catalog starts up to 0.5 s later, and uses about 100,000 of its 2³¹ ids.
 - **Test.** test_views_and_rollups_follow_a_partition_that_old_disks_have_resumed, test_keepers_whose_disks_are_old_do_not_split_the_catalog and
   test_views_follow_a_partition_that_empty_nodes_have_resumed with an old disk, which failed before. test_a_reboot_of_all_nodes_is_taken_for_no_loss and LandmarksTest hold off false alarms.
-  test_a_subscriber_is_told_when_no_node_remembers_what_was_lost is expected to fail.
+  test_a_subscriber_is_told_when_no_node_remembers_what_was_lost is expected to fail. So is the case `at_once` of
+  test_views_follow_a_partition_that_empty_nodes_have_resumed, which does not wait for the clock's entry and restarts its leader. That is a race, lost in one run of eight. With the
+  leader left running, none of eleven failed.

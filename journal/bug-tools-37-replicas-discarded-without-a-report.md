@@ -1,12 +1,19 @@
-# After a recovery that missed a move, some replicas are given up without a report (open)
+# After a recovery, replicas that the catalog no longer placed were deleted without a report
 
-- **Found by** a model developer who tried the fix of [tools-36](bug-tools-36-two-clusters-after-recover.md) in other forms
-- **How it showed.** The nodes that had got the replicas ran apart from the survivor and acknowledged writes. When the sides met, `recover` named only four
-  or five of the six partitions as having lost them.
-- **Cause.** A replica stops and is reported only when it meets the recovered leader. By the code, one that the recovered catalog does not place on its node
-  never does, and a later floor deletes it.
-- **Fix.** Not tried. The node could record such placements among its leftovers, and keep them until `recover --accept-loss`. Two more gaps: both sides
-  answer for a second or two after they meet, and by the code they never meet if the survivor is in neither the others' catalog nor their `--join`.
-- **Cost.** None.
-- **Test.** The case "others write meanwhile" of test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back is expected to fail. It is
-  a race, so the mark is not strict.
+- **Found by** a model developer who tried the fix of [tools-36](bug-tools-36-two-clusters-after-recover.md) in other forms.
+- **How it showed.** The nodes that had got the replicas by a lost move ran apart from the survivor and acknowledged writes. When the sides met, `recover` named only four
+  or five of the six partitions as having lost them. Likewise a node that had been given up and replaced deleted its records as soon as it returned.
+- **Cause.** A replica stopped only when it met the recovered leader, and one that is not placed is never called. Its fate hung on comparing its last entry with a floor, which
+  means nothing across a loss:
+  - It went by the floor in its own ballot, which had come from the lost catalog. An idle group lies wholly under that.
+  - The recovered side's floors have a term that has leapt, so they lie past everything on the other side.
+  - By the code, a replica that was sent a snapshot also compared terms, and missed the loss if its own side had leapt after a reboot.
+- **Fix.** The catalog records the group's last loss with each floor. A replica is deleted only under the present catalog's floor, and only if both know the same losses. One
+  that is not wanted, and has commands from before a loss that it lacks, stops as diverged. That follows from its log and the catalog, so it outlasts a restart. Once discarded it asks for a
+  floor, which has its files deleted. The first idea, leftovers in the node's copy of the catalog, would have missed the node that was given up, whose catalog may be merely old.
+- **Cost.** Layout 5 and protocol 5, and eight bytes for each group that has moved. A replica may stop though it holds nothing that is lost, and then needs `recover --accept-loss`: if it
+  was down from before its removal until after a loss, or restarted while it was fetching entries from before one and was then moved away. Its group is not held up.
+- **What is left.** Both sides answer for a second or two after they meet, and by the code they never meet if the survivor is in neither the others' catalog nor their `--join`.
+  A floor from 0.3.0 names no loss.
+- **Test.** test_a_node_that_was_given_up_and_replaced_keeps_its_records and the case "others write meanwhile" of
+  test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back, which now wants all three copies of each partition named. Both failed before. Clauses has three more.

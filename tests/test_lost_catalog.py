@@ -38,6 +38,13 @@ def take_back(cluster: Cluster) -> None:
     eventually(is_healthy, 120)
 
 
+def stopped_copies(cluster: Cluster) -> list[int]:
+    """Of each partition that has any, as `recover` reports them."""
+    report = cluster.run("recover", check=False).stdout
+    return [len(nodes.split(" and "))
+            for nodes in re.findall(r"partition \d+ of \w+ has gone on without .* kept on (.*)", report)]
+
+
 def test_a_lost_table_is_not_taken_for_a_later_one(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, ["--scrub-every", 2])   # So that records soon leave the log for files.
     cluster.form()
@@ -254,8 +261,7 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
 
 @pytest.mark.parametrize("founders_left, twist", [
     (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
-    pytest.param(True, "others write meanwhile", marks=pytest.mark.xfail(
-        reason="tools-37: a replica that never meets the recovered leader is not reported", strict=False))])
+    (True, "others write meanwhile")])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
@@ -296,15 +302,13 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
         newcomers.append(cluster.add_node())   # Its moves leave floors past the survivor's logs.
         placed = f"SELECT 1 FROM millrace.replicas WHERE node = '{newcomers[-1].address}' AND role = 'leader'"
         eventually(lambda: newcomers[0].http("/v1/sql", placed).json().get("rows"))
+        if twist == "others write meanwhile":
+            cluster.await_health()
         survivor.start()
         eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
         eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
     if twist == "others write meanwhile":   # Every partition has saved records that the survivor lacks.
-        def stopped() -> set[str]:
-            report = cluster.run("recover", check=False).stdout
-            return set(re.findall(r"(partition \d+) of \w+ has gone on without", report))
-
-        eventually(lambda: len(stopped()) == 6, 10)
+        eventually(lambda: stopped_copies(cluster) == [3] * 6)
 
     def has_settled() -> bool:
         cluster.run("recover", "--accept-loss", check=False)
@@ -316,3 +320,66 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
 
     eventually(has_settled)
     assert survivor.metric("millrace_raft_divergences_total") == 0
+
+
+def test_a_node_that_was_given_up_and_replaced_keeps_its_records(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(3, ["--scrub-every", 2])   # So that records soon leave the log for files.
+    cluster.form()
+    given_up, wiped, survivor = cluster.nodes
+    meters = Meters(given_up, partitions=2)
+    meters.save(*(reading(meter, 1) for meter in range(60)))
+    cluster.restart()   # So that the survivor surely has the records.
+    survivor.kill()
+    meters.save(*(reading(meter, 2) for meter in range(60)))
+
+    def stored() -> int:
+        return len(list(given_up.data.glob("tables/*/[01]/manifest")))
+
+    eventually(lambda: stored() == 2)
+    carry_on_without_two(cluster)
+    cluster.add_node()
+    eventually(lambda: len(survivor.sql("SELECT 1 FROM millrace.nodes")) == 4)
+    cluster.run("drain", given_up.address)
+
+    for _ in range(2):
+        given_up.restart()
+        eventually(lambda: stopped_copies(cluster) == [1, 1] or stored() < 2)
+        assert stored() == 2
+    meters.node = survivor
+    meters.save(reading(1, 3))
+
+    take_back(cluster)
+    eventually(lambda: stored() == 0)
+    assert meters.count() == 61
+    cluster.run("drain", given_up.address, "--remove")
+
+
+@pytest.mark.xfail(reason="recovery-9: the side that was recovered goes on, whichever it is",
+                   raises=pytest.fail.Exception, strict=True)
+def test_recovering_a_removed_node_leaves_its_cluster_alone(cluster: Cluster) -> None:
+    removed, *rest = cluster.nodes
+    meters = Meters(rest[0], view=False, partitions=1)
+    meters.save(reading(1, 1))
+    cluster.restart()   # So that it surely has the record.
+    removed.kill()
+    rest.append(cluster.add_node())
+    eventually(lambda: len(rest[0].sql("SELECT 1 FROM millrace.nodes")) == 4)
+    cluster.run("drain", removed.address, "--remove")
+    meters.save(reading(1, 2))
+    for node in rest:
+        node.kill()
+    removed.start()
+    cluster.run("recover", "--accept-loss")
+    for node in rest:
+        node.start()
+
+    def count(node: Node) -> Any:
+        return node.http("/v1/sql", f"SELECT count(*) FROM {meters.table}").json().get("rows")
+
+    def agreed_count() -> Any:
+        own = count(removed)
+        return own if own == count(rest[0]) else None
+
+    if eventually(agreed_count) != [[2]]:
+        pytest.fail("the cluster has gone back to what the removed node had")

@@ -294,16 +294,24 @@ def test_a_restatement_that_the_clock_has_lost_leaves_no_wrong_window(
         assert len(told["rows"]) == left
 
 
-@pytest.mark.parametrize("disks_lost, is_one_old", [(2, False), (3, False), (2, True)])
+@pytest.mark.parametrize("disks_lost, is_one_old, at_once", [
+    (2, False, False), (3, False, False), (2, True, False),
+    pytest.param(2, True, True, marks=pytest.mark.xfail(
+        reason="losses-2: the clock may not have stored the partition's last second",
+        raises=pytest.fail.Exception, strict=False))])
 def test_views_follow_a_partition_that_empty_nodes_have_resumed(
-        make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool) -> None:
+        make_cluster: Callable[..., Cluster], tmp_path: Path, disks_lost: int, is_one_old: bool,
+        at_once: bool) -> None:
     cluster = make_cluster(6)
     cluster.form()
     meters = Meters(cluster[0], partitions=2)
     cluster.await_health()
     held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
     holders = [node for node in cluster.nodes if (node.address,) in held]
-    meters.node = next(node for node in cluster.nodes if node not in holders)
+    led = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0 AND role = 'leader'")
+    clock_leaders = [node for node in cluster.nodes if at_once and (node.address,) in led
+                     and node not in holders]
+    meters.node = next(node for node in cluster.nodes if node not in holders + clock_leaders)
     if is_one_old:
         holders[0].kill()
         shutil.copytree(holders[0].data, tmp_path / "old")
@@ -316,8 +324,10 @@ def test_views_follow_a_partition_that_empty_nodes_have_resumed(
         meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
         told = next_with(messages, window_end=at(10))
         assert len(told["rows"]) == METERS
-        if is_one_old:
+        if is_one_old and not at_once:
             await_landmarks(meters)
+        for node in clock_leaders:
+            node.restart()
         for node in holders[:disks_lost]:
             node.wipe()
         if is_one_old:

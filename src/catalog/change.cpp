@@ -410,6 +410,9 @@ void apply_change(State& state, const Release& release) {
                 history.leaving.clear();
                 const auto floor = release.floors.find(partition);
                 if (floor != release.floors.end()) history.floor = std::max(history.floor, floor->second);
+                const auto loss = release.last_losses.find(partition);
+                if (loss != release.last_losses.end())
+                  history.last_loss = std::max(history.last_loss, loss->second);
               });
 }
 

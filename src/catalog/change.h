@@ -177,6 +177,8 @@ struct Release {
   Placements placements;
   Since<2> since_2;
   std::map<partition::PartitionId, consensus::EntryId> floors;
+  Since<5> since_5;
+  std::map<partition::PartitionId, consensus::Term> last_losses;  // As of those.
 };
 
 // Raises the number of shards of a table's views to `count`, a power of two, unless it is that high already.

@@ -31,8 +31,9 @@ Keeper::Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announc
       group_(groups, kGroup, options_in(state), kPath, *this) {}
 
 bool Keeper::must_hold(consensus::Host& groups, const State& state, const Address& self) {
-  partition::follow_moves(groups, kGroup, options_in(state));
-  return state.is_keeper(self) || (state.cluster != 0 && groups.must_keep(kGroup));
+  const consensus::GroupOptions options = options_in(state);
+  groups.follow_options(kGroup, options);
+  return state.is_keeper(self) || (state.cluster != 0 && groups.must_keep(kGroup, options));
 }
 
 void Keeper::erase(consensus::Host& groups) {

@@ -122,6 +122,7 @@ struct CheckMembers {
     bool is_full = false;
     // If it leads, knows the catalog's `version`, and confirms exactly these members.
     std::optional<consensus::EntryId> floor;
+    consensus::Term last_loss = 0;  // As of that.
   };
   static constexpr std::string_view kName = "catalog.check_members";
 

@@ -403,7 +403,9 @@ Task<CheckMembers::Reply> ReplicatedService::answer(CheckMembers request) {
   CheckMembers::Reply reply{.has_leader = group->leader().has_value(), .is_full = groups_.is_full()};
   if (state_->version < request.version || !co_await group->read_index()) co_return reply;
   group = groups_.find(request.group);
-  if (group) reply.floor = group->floor_with(request.members);
+  if (group == nullptr) co_return reply;
+  reply.floor = group->floor_with(request.members);
+  reply.last_loss = group->members().last_loss;
   co_return reply;
 }
 

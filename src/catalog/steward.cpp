@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalog/protocol.h"
 #include "catalog/shards.h"
 
 namespace millrace::catalog {
@@ -162,10 +161,11 @@ Task<> Steward::judge_nodes() {
 Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placements moving) {
   Release release{table};
   const auto check = [&](partition::PartitionId partition, Replicas replicas) -> Task<> {
-    const auto floor = co_await floor_after_move({table, partition}, version, replicas);
-    if (!floor) co_return;
+    const auto moved = co_await floor_after_move({table, partition}, version, replicas);
+    if (!moved) co_return;
     release.placements[partition] = replicas;
-    release.floors[partition] = *floor;
+    release.floors[partition] = *moved->floor;
+    release.last_losses[partition] = moved->last_loss;
   };
   std::vector<Task<>> checks;
   for (const auto& [partition, replicas] : moving) checks.push_back(check(partition, replicas));
@@ -175,15 +175,15 @@ Task<> Steward::finish_moves(partition::TableId table, uint64_t version, Placeme
   std::ignore = co_await catalog_.change(std::move(release));
 }
 
-Task<std::optional<consensus::EntryId>> Steward::floor_after_move(consensus::GroupId group, uint64_t version,
-                                                                  Replicas replicas) {
+Task<std::optional<CheckMembers::Reply>> Steward::floor_after_move(consensus::GroupId group, uint64_t version,
+                                                                   Replicas replicas) {
   bool has_leader = false;
   bool has_room = true;
   for (const Address& node : replicas) {
     const Result<CheckMembers::Reply> reply =
         co_await rpc_.call(node, CheckMembers{version, group, replicas}, 1s);
     if (!reply) continue;
-    if (reply->floor) co_return reply->floor;
+    if (reply->floor) co_return *reply;
     has_leader |= reply->has_leader;
     has_room &= !reply->is_full;
   }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "catalog/protocol.h"
 #include "catalog/service.h"
 #include "catalog/weights.h"
 
@@ -29,8 +30,8 @@ class Steward {
   Task<> judge_nodes();
   Task<bool> add_shards();
   Task<> finish_moves(partition::TableId table, uint64_t version, Placements moving);
-  Task<std::optional<consensus::EntryId>> floor_after_move(consensus::GroupId group, uint64_t version,
-                                                           partition::Replicas replicas);
+  Task<std::optional<CheckMembers::Reply>> floor_after_move(consensus::GroupId group, uint64_t version,
+                                                            partition::Replicas replicas);
   std::vector<Relocate> next_moves(const State& state) const;
   Task<bool> start_moves();
   bool knows_all_sizes(const State& state) const;

@@ -87,7 +87,8 @@ class Group {
 
   // The voters that the group should have, preferred leader first. Whenever this replica leads, it moves
   // toward them one safe step at a time: add a learner, promote it once it has caught up, remove a voter,
-  // hand over leadership. It is not stored, so tell every replica, after each open() and each change.
+  // hand over leadership. It is not stored, so tell every replica, after each open() and each change. One
+  // that is not among them diverges if it holds commands from before GroupOptions::last_loss.
   virtual void set_voters(std::vector<Address> voters) = 0;
   // The newest membership that this replica knows to be committed.
   virtual Membership members() const = 0;

@@ -310,14 +310,19 @@ void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
 
 void Host::raise_floor(GroupId id, EntryId floor) { impl_->raise_floor(id, floor); }
 
-void Host::set_holders(GroupId id, std::vector<Address> holders) {
-  if (Replica* replica = impl_->find(id)) replica->set_holders(std::move(holders));
+void Host::follow_options(GroupId id, const GroupOptions& options) {
+  raise_floor(id, options.floor);
+  if (Replica* replica = impl_->find(id)) replica->follow_options(options);
 }
 
-bool Host::must_keep(GroupId id) const {
-  const Replica* replica = impl_->find(id);
+// The floor in the ballot would not do: it may be from a catalog that has since been lost.
+bool Host::must_keep(GroupId id, const GroupOptions& options) const {
   const GroupLog* log = impl_->find_log(id);
-  return (replica != nullptr && replica->diverged()) || (log != nullptr && log->last() > log->ballot().floor);
+  if (log == nullptr) return false;
+  if (log->last() > options.floor || log->last_loss() > options.last_loss) return true;
+  const Replica* replica = impl_->find(id);
+  if (replica == nullptr) return log->has_commands_from_before(options.last_loss);
+  return replica->diverged() || replica->may_have_been_given_up_in(options.last_loss);
 }
 
 std::vector<GroupId> Host::groups_needing_floors() const {

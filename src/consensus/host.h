@@ -32,7 +32,8 @@ struct GroupOptions {
   // Their lineages when the group was made, also the same on every node. Unless most are still right, the
   // first election needs them all.
   Lineages first_lineages;
-  EntryId floor;  // See Host::raise_floor().
+  EntryId floor;       // See Host::raise_floor().
+  Term last_loss = 0;  // Of the group, when the floor was laid.
   // Only while a group that an earlier release may have moved has no floor: all the nodes that hold a
   // replica. Nothing else shows which log is the newest, so until a leader has named a voter, an election
   // needs them all.
@@ -70,12 +71,13 @@ class Host {
   // Notes an entry that was committed after the group's last removal. The node will neither stand with a log
   // behind it nor vote for one. Does nothing unless the node holds the group, or has.
   void raise_floor(GroupId id, EntryId floor);
-  // Replaces GroupOptions::holders, if the group is open.
-  void set_holders(GroupId id, std::vector<Address> holders);
+  // Raises the floor and, if the group is open, replaces its `holders` and `last_loss`.
+  void follow_options(GroupId id, const GroupOptions& options);
   // Whether the replica must stay even if the catalog has let it go: it has entries past the floor, and so
-  // may have been made a voter again, or it has diverged.
-  bool must_keep(GroupId id) const;
-  // Those with a removal, or an unwanted replica here, that is later than their floor.
+  // may have been made a voter again, or it has diverged, or a loss lies between it and the floor.
+  bool must_keep(GroupId id, const GroupOptions& options) const;
+  // Those with a removal that is later than their floor, or with an unwanted replica here that a new one may
+  // let go.
   std::vector<GroupId> groups_needing_floors() const;
 
   // Says that Group::set_voters() has passed on all that was decided by `time`. A leader moves replicas only

@@ -37,7 +37,7 @@ Replica::Replica(const Services& services, GroupId id, const GroupOptions& optio
       origin_(runtime_.random()),
       raft_(*this, log_, raft_options(options, services.log.lineage())),
       changed_(runtime_) {
-  set_holders(options.holders);
+  follow_options(options);
   note_recognition();
   wake();
 }
@@ -88,6 +88,17 @@ Task<Result<LogIndex>> Replica::read_index() {
   co_return fail(sqlstate::kUnavailable, "leadership was lost before it could be confirmed");
 }
 
+void Replica::follow_options(const GroupOptions& options) {
+  raft_.set_holders(options.holders);
+  loss_before_floor_ = options.last_loss;
+}
+
+void Replica::set_voters(std::vector<Address> voters) {
+  const bool had_diverged = diverged();
+  raft_.set_voters(std::move(voters), loss_before_floor_);
+  if (diverged() != had_diverged) wake();
+}
+
 Membership Replica::members() const {
   const Membership& committed = log_.members_at(log_.commit());
   return committed.voters.empty() ? raft_.members() : committed;
@@ -104,7 +115,7 @@ bool Replica::needs_floor() const {
   const EntryId floor = log_.ballot().floor;
   if (leading() && raft_.members().last_removal.value_or(EntryId{0, 1}) > floor) return true;
   const std::vector<Address>& wanted = raft_.wanted_voters();
-  return !wanted.empty() && std::ranges::count(wanted, self()) == 0 && log_.last() > floor;
+  return !wanted.empty() && std::ranges::count(wanted, self()) == 0 && !diverged();
 }
 
 bool Replica::transfer_leadership(const Address& to) {

@@ -50,7 +50,7 @@ class Replica final : public Group, private Surroundings {
   Task<Result<LogIndex>> read_index() override;
   Signal& changed() override { return changed_; }
   GroupStatus status() const override;
-  void set_voters(std::vector<Address> voters) override { raft_.set_voters(std::move(voters)); }
+  void set_voters(std::vector<Address> voters) override;
   Membership members() const override;
   std::optional<EntryId> floor_with(const std::vector<Address>& voters) const override;
   bool transfer_leadership(const Address& to) override;
@@ -71,7 +71,8 @@ class Replica final : public Group, private Surroundings {
 
   bool diverged() const { return raft_.diverged(); }
   bool needs_floor() const;
-  void set_holders(std::vector<Address> holders) { raft_.set_holders(std::move(holders)); }
+  bool may_have_been_given_up_in(Term loss) const { return raft_.may_have_been_given_up_in(loss); }
+  void follow_options(const GroupOptions& options);
 
   // Tries to compact the log through `index`, whatever followers lack if `forced`, and asks the machine to
   // persist if `urged`.
@@ -153,6 +154,7 @@ class Replica final : public Group, private Surroundings {
   Runtime& runtime_;
   GroupId id_;
   bool essential_;
+  Term loss_before_floor_ = 0;
   StateMachine& machine_;
   GroupLog& log_;
 

@@ -12,7 +12,8 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
 
 consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
                                       const consensus::Lineages& first_lineages) {
-  consensus::GroupOptions options{.first_members = moved.founders, .floor = moved.floor};
+  consensus::GroupOptions options{
+      .first_members = moved.founders, .floor = moved.floor, .last_loss = moved.last_loss};
   if (first_lineages.empty() && moved.floor == consensus::EntryId{}) {
     options.holders = replicas;
     options.holders.insert(options.holders.end(), moved.leaving.begin(), moved.leaving.end());
@@ -24,15 +25,12 @@ consensus::GroupOptions group_options(const Replicas& replicas, const Relocation
   return options;
 }
 
-void follow_moves(consensus::Host& groups, consensus::GroupId id, const consensus::GroupOptions& options) {
-  groups.raise_floor(id, options.floor);
-  groups.set_holders(id, options.holders);
-}
-
 bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self) {
   const consensus::GroupId id = group_id(table.id, partition);
-  if (groups.has_record_of(id)) follow_moves(groups, id, group_options(table, partition));
-  return table.is_held_by(self, partition) || groups.must_keep(id);
+  if (!groups.has_record_of(id)) return table.is_held_by(self, partition);
+  const consensus::GroupOptions options = group_options(table, partition);
+  groups.follow_options(id, options);
+  return table.is_held_by(self, partition) || groups.must_keep(id, options);
 }
 
 std::string directory_of(TableId table) { return fmt::format("{}/{}", kTablesDirectory, table); }

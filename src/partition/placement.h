@@ -11,9 +11,8 @@ consensus::GroupOptions group_options(const TableDef& table, PartitionId partiti
 consensus::GroupOptions group_options(const Replicas& replicas, const Relocation& moved,
                                       const consensus::Lineages& first_lineages);
 
-// Passes on to `groups` what the catalog now says of one of them.
-void follow_moves(consensus::Host& groups, consensus::GroupId id, const consensus::GroupOptions& options);
-// Does that, and returns whether this node should have a replica of it open.
+// Passes on to `groups` what the catalog now says of one of them, and returns whether this node should have a
+// replica of it open.
 bool must_hold(consensus::Host& groups, const TableDef& table, PartitionId partition, const Address& self);
 
 inline constexpr const char* kTablesDirectory = "tables";

@@ -36,8 +36,10 @@ TableOptions TableOptions::decode(Reader& in) {
 
 Relocation Relocation::decode(Reader& in) {
   using millrace::decode;
-  if (in.layout() >= 2)
-    return {decode<Replicas>(in), decode<Address>(in), decode<Replicas>(in), decode<consensus::EntryId>(in)};
+  if (in.layout() >= 2) {
+    return {decode<Replicas>(in), decode<Address>(in), decode<Replicas>(in), decode<consensus::EntryId>(in),
+            in.layout() >= 5 ? decode<consensus::Term>(in) : 0};
+  }
   Relocation old{decode<Replicas>(in)};
   const auto placed_at = decode<std::map<Address, uint64_t>>(in);
   const auto last = std::ranges::max_element(placed_at, {}, [](const auto& placed) { return placed.second; });

@@ -75,6 +75,11 @@ class GroupLog {
   LogIndex last_command_through(LogIndex index) const;
   const Membership& members_at(LogIndex index) const;
   LogIndex last_membership_index() const;
+  Term last_loss() const { return members_at(last_index()).last_loss; }
+  // Whether it knows nothing of the loss in that term, and has a command past the first `kept` entries.
+  bool has_commands_from_before(Term loss, LogIndex kept = 0) const {
+    return loss > last_loss() && last_command_through(last_index()) > kept;
+  }
 
   // Asks for the last two entries, and the room for the next.
   void prefetch_end() const;

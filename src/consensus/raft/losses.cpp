@@ -89,11 +89,22 @@ bool Raft::was_given_up_for(const Entry& entry, LogIndex index) const {
   return members.last_loss == entry.term && !members.votes(world_.self());
 }
 
-// What a leader has had since the loss was not lost.
+// What a leader has had since the loss was not lost. Terms do not tell, since each side counts its own.
+bool Raft::may_have_been_given_up_in(Term loss) const {
+  return log_.has_commands_from_before(loss, agreed_loss_ >= loss ? agreed_ : 0);
+}
+
 bool Raft::was_given_up_before(const Base& base) const {
-  const LogIndex kept = agreed_.term >= base.members.last_loss ? agreed_.index : 0;
-  return base.members.last_loss > log_.last().term && !base.members.votes(world_.self()) &&
-         log_.last_command_through(log_.last_index()) > kept;
+  return !base.members.votes(world_.self()) && may_have_been_given_up_in(base.members.last_loss);
+}
+
+// No leader calls on a replica that is not wanted, so none would find it out.
+void Raft::set_voters(std::vector<Address> voters, Term last_loss) {
+  wanted_voters_ = std::move(voters);
+  if (diverged_ || std::ranges::count(wanted_voters_, world_.self()) > 0) return;
+  if (!may_have_been_given_up_in(last_loss)) return;
+  lose_leader();
+  diverge();
 }
 
 // Replicas that the survivors of a loss had given up, or never knew of, can be a majority of their own. Their

@@ -66,6 +66,7 @@ void Raft::on_message(const Address& from, Message message) {
     if (message.term < term() && is<Append, Rebase, VoteRequest>(message)) world_.send(from, Hello{});
     return;
   }
+  if (is<Append, Rebase>(message)) leader_loss_ = message.last_loss;
   std::visit([&](auto& body) { handle(from, body); }, message.body);
 }
 
@@ -150,7 +151,8 @@ void Raft::handle(const Address& from, Append& append) {
 
 void Raft::note_match(LogIndex index) {
   matched_ = std::max(matched_, index);
-  agreed_ = {term(), matched_};
+  agreed_ = matched_;
+  agreed_loss_ = leader_loss_;
 }
 
 // A new leader answers no read until its first entry is committed, and a group leaves full disks only by

@@ -34,7 +34,8 @@ class Raft {
   void carry_on_alone(bool keep_log);
   // Empties the log if it has diverged(), and returns whether it had.
   bool discard_if_diverged();
-  void set_voters(std::vector<Address> voters) { wanted_voters_ = std::move(voters); }
+  // One that is not among them diverges if it may_have_been_given_up_in() the `last_loss`.
+  void set_voters(std::vector<Address> voters, Term last_loss = 0);
   void set_holders(std::vector<Address> holders) { holders_ = std::move(holders); }
   const std::vector<Address>& wanted_voters() const { return wanted_voters_; }
   // Steps down in favour of `successor`, if that can take over.
@@ -48,7 +49,7 @@ class Raft {
   // The membership in force, which may not be committed yet.
   const Membership& members() const;
   bool has_majority() const;
-  Term last_logged_loss() const { return log_.members_at(log_.last_index()).last_loss; }
+  Term last_logged_loss() const { return log_.last_loss(); }
   // Every member has synced the log through here.
   LogIndex replicated() const { return leadership_ ? leadership_->replicated() : replicated_; }
   Lineage lineage() const { return options_.node_lineage + log_.ballot().lapse; }
@@ -56,6 +57,8 @@ class Raft {
   bool is_behind_floor() const { return !meets_floor(log_.last()); }
   // It holds committed entries that its leader lacks. It keeps them, and takes no further part.
   bool diverged() const { return diverged_; }
+  // Whether it holds commands that the group may have gone on without, at the loss in that term.
+  bool may_have_been_given_up_in(Term loss) const;
 
  private:
   enum class Candidacy : uint8_t { kNone, kTrial, kReal };
@@ -135,7 +138,9 @@ class Raft {
   Instant leader_heard_at_;
   Stamp stamp_;
   LogIndex matched_ = 0;  // The log is known to agree with this term's leader through here.
-  EntryId agreed_;        // The last term in which it agreed with a leader, and how far.
+  Term leader_loss_ = 0;  // The last in the leader's log.
+  LogIndex agreed_ = 0;   // How far it last agreed with a leader, and that one's last loss.
+  Term agreed_loss_ = 0;
   LogIndex acknowledged_ = 0;
   LogIndex replicated_ = 0;
   LogIndex leader_commit_ = 0;

@@ -55,8 +55,8 @@ class Clauses : public testing::Test {
     raft.flush();
   }
 
-  void receive(const Address& from, Term term, Message::Body body) {
-    raft.on_message(from, {term, std::move(body)});
+  void receive(const Address& from, Term term, Message::Body body, Term last_loss = 0) {
+    raft.on_message(from, {term, std::move(body), last_loss});
     settle();
   }
 
@@ -235,8 +235,8 @@ TEST_F(Clauses, ALeaderCommitsNothingWithAFollowerThatMayHaveForgotten) {
 // loss.
 TEST_F(Clauses, WhatALeaderSentAfterALossIsNotTakenForWhatWasGivenUp) {
   const Membership after{.voters = {"b"}, .learners = {"a"}, .last_loss = 100};
-  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
-  receive("b", 101, Rebase{.base = {{100, 20}, 20, after}});
+  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}}, 100);
+  receive("b", 101, Rebase{.base = {{100, 20}, 20, after}}, 100);
   EXPECT_FALSE(raft.diverged());
   EXPECT_EQ(log.last_index(), 20);
 }
@@ -245,6 +245,27 @@ TEST_F(Clauses, ButWhatAnEarlierLeaderSentIs) {
   receive("c", 1, Rebase{.base = {{1, 10}, 10, {.voters = {"a", "b", "c"}}}});
   receive("b", 100, Rebase{.base = {{100, 20}, 20, {.voters = {"b"}, .learners = {"a"}, .last_loss = 100}}});
   EXPECT_TRUE(raft.diverged());
+}
+
+TEST_F(Clauses, AndSoIsWhatOneSentWhoseTermHadLeaptPastTheLoss) {
+  receive("c", 200, Rebase{.base = {{200, 10}, 10, {.voters = {"a", "c"}}}});
+  const Membership after{.voters = {"b"}, .learners = {"a"}, .last_loss = 100};
+  receive("b", 201, Rebase{.base = {{100, 20}, 20, after}}, 100);
+  EXPECT_TRUE(raft.diverged());
+}
+
+TEST_F(Clauses, AReplicaThatMissedALossStopsOnceItIsNotWanted) {
+  receive("c", 200, Rebase{.base = {{200, 10}, 10, {.voters = {"a", "c"}}}});
+  raft.set_voters({"a", "b"}, 100);
+  EXPECT_FALSE(raft.diverged());
+  raft.set_voters({"b"}, 100);
+  EXPECT_TRUE(raft.diverged());
+}
+
+TEST_F(Clauses, ButNotALearnerThatHadNotComeAsFarAsTheLoss) {
+  receive("b", 100, Rebase{.base = {{1, 10}, 10, {.voters = {"b", "c", "d"}}}}, 100);
+  raft.set_voters({"b"}, 100);
+  EXPECT_FALSE(raft.diverged());
 }
 
 // It may otherwise vote, be dropped, and vote again or help a deposed leader.

@@ -74,7 +74,8 @@ bool Cluster::lay_floor(uint32_t id) {
 
 void Cluster::inform(size_t node, uint32_t id) {
   host(node).raise_floor({1, id}, placements_[id].floor);
-  const bool is_wanted = placements_[id].holders.contains(node) || host(node).must_keep({1, id});
+  const bool is_wanted = placements_[id].holders.contains(node) ||
+                         host(node).must_keep({1, id}, {.floor = placements_[id].floor});
   if (!is_wanted && group(node, id).next_index() > 1) ledger(node, id).start_over();
   group(node, id).set_voters(addresses(voters(id)));
 }

@@ -186,7 +186,7 @@ TEST_F(SharedLogTest, ANewerFormatIsRefused) {
     restart();
     ADD_FAILURE() << "it was opened";
   } catch (const Error& error) {
-    EXPECT_EQ(error.message(), "the log has format 5, and this release reads up to 4");
+    EXPECT_EQ(error.message(), "the log has format 6, and this release reads up to 5");
   }
 }
 
