@@ -8,6 +8,7 @@ from base64 import b64encode
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from random import Random
 from typing import TypeVar
@@ -280,6 +281,25 @@ def test_a_stored_view_that_is_far_past_the_limit_on_plans_fails_alone(make_clus
         cluster[1].sql("SELECT sum FROM many")
     restart_with("2GiB")
     assert cluster[1].sql("SELECT sum FROM many") == [(2,)]
+
+
+def test_a_view_that_its_merger_cannot_run_is_answered_on_larger_nodes(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "2GiB"])
+    cluster.form()
+    create_table(cluster[0], "note text", partitions=3)
+    cluster[0].sql(f"""CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) AS n
+                       FROM TUMBLE(t, ts, '10 seconds') WHERE note <> '{"x" * 4_000_000}' GROUP BY 1""")
+    large, *smaller = cluster.nodes
+    for node in smaller:
+        node.arguments[node.arguments.index("--memory") + 1] = "128MiB"
+    cluster.restart()
+    eventually(lambda: {merger for merger, in large.sql("SELECT merger FROM millrace.shards")} &
+               {node.address for node in smaller})
+    with subscribe(large, view="v", since="2026-01-01T00:00:00Z") as messages:
+        large.sql("INSERT INTO t VALUES (1, '2026-01-05Z', 'a')")
+        large.sql("CALL seal('t', '2026-01-06Z')")
+        assert [row["n"] for row in next_with(islice(messages, 30), status="final")["rows"]] == [1]
+    assert large.sql("SELECT n FROM v") == [(1,)]
 
 
 def test_a_view_with_long_computed_keys(small: Cluster) -> None:

@@ -50,6 +50,15 @@ SharedView CompiledViews::find(ViewId id) {
   return *slot.view;
 }
 
+std::optional<Windows> CompiledViews::windows_if_left_out(ViewId id) {
+  if (!exists(id) || find(id)) return std::nullopt;
+  try {
+    return Windows(window_of(slots_.at(id).def->plan));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 SharedView CompiledViews::successor_of(const View& view) {
   const auto def = exists(view.id()) ? nullptr : catalog::find(state_->views, view.def->id);
   return def ? find(ViewId{def->plan_id()}) : nullptr;

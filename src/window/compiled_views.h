@@ -14,6 +14,8 @@ class CompiledViews {
   bool exists(ViewId id);
   // Null if it does not exist, or cannot run on this node.
   SharedView find(ViewId id);
+  // Those of a view that exists, but cannot run on this node. It may on others.
+  std::optional<Windows> windows_if_left_out(ViewId id);
   // What has replaced a view, if anything has.
   SharedView successor_of(const View& view);
   // In the order of their ids.

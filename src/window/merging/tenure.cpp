@@ -240,6 +240,12 @@ void Tenure::pass_over_unserved() {
         pass_over(outlet->second->bulletin, member.view->windows, marks()))
       board_.announce();
   }
+  // So is one that this node cannot run.
+  for (const auto& [id, outlet] : board_.outlets()) {
+    const std::optional<Windows> windows =
+        members_.contains(id) ? std::nullopt : context_.views.windows_if_left_out(id);
+    if (windows && pass_over(outlet->bulletin, *windows, marks())) board_.announce();
+  }
 }
 
 // No round tells whether the partitions have what such a view's finals need.
@@ -501,7 +507,7 @@ Task<std::optional<ReadWindows::Answer>> Tenure::answer(Address /*node*/, ReadWi
     const Readiness ready = readiness(request, asked_after);
     if (ready == Readiness::kNoPanes) co_return ReadWindows::Answer();
     if (ready != Readiness::kNotYet) co_return co_await sweep(request, ready);
-    const bool is_unknown = !members_.contains(request.view) && !context_.views.exists(request.view);
+    const bool is_unknown = !members_.contains(request.view) && !context_.views.find(request.view);
     if (co_await progressed_.wait_until(is_unknown ? deadline - kReadWaitMax + kWaitMax : deadline)) continue;
     if (is_unknown) co_return ReadWindows::Answer();
     throw Error(sqlstate::kBusy, "the merger is behind");
