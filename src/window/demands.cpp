@@ -29,6 +29,17 @@ void add_window_ends(partition::WindowEnds& ends, const catalog::ViewDef& view) 
   }
 }
 
+Task<Result<>> tell_clock(partition::Router& router, const catalog::State& state, partition::TableId table) {
+  try {
+    partition::ViewDemands views = demands_of(state)[table];
+    co_await partition::announce_views(router, table, std::move(views));
+  } catch (const Error& error) {
+    if (!error.is(sqlstate::kUnavailable)) throw;
+    co_return std::unexpected(error);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state) {
@@ -55,12 +66,15 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
 }
 
 Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table) {
-  try {
-    partition::ViewDemands views = demands_of(state)[table];
-    co_await partition::announce_views(router, table, std::move(views));
-  } catch (const Error& error) {
-    if (!error.is(sqlstate::kUnavailable)) throw;
-  }
+  std::ignore = co_await tell_clock(router, state, table);
+}
+
+Task<> announce_rollup(partition::Router& router, const catalog::State& state, partition::TableId table) {
+  const Result<> told = co_await tell_clock(router, state, table);
+  if (told || !router.table(table)->options.retention) co_return;
+  throw Error(sqlstate::kUnavailable,
+              "the change is made, but records may expire before their windows are saved, for as long as {}",
+              told.error().message());
 }
 
 }  // namespace millrace::window

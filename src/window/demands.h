@@ -11,7 +11,10 @@ namespace millrace::window {
 std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::State& state);
 
 // Call after creating a view, with a catalog that has it. On return the table has late records, and retention
-// keeps out of the view's unfinished windows. A clock that has no majority moves nothing, and hears later.
+// keeps out of the view's unfinished windows. A clock that cannot be reached hears later.
 Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
+// The same after giving a view a retention. It throws if the clock has not heard, and may be deleting records
+// behind a split.
+Task<> announce_rollup(partition::Router& router, const catalog::State& state, partition::TableId table);
 
 }  // namespace millrace::window

@@ -182,18 +182,27 @@ Task<> Draft::announce_views() const {
     const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
     if (created) tables.insert(created->table);
   }
+  // A retention that is given again has to wait as its first try did.
+  std::set<partition::TableId> with_rollups;
   for (const auto& [name, table] : result_->tables) {
-    if (!table->rollup || !is_draft_id(table->id)) continue;
-    if (const auto view = catalog::find(saved->views, table->rollup->view)) tables.insert(view->table);
+    const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
+    if (!table->rollup || (!is_draft_id(table->id) && std::ranges::none_of(edits_, alters))) continue;
+    // A table that is new has this roll-up from its beginning.
+    const auto view = catalog::find(result_->views, table->rollup->view);
+    if (view && !is_draft_id(view->table)) with_rollups.insert(view->table);
   }
+  tables.insert(with_rollups.begin(), with_rollups.end());
+  std::optional<Error> unheard;
   for (const partition::TableId table : tables) {
     try {
-      co_await window::announce_views(engine_->router(), *saved, table);
-    } catch (const Error&) {
-      continue;  // The views are committed, and the table may be gone. Its clock also reads the catalog by
-                 // itself.
+      co_await (with_rollups.contains(table) ? window::announce_rollup(engine_->router(), *saved, table)
+                                             : window::announce_views(engine_->router(), *saved, table));
+    } catch (const Error& error) {
+      // The views are committed, and the table may be gone. Its clock also reads the catalog by itself.
+      if (error.is(sqlstate::kUnavailable)) unheard = error;
     }
   }
+  if (unheard) throw Error(*unheard);
 }
 
 Task<> Draft::propose() {

@@ -9,6 +9,7 @@
 #include "query/command/open_fields.h"
 #include "query/command/retention.h"
 #include "query/errors.h"
+#include "window/demands.h"
 
 namespace millrace::query {
 namespace {
@@ -149,6 +150,10 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
   if (const auto old = catalog::find(environment.catalog->views, view.name); old && create.if_not_exists) {
     if (std::optional<Error> loss = lost_retention(*environment.catalog, *old))
       session.warn(std::move(*loss));
+    // It may be the repeat of a statement that could not tell the table's clock.
+    const CatalogPtr committed = session.engine.catalog.state();
+    if (catalog::saved_windows_of(*committed, old->id))
+      co_await window::announce_rollup(session.engine.router(), *committed, old->table);
   }
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "retention") steps.push_back(give_retention(environment, view, option));

@@ -139,6 +139,41 @@ TEST_F(DefinitionTest, ANodeThatWasCutOffDoesNotAnswerByAReplacedQuery) {
   }
 }
 
+// Behind a split, that clock would go on deleting the records which the roll-up has yet to save.
+TEST(RollupCreation, ItFailsUntilTheTablesClockHasHeardOfIt) {
+  SqlCluster cluster(5);
+  const std::array far{SqlCluster::address(3), SqlCluster::address(4)};
+  for (int tries = 0;; ++tries) {
+    ASSERT_LT(tries, 20);
+    cluster.sql(
+        fmt::format("CREATE TABLE t{} (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, "
+                    "partitions = 1)",
+                    tries));
+    cluster.sql("DROP TABLE IF EXISTS t");
+    cluster.sql(
+        "CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = "
+        "1, "
+        "retention = '1 minute')");
+    const partition::Replicas clock = cluster[0].catalog.state()->tables.at("t")->clock;
+    if (std::ranges::all_of(far, [&](const Address& node) { return std::ranges::count(clock, node) > 0; }))
+      break;
+  }
+  const std::string query = " AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1";
+  const std::string create = "CREATE MATERIALIZED VIEW IF NOT EXISTS r WITH (retention = 'forever')" + query;
+  const std::string alter = "ALTER MATERIALIZED VIEW v SET (retention = 'forever')";
+  cluster.world.run_for(10s);
+  for (const Address& node : far) cluster.world.isolate(node);
+  cluster.world.run_for(10s);
+  EXPECT_THAT(cluster.sql("CREATE MATERIALIZED VIEW v" + query), ElementsAre("CREATE MATERIALIZED VIEW"));
+  for (const std::string& statement : {create, create, alter, alter})
+    EXPECT_THAT(cluster.sql(statement).front(), HasSubstr("ERROR 57P03: the change is made")) << statement;
+
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.sql(create).front(), "CREATE MATERIALIZED VIEW");
+  EXPECT_EQ(cluster.sql(alter).front(), "ALTER MATERIALIZED VIEW");
+}
+
 TEST_F(DefinitionTest, TransactionsTogetherStayWithinTheLimitOfReferenceTables) {
   for (const char* table : {"a", "b", "c", "d", "e"}) run({create_empty(table)});
   run({fill("a"), fill("b"), fill("c"), "BEGIN", fill("d")});
