@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, eventually
@@ -25,6 +26,11 @@ def readings(second: int, meters: range = range(5)) -> bytes:
 def feeds(meters: Meters) -> list[tuple[object, ...]]:
     return meters.node.sql(f"""SELECT feed, state FROM millrace.feeds
                                WHERE table_name = '{meters.table}' AND feed <> ''""")
+
+
+def is_held(meters: Meters) -> bool:
+    states = meters.node.sql(f"SELECT state FROM millrace.feeds WHERE table_name = '{meters.table}'")
+    return ("writing",) in states
 
 
 @pytest.mark.parametrize("feed", ["", "north"])
@@ -58,6 +64,56 @@ def test_an_undone_transaction_lets_the_watermark_go(shared_cluster: Cluster, en
         else:
             connection.close()
         eventually(lambda: meters.watermark() == at(50), 20)
+
+
+@pytest.mark.parametrize("feed", ["", "north"])
+@pytest.mark.parametrize("fault", ["row", "row in a block", "rollback"])
+def test_a_batch_that_fails_part_way_can_be_sent_again(shared_cluster: Cluster, feed: str,
+                                                       fault: str) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    rows = [(meter, at(10 * step)) for meter in range(12) for step in range(101)]
+    with meters.node.connect(options=f"-c millrace.feed={feed}") as connection:
+        if fault != "row":
+            connection.execute("BEGIN")
+        with pytest.raises(psycopg.Error):
+            connection.cursor().executemany(insert, rows[:1100] + [(None, None)] * (fault != "rollback"))
+            connection.execute("ROLLBACK")
+        connection.execute("COMMIT")
+        eventually(lambda: not is_held(meters))
+        assert meters.watermark() is None
+        connection.cursor().executemany(insert, rows)
+        eventually(meters.watermark)
+    assert meters.count() == len(rows) and meters.aside() == []
+
+
+@pytest.mark.parametrize("ending", ["goodbye", "close_feed", "conflict", "timeout"])
+def test_a_transaction_that_cannot_wait_for_its_commit_moves_its_feed(shared_cluster: Cluster,
+                                                                      ending: str) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'" if ending == "timeout" else "")
+    insert = f"INSERT INTO {meters.table} (meter, ts, kw) SELECT g, '{at(55)}', 1 FROM generate_series(1, 5) g"
+    with closing(meters.node.connect(options="-c millrace.feed=north")) as connection:
+        connection.execute(f"BEGIN; {insert}".encode())
+        if ending == "close_feed":
+            connection.execute(f"CALL close_feed('{meters.table}', 'north'); COMMIT".encode())
+            assert feeds(meters) == [("north", "closed")]
+        elif ending == "conflict":
+            with pytest.raises(psycopg.DataError):
+                connection.execute(insert.replace(", 1 FROM", ", 2 FROM").encode())
+            connection.execute("COMMIT")
+        elif ending == "timeout":
+            eventually(lambda: connection.execute(insert.encode()) and meters.watermark())
+    eventually(lambda: meters.watermark() == at(50))
+
+
+def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, now())".encode()
+    with meters.node.connect() as connection:
+        for _ in range(3):
+            connection.cursor().executemany(insert, [(meter,) for meter in range(255)])
+        eventually(lambda: not is_held(meters) and meters.watermark())
+    assert meters.count() == 3 * 255
 
 
 def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Cluster) -> None:

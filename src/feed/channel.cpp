@@ -76,6 +76,17 @@ void Channel::note_outcomes(uint64_t request, std::span<const int64_t> event_tim
   sample.add(credible);
 }
 
+partition::TimeSample Channel::take_times(uint64_t request) {
+  Account& account = accounts_.at(request);
+  return account.overtakes ? partition::TimeSample() : std::exchange(account.times, {});
+}
+
+Task<> Channel::report(partition::TimeSample times) {
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .times = std::move(times)};
+  wake();
+  co_await finish(last_number_, {});
+}
+
 Task<> Channel::finish(uint64_t request, Progress progress) {
   const Future<bool> counts(runtime_);
   const Future<Result<>> heard(runtime_);

@@ -30,7 +30,11 @@ class Channel {
   // Takes a write's records as evidence of how far the feed has come.
   void note_outcomes(uint64_t request, std::span<const int64_t> event_times,
                      std::span<const Outcome> outcomes);
+  // Gives up that evidence, for report().
+  partition::TimeSample take_times(uint64_t request);
   Task<> finish(uint64_t request, Progress progress);
+  // As a request that ends with such records, but it does not open the feed.
+  Task<> report(partition::TimeSample times);
   // Ends a request that has rows without an outcome.
   void abandon(uint64_t request);
   // As Client::leave().

@@ -94,14 +94,31 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
 
 // A request that is old and has begun to deliver is a stream, which must not stop the watermark for good.
 void Request::keep_hold(size_t rows) {
-  const std::optional<Duration> timeout = table_->options.feed_timeout;
-  is_stream_ |= rows > 0 && timeout && channel_->age_of(*number_) > *timeout;
+  is_stream_ |= rows > 0 && is_overdue();
   if (rows == 0 && !is_stream_) channel_->renew_hold(*number_);
 }
 
 Task<> Request::hold() { return channel_->announce(number_.value()); }
 
 void Request::hold_for(const Request& other) { channel_->hold_from(number_.value(), other.earliest_saved_); }
+
+bool Request::is_overdue() const {
+  const std::optional<Duration> timeout = table_->options.feed_timeout;
+  return timeout && channel_->age_of(number_.value()) > *timeout;
+}
+
+// It keeps what the clock would have gone by: the latest second, and the last few records of all.
+void Request::leave_progress_to(PendingProgress& pending) {
+  const partition::TimeSample own = number_ ? channel_->take_times(*number_) : partition::TimeSample();
+  if (own.empty()) return;
+  auto& kept = pending.last_second_;
+  partition::TimeSample times;
+  if (!kept.empty()) times.latest = kept.back().second.latest;
+  times.add(own);
+  const Instant now = channel_->router().runtime().now();
+  kept.emplace_back(now, std::move(times));
+  while (now - kept.front().first > 1s) kept.pop_front();
+}
 
 Task<> Request::finish(Progress progress) {
   const std::shared_ptr<Channel> channel = std::move(channel_);
@@ -119,16 +136,32 @@ Client::Client(partition::Router& router) : router_(router) {}
 Client::~Client() = default;
 
 Request Client::begin(partition::TablePtr table, const std::string& feed, Terms terms, Purpose purpose) {
-  const auto key = std::pair(table->id, feed);
+  std::shared_ptr<Channel> channel = channel_of(table->id, feed);
+  return {std::move(channel), std::move(table), std::move(terms), purpose};
+}
+
+Task<> Client::report(partition::TableId table, std::string feed, PendingProgress pending) {
+  partition::TimeSample all;
+  for (const auto& [at, times] : pending.last_second_) {
+    all.add(times);
+    all.latest = times.latest;
+  }
+  if (all.empty()) co_return;
+  const std::shared_ptr<Channel> channel = channel_of(table, feed);
+  co_await channel->report(std::move(all));
+}
+
+std::shared_ptr<Channel> Client::channel_of(partition::TableId table, const std::string& feed) {
+  const auto key = std::pair(table, feed);
   if (!channels_.contains(key)) {
     partition::check_feed_name(feed);
     if (channels_.size() >= sweep_at_) {
       std::erase_if(channels_, [](const auto& channel) { return channel.second->idle(); });
       sweep_at_ = 2 * channels_.size() + 64;
     }
-    channels_[key] = std::make_shared<Channel>(router_, table->id, feed);
+    channels_[key] = std::make_shared<Channel>(router_, table, feed);
   }
-  return {channels_[key], std::move(table), std::move(terms), purpose};
+  return channels_[key];
 }
 
 Task<> Client::leave() {

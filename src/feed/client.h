@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "feed/sender.h"
+#include "partition/clock/sample.h"
 
 namespace millrace::feed {
 
@@ -51,6 +53,15 @@ struct Tally {
 
 class Channel;
 
+// What ended requests of a feed say of its progress, kept back until the load that they are part of is whole.
+class PendingProgress {
+ private:
+  friend class Request;
+  friend class Client;
+
+  std::deque<std::pair<Instant, partition::TimeSample>> last_second_;
+};
+
 // One request of a feed: any number of writes, then finish(). Unless it resends, it holds the watermark while
 // it lives. Progress counts only once every earlier request that this Client made for the feed has ended, so
 // many may be in flight.
@@ -83,6 +94,10 @@ class Request {
   Task<> hold();
   // Makes it hold the watermark behind the records that another request has saved so far.
   void hold_for(const Request& other);
+  // Whether it is older than the table's feed_timeout. It must be no resend.
+  bool is_overdue() const;
+  // Call just before finish(), which then moves no progress. Client::report() does.
+  void leave_progress_to(PendingProgress& pending);
 
   // Of all writes so far.
   const Tally& tally() const { return tally_; }
@@ -124,11 +139,16 @@ class Client {
   Request begin(partition::TablePtr table, const std::string& feed, Terms terms = {},
                 Purpose purpose = Purpose::kDeliver);
 
+  // Moves the feed's progress, unless the feed has been closed.
+  Task<> report(partition::TableId table, std::string feed, PendingProgress pending);
+
   // Tells the clocks, if that is quick, that this process is about to stop. They then wait for its requests
   // only as long as it takes their senders to begin again elsewhere.
   Task<> leave();
 
  private:
+  std::shared_ptr<Channel> channel_of(partition::TableId table, const std::string& feed);
+
   partition::Router& router_;
   std::map<std::pair<partition::TableId, std::string>, std::shared_ptr<Channel>> channels_;
   size_t sweep_at_ = 64;

@@ -2,6 +2,7 @@
 
 import java.math.BigDecimal;
 import java.sql.*;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.*;
 
@@ -73,6 +74,34 @@ public class Jdbc {
     connection.commit();
   }
 
+  // Under auto-commit, the driver cuts a long batch into transactions.
+  static void longBatches(Connection connection, String table, OffsetDateTime start) throws SQLException {
+    Statement plain = connection.createStatement();
+    plain.execute("CREATE TABLE " + table + " (meter int, ts timestamptz, PRIMARY KEY (meter, ts)) WITH (event_time = 'ts')");
+    plain.execute("SET TIME ZONE 'UTC'");
+    PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?)");
+    for (int row = 0; row < 1200; ++row) {
+      insert.setInt(1, row % 600);
+      insert.setObject(2, LocalDateTime.of(2025, 10, 26, 2, 30));
+      insert.addBatch();
+    }
+    String outcome = "saved";
+    try {
+      insert.executeBatch();
+    } catch (SQLException refusal) {
+      outcome = refusal.getSQLState();
+    }
+    expect("22007", outcome);
+
+    plain.execute("CALL seal('" + table + "', '2025-11-01')");
+    for (int row = 0; row < 1200; ++row) {
+      insert.setInt(1, row / 100);
+      insert.setObject(2, start.plusSeconds(row % 100 * 10));
+      insert.addBatch();
+    }
+    insert.executeBatch();  // It fails if a row is late.
+  }
+
   public static void main(String[] arguments) throws SQLException {
     String url = "jdbc:postgresql://127.0.0.1:" + arguments[0] + "/millrace";
     try (Connection connection = DriverManager.getConnection(url, "millrace", "")) {
@@ -81,6 +110,7 @@ public class Jdbc {
       connection.setTransactionIsolation(connection.getTransactionIsolation());
       prepared(connection, arguments[1], OffsetDateTime.parse(arguments[3]));
       metadata(connection.getMetaData(), arguments[1], arguments[2]);
+      longBatches(connection, "long_" + arguments[1], OffsetDateTime.parse(arguments[3]));
       subscription(connection, arguments[2], arguments[3]);
     }
   }

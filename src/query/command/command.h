@@ -45,6 +45,7 @@ struct Session::State {
     Timestamp began;
     uint64_t cursors_declared = 0;  // Before it.
     bool has_queried = false;
+    bool begins_anew = false;                       // See Session::prolong_group().
     std::optional<format::KeySample> unzoned_keys;  // See check_unzoned_keys().
   };
 
@@ -107,6 +108,8 @@ struct Session::State {
   uint64_t commits = 0;  // See Session::commits().
   // On the watermarks of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Request> holds;
+  // Of the feeds that it has written through. See report_progress().
+  std::map<std::pair<partition::TableId, std::string>, feed::PendingProgress> pending_progress;
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};

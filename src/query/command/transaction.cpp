@@ -63,6 +63,7 @@ std::string roll_back(SessionState& session) {
   session.take_draft();
   session.close_cursors_since(end_transaction(session));
   session.holds.clear();
+  session.pending_progress.clear();
   if (block && block->writes > 0) throw cannot_undo();
   return "ROLLBACK";
 }
@@ -153,6 +154,7 @@ void SessionState::check_not_aborted(const Node& statement) const {
 
 void SessionState::note_statement() {
   statement_began = text_arrived.value_or(engine.runtime().wall_time());
+  if (current && std::exchange(current->begins_anew, false)) current->began = statement_began;
   if (current && in_transaction()) return;
   current = {statement_began, cursors_declared};
   settings.set("transaction_read_only", settings.show("default_transaction_read_only"));
@@ -244,6 +246,11 @@ Task<> Session::commit_group() {
   if (!state_->block) co_await commit_transaction(*state_);
 }
 
+void Session::prolong_group() {
+  if (state_->current) state_->current->begins_anew = true;
+  if (state_->portals) state_->portals->close_since(0);
+}
+
 void Session::note_failure() {
   for (const auto& [name, cursor] : state_->cursors) {
     cursor->has_failed |= cursor->is_fetching;
@@ -260,8 +267,11 @@ void Session::note_failure() {
     roll_back_settings(*state_);
     state_->holds.clear();
   }
+  state_->pending_progress.clear();
   state_->take_draft();
 }
+
+Task<> Session::leave() { return report_progress(*state_); }
 
 Session::Transaction Session::transaction() const {
   if (!state_->block) return Transaction::kIdle;

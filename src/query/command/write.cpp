@@ -178,6 +178,7 @@ Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr tab
     throw Error(code::kNullNotAllowed, "the arguments of {} must not be null", procedure.name);
   }
   table = co_await ready_for_records(session, table);
+  co_await report_progress(session);  // A feed that is closed takes none.
   bool is_refused = false;
   const auto noting = on_release([&] {
     if (!is_refused) session.note_write();

@@ -21,8 +21,9 @@ class StreamWriter : public Writer {
  public:
   StreamWriter(SessionState& session, partition::TablePtr table)
       : session_(session),
+        feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
-            std::move(table), session.settings.show("millrace.feed"), {.authorise = [this] { authorise(); }},
+            std::move(table), feed_, {.authorise = [this] { authorise(); }},
             session.settings.resends() ? feed::Purpose::kResend : feed::Purpose::kDeliver)),
         ended_one_(session.engine.runtime()) {}
 
@@ -39,8 +40,16 @@ class StreamWriter : public Writer {
 
   Task<uint64_t> finish() override {
     co_await wait_for_fewer_than(1);
-    co_await request_.finish();
+    const partition::TableId table = request_.table()->id;
     const feed::Tally& tally = request_.tally();
+    const auto hold = session_.holds.find(table);
+    const bool is_held = hold != session_.holds.end();
+    // Or a sender that never commits, or has a late row in each batch, would stop the watermark for good.
+    const bool reports = is_held && (hold->second.is_overdue() ||
+                                     (tally.set_aside() > 0 && !session_.settings.expects_aside()));
+    if (is_held) request_.leave_progress_to(session_.pending_progress[{table, feed_}]);
+    co_await request_.finish();
+    if (reports) co_await report_progress(session_);
     const uint64_t saved = tally[Outcome::kSaved] + tally[Outcome::kDuplicate];
     if (tally.set_aside() == 0) co_return saved;
     const std::string report =
@@ -90,6 +99,7 @@ class StreamWriter : public Writer {
   }
 
   SessionState& session_;
+  std::string feed_;
   feed::Request request_;
   Signal ended_one_;
   std::exception_ptr failure_;
@@ -159,7 +169,18 @@ void check_unzoned_keys(SessionState& session, const Target& target, const expr:
   }
 }
 
+Task<> report_progress(SessionState& session) {
+  for (auto& [feed, pending] : std::exchange(session.pending_progress, {})) {
+    try {
+      co_await session.engine.feeds.report(feed.first, feed.second, std::move(pending));
+    } catch (const Error&) {
+      continue;  // The table is gone.
+    }
+  }
+}
+
 Task<> release_watermarks(SessionState& session) {
+  co_await report_progress(session);
   for (auto& [table, request] : std::exchange(session.holds, {})) {
     try {
       co_await request.finish({feed::Progress::Kind::kUnchanged});

@@ -32,6 +32,9 @@ Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
 // `unzoned` is of the event times of `rows`, which have all of the table's columns.
 void check_unzoned_keys(SessionState& session, const Target& target, const expr::Unzoned& unzoned,
                         const Batch& rows);
+// A transaction's writes move their feeds' progress only when this is called. So one that fails part way can
+// be sent again.
+Task<> report_progress(SessionState& session);
 // A transaction holds the watermark of each table that it writes to. Call this when it ends.
 Task<> release_watermarks(SessionState& session);
 

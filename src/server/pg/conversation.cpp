@@ -27,6 +27,16 @@ constexpr std::string_view kOfCopy = "dcf";
 constexpr std::string_view kKnown = "QPBDECHSFXdcf";
 }  // namespace from_client
 
+// So that it cannot deadlock, JDBC sends a Sync after the first 255 statements of a batch, and then after
+// every 256. Under auto-commit nothing else says that more is to come.
+constexpr size_t kFirstPartOfBatch = 255;
+constexpr size_t kLaterPartOfBatch = 256;
+constexpr Duration kWaitForNextPart = 5s;
+
+bool inserts_records(const query::Prepared& prepared) {
+  return prepared.rows_per_execution && prepared.refuses_unclear_times;
+}
+
 template <class T>
 std::vector<T> read_list(Message& message) {
   std::vector<T> list(message.number<uint16_t>());
@@ -77,7 +87,7 @@ Task<> Conversation::converse() {
   while (true) {
     const Message message = co_await next_message();
     const char type = message.type();
-    if (type == kTerminate) co_return;
+    if (type == kTerminate) co_return co_await session_.leave();
     session_.check_login();
     if (!kKnown.contains(type))
       throw Error(sqlstate::kProtocolViolation, "invalid frontend message type {}", int{type});
@@ -91,6 +101,7 @@ Task<> Conversation::converse() {
     portals_.end_fetches(error.has_value());
     runner_.send_warnings();
     if (error) {
+      parts_ = {};
       session_.note_failure();
       wire_.send_error(*error, "ERROR");
     } else {
@@ -107,6 +118,9 @@ Task<> Conversation::converse() {
 // INSERTs are put off only while more messages are at hand. Then it is as if the client had asked for its
 // answers.
 Task<Message> Conversation::next_message() {
+  if (parts_.awaits_next && !wire_.has_unread_input() &&
+      !co_await wire_.receive(Wire::kEarlyBytesMax, runtime_.now() + kWaitForNextPart))
+    co_await end_batch();
   if (inserts_.empty()) co_return co_await wire_.read();
   const Message flush(from_client::kFlush, "");
   co_return inserts_.full() ? flush : wire_.take_buffered().value_or(flush);
@@ -117,6 +131,8 @@ Task<> Conversation::handle(Message message) {
   if (!inserts_.empty() && !kOfBatch.contains(message.type())) co_await inserts_.run();
   switch (message.type()) {
     case kQuery:
+      if (parts_.awaits_next) co_await end_batch();
+      parts_ = {};
       co_return co_await run_simple(message.text());
     case kParse:
       co_return co_await parse(message);
@@ -129,12 +145,30 @@ Task<> Conversation::handle(Message message) {
     case kClose:
       co_return close(message);
     case kSync:
-      co_return co_await runner_.commit_group();
+      co_return co_await sync();
     case kFunctionCall:
       throw Error(sqlstate::kUnsupported, "fast-path function calls are not supported");
     default:
       co_return;
   }
+}
+
+// Records are saved at once, so all that waits for the end of a batch of them is the watermark, and the watch
+// for a repeated hour.
+Task<> Conversation::sync() {
+  const Parts ended = std::exchange(parts_, {});
+  if (!ended.has_others && ended.inserts == (ended.is_later ? kLaterPartOfBatch : kFirstPartOfBatch) &&
+      session_.transaction() == query::Session::Transaction::kIdle) {
+    parts_ = {.is_later = true, .awaits_next = true};
+    session_.prolong_group();
+  } else {
+    co_await runner_.commit_group();
+  }
+}
+
+Task<> Conversation::end_batch() {
+  parts_ = {};
+  return session_.commit_group();
 }
 
 Task<std::vector<query::Statement>> Conversation::statements_of(std::string_view sql) {
@@ -197,6 +231,7 @@ Task<> Conversation::parse(Message message) {
 Task<> Conversation::bind(Message message) {
   const std::string name(message.text());
   Portal bound{.prepared = statement(std::string(message.text()))};
+  if (std::exchange(parts_.awaits_next, false) && !inserts_records(bound.prepared)) co_await end_batch();
   bound.bound_bytes = message.rest().size() + bound.prepared.statement.memory_bytes();
   const std::vector<Type>& types = bound.prepared.parameter_types;
   session_.check_not_aborted(bound.prepared);
@@ -264,11 +299,14 @@ void Conversation::describe(Message& message) {
 Task<> Conversation::execute(Message message) {
   const std::string name(message.text());
   const size_t rows_max = std::max(message.number<int32_t>(), 0);
+  if (parts_.awaits_next) co_await end_batch();
   // All up to Sync is one transaction. A statement that is known to be alone in it can be run again after a
   // conflict.
   if (wire_.next_type_but(from_client::kWithoutEffect) != from_client::kSync) session_.group_statements();
   if (!inserts_.empty() && !(portals_.has(name) && inserts_.accepts(*portals_.at(name))))
     co_await inserts_.run();
+  ++parts_.inserts;
+  parts_.has_others |= !portals_.has(name) || !inserts_records(portals_.at(name)->prepared);
   if (session_.cursor_columns(name)) co_return co_await execute_cursor(name, rows_max);
 
   const std::shared_ptr<Portal> running = portals_.at(name);

@@ -20,9 +20,19 @@ class Conversation {
   void cancel() { runner_.cancel(); }
 
  private:
+  // Of the messages since the last Sync, as a part of a driver's batch. See sync().
+  struct Parts {
+    size_t inserts = 0;
+    bool has_others = false;
+    bool is_later = false;
+    bool awaits_next = false;  // Nothing has been bound since the last part.
+  };
+
   Task<> converse();
   Task<Message> next_message();
   Task<> handle(Message message);
+  Task<> sync();
+  Task<> end_batch();
   Task<std::vector<query::Statement>> statements_of(std::string_view sql);
   Task<> run_simple(std::string_view sql);
   Task<> parse(Message message);
@@ -42,6 +52,7 @@ class Conversation {
   Runner runner_;
   Signal terminated_{runtime_};
   InsertBatch inserts_{wire_, session_, runner_};
+  Parts parts_;
   std::optional<query::Prepared> unnamed_;
   PortalTable portals_{runtime_, session_};
 };
