@@ -199,6 +199,26 @@ def run_client(meters: Meters, *command: object, **options: Any) -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+def test_regclass_takes_a_name_as_sql_spells_it(node: Node) -> None:
+    node.sql('CREATE TABLE "Places" (a int PRIMARY KEY); CREATE TABLE feeds (b int PRIMARY KEY)')
+    query = "SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass"
+    with node.connect() as connection:
+        for name, column in {'"Places"': "a", 'public."Places"': "a", "PUBLIC.feeds": "b"}.items():
+            assert connection.execute((query % f"'{name}'").encode()).fetchall() == [(column,)]
+            assert connection.execute(query.encode(), [name]).fetchall() == [(column,)]
+
+
+@pytest.mark.xfail(reason="drivers-54: the cast is reworded as a subquery", raises=pytest.fail.Exception)
+def test_regclass_of_a_missing_table_is_an_error(node: Node) -> None:
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        node.sql("SELECT attname FROM pg_attribute WHERE attrelid = 'missing'::regclass")
+
+
+def test_a_plain_view_may_have_a_negated_class_as_before(node: Node) -> None:
+    node.sql("CREATE VIEW digits AS SELECT regexp_replace('a1-2', '[[:^digit:]]', '', 'g')")
+    assert node.sql("SELECT * FROM digits") == [("12",)]
+
+
 def test_jdbc(node: Node) -> None:
     run_client(Meters(node), "java", "-cp", "/usr/share/java/postgresql.jar", CLIENTS / "Jdbc.java")
 

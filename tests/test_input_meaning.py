@@ -335,6 +335,23 @@ def test_a_start_is_placed_by_an_inclusive_end(shared_cluster: Cluster) -> None:
     assert meters.node.sql(f"SELECT (ts - began)::text FROM {meters.table}") == [("00:14:59",)] * 20
 
 
+@pytest.mark.parametrize("zone, unclear, clear, meant", [
+    ("Europe/Berlin", "05.01.2026 - 10:15", "05.01.2026 10:15", "09:15"),
+    ("Europe/Berlin", "2026/01/05-10:15:00", "2026-01-05T07:15-03:00", "10:15"),
+    ("UTC", "050126 10:15", "20260105 10:15", "10:15"),
+    ("UTC", "2026-01-05 10:15:00 GMT+01:00", "2026-01-05 10:15:00 GMT+00:00", "10:15"),
+    ("UTC", "2026-01-05 10:15:00UTC-5", "2026-01-05 10:15:00 Etc/GMT+5", "15:15"),
+    ("Asia/Kolkata", "2026-01-05 10:15:00 IST", "2026-01-05 10:15:00 CET", "09:15"),
+    ("Asia/Shanghai", "Mon Jan 05 10:15:00 CST 2026", "Mon Jan 05 10:15:00 2026", "02:15")])
+def test_a_load_stores_no_time_that_its_writer_probably_meant_otherwise(
+        shared_cluster: Cluster, zone: str, unclear: str, clear: str, meant: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    reply = meters.post(f"meter,ts\n1,{unclear}\n", "text/csv", zone=zone, date_order="dmy")
+    assert reply.status == 400 and "is unclear" in str(reply.json())
+    assert meters.post(f"meter,ts\n1,{clear}\n", "text/csv", zone=zone, date_order="dmy").status == 200
+    assert meters.node.sql(f"SELECT ts::text FROM {meters.table}") == [(f"2026-01-05 {meant}:00+00",)]
+
+
 def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     hours = "20251025T23", "20251026T00", "20251026T00", "20251026T01"

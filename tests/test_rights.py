@@ -102,3 +102,29 @@ def test_a_reader_cannot_make_records_late(cluster: Cluster) -> None:
     if node.sql("SELECT 1 FROM millrace.views", **BOSS):
         eventually(lambda: node.sql("SELECT watermark FROM millrace.tables", **BOSS)[0][0])
     node.sql("INSERT INTO t SELECT i, '2025-01-01Z' FROM generate_series(1, 20) i", **BOSS)
+
+
+def test_a_readers_view_neither_hides_the_systems_nor_counts_hidden_rows(meters: Meters) -> None:
+    node = meters.node
+    node.sql(f"CREATE VIEW pg_roles AS SELECT max('nobody') AS rolname FROM {meters.view}", **ANA)
+    assert ("ana",) in node.sql("SELECT rolname FROM pg_roles", **BOSS)
+    assert node.sql("SELECT rolname FROM public.pg_roles", **ANA) == [(None,)]
+
+    node.sql(f"""CREATE VIEW hers AS SELECT * FROM {meters.table} WHERE lower(note) = 'ana';
+                 GRANT SELECT ON hers TO ana""", **BOSS)
+    for login, is_shown in (BOSS, True), (ANA, False):
+        lines = str(node.sql("EXPLAIN ANALYZE SELECT * FROM hers WHERE kw > 5", **login))
+        assert "Rows: 0" in lines and "Execution Time" in lines
+        assert ("Scanned" in lines, "Received" in lines) == (is_shown, is_shown)
+
+
+def test_a_syntax_error_quotes_no_password(shared_cluster: Cluster) -> None:
+    for statement in ("CREATE SUBSCRIPTION s CONNECTION 'sasl.password=hunter2 PUBLICATION t",
+                      "CREATE SUBSCRIPTION s /* c */ CONNECTION 'sasl.password=hunter2",
+                      "CREATE SUBSCRIPTION s 'sasl.password=hunter2' PUBLICATION t",
+                      "ALTER USER ana PASSWORD hunter2", "CREATE USER ana 'hunter2'"):
+        with pytest.raises(psycopg.errors.SyntaxError, match=r"at character \d+$") as refusal:
+            shared_cluster[0].sql(statement)
+        assert "hunter2" not in str(refusal.value)
+    with pytest.raises(psycopg.errors.SyntaxError, match='at or near "SELEC"'):
+        shared_cluster[0].sql("SELEC 1")

@@ -91,7 +91,7 @@ def test_a_batch_that_fails_part_way_can_be_sent_again(shared_cluster: Cluster, 
 def test_a_transaction_that_cannot_wait_for_its_commit_moves_its_feed(shared_cluster: Cluster,
                                                                       ending: str) -> None:
     meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'" if ending == "timeout" else "")
-    insert = f"INSERT INTO {meters.table} (meter, ts, kw) SELECT g, '{at(55)}', 1 FROM generate_series(1, 5) g"
+    insert = f"INSERT INTO {meters.table} SELECT g, '{at(55)}', 1 FROM generate_series(1, 5) g"
     with closing(meters.node.connect(options="-c millrace.feed=north")) as connection:
         connection.execute(f"BEGIN; {insert}".encode())
         if ending == "close_feed":

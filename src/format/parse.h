@@ -35,6 +35,8 @@ Int128 parse_uuid(std::string_view text);
 // RFC 2822, month names, AM and PM, zone names, and numbers if `options` has an epoch unit. Refused are
 // "infinity", words that need a clock ("now"), and "03/04/2027" unless `options` has a date order.
 int64_t parse_timestamp(std::string_view text, const Options& options = {});
+// Also refuses spellings that mean one thing to PostgreSQL, and usually another in a file.
+int64_t parse_loaded_timestamp(std::string_view text, const Options& options);
 // Only its usual case: YYYY-MM-DD HH:MM:SS[.ffffff][Z|+HH[:MM]], with a T or a space.
 std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::TimeZone& zone);
 // The zone that a timestamp names, as in "2027-01-05 10:00 Europe/Berlin", unless it says what the offset is.

@@ -68,6 +68,25 @@ class DateTimeText {
     return utc * kMicrosPerSecond + time_ % kMicrosPerSecond + fraction_;
   }
 
+  // Throws if PostgreSQL's reading, `time`, is probably not what the writer of a file meant.
+  void refuse_if_mistakable(int64_t time, const absl::TimeZone& load_zone) const {
+    const auto doubt = [&](std::string_view cause) {
+      throw Error(kInvalidDatetime, "\"{}\" is unclear, since {}; write it as in 2027-01-05T10:00:00+01:00",
+                  excerpt(original_), cause);
+    };
+    const absl::Time instant = absl::FromUnixMicros(time);
+    if (has_dash_ && !has(kTime)) doubt("what follows the dash may be a time of day or an offset");
+    if (has_joined_date_ && has_short_year_ && order_ != DateOrder::kYmd)
+      doubt("a date without separators must begin with its year");
+    if (has_posix_zone_ && zone_->At(instant).offset != 0)
+      doubt("an offset after a word counts westwards in PostgreSQL, and eastwards elsewhere");
+    if (abbreviation_.empty()) return;
+    const absl::TimeZone::CivilInfo own = load_zone.At(instant);
+    if (lower(own.zone_abbr) == abbreviation_ &&
+        own.offset != (offset_ ? *offset_ : zone_->At(instant).offset))
+      doubt("its abbreviation stands for both the load's zone and another");
+  }
+
  private:
   using Kind = TimeToken::Kind;
 
@@ -140,6 +159,9 @@ class DateTimeText {
       case Kind::kCompound:
         if (!has(kMonth | kDay)) return read_date(token.text);
         if (is_digit(token.text.front())) return read_joined_time(token.text);
+        has_posix_zone_ = !token.text.contains('/') &&
+                          token.text.find_first_of("+-") != std::string_view::npos &&
+                          is_digit(token.text.back());
         return set_zone(find_zone(token.text));
     }
   }
@@ -167,6 +189,7 @@ class DateTimeText {
     if (text.contains('.')) return (given_ & kDate) == 0 ? read_date(text) : read_joined_time(text);
     if (text.size() < 6 || has(kDate)) return place_number(text);
     // As in 20270105.
+    has_joined_date_ = true;
     give(kDate);
     set_year(text.substr(0, text.size() - 4));
     month_ = value_of(text.substr(text.size() - 4, 2));
@@ -269,6 +292,7 @@ class DateTimeText {
     if (text == "-infinity") unsupported_word(text);
     offset_ = parse_utc_offset(text);
     if (!offset_) refuse();
+    has_dash_ = text.starts_with('-');
     give(kZone);
   }
 
@@ -292,6 +316,7 @@ class DateTimeText {
       label_ = Label::kTime;
     } else if (const Abbreviation* known = find_abbreviation(word)) {
       set_abbreviation(*known);
+      abbreviation_ = word;
     } else if (const int month = month_named(word)) {
       set_month_name(month);
     } else if (word == "am" || word == "pm") {
@@ -329,6 +354,10 @@ class DateTimeText {
   bool begins_short_ = false;
   bool has_short_year_ = false;
   bool has_month_name_ = false;
+  bool has_joined_date_ = false;
+  bool has_dash_ = false;  // Before an offset.
+  bool has_posix_zone_ = false;
+  std::string_view abbreviation_;
   bool before_christ_ = false;
   bool is_afternoon_ = false;
   int64_t time_ = 0;           // Microseconds since midnight,
@@ -411,7 +440,9 @@ std::optional<int64_t> parse_iso_timestamp(std::string_view text, const absl::Ti
   return seconds * kMicrosPerSecond + micros;
 }
 
-int64_t parse_timestamp(std::string_view text, const Options& options) {
+namespace {
+
+int64_t read_timestamp(std::string_view text, const Options& options, bool is_of_load) {
   if (const auto micros = parse_iso_timestamp(text, options.zone)) return *micros;
   if (const std::string_view bare = trim(text); is_number(bare)) {
     if (options.epoch != EpochUnit::kNone) return parse_epoch(bare, options.epoch);
@@ -421,7 +452,20 @@ int64_t parse_timestamp(std::string_view text, const Options& options) {
                   excerpt(text));
     }
   }
-  return DateTimeText(text, "timestamp with time zone", options.date_order).micros(options.zone);
+  const DateTimeText read(text, "timestamp with time zone", options.date_order);
+  const int64_t time = read.micros(options.zone);
+  if (is_of_load) read.refuse_if_mistakable(time, options.zone);
+  return time;
+}
+
+}  // namespace
+
+int64_t parse_timestamp(std::string_view text, const Options& options) {
+  return read_timestamp(text, options, false);
+}
+
+int64_t parse_loaded_timestamp(std::string_view text, const Options& options) {
+  return read_timestamp(text, options, true);
 }
 
 std::optional<absl::TimeZone> zone_named_in(std::string_view text, DateOrder order) {

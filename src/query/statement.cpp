@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <pg_query.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <utility>
@@ -115,6 +116,18 @@ class DepthGauge {
   size_t deepest_ = 0;
 };
 
+// The parser quotes the text at which it stopped, and clients log errors.
+std::string problem_in(std::string_view sql, const PgQueryError* error) {
+  if (!error) return "statement could not be parsed";
+  static const RE2 kMayHaveSecret(R"((?i)(create|alter)\s+(user|role|subscription)\b|password|ssl\.key)",
+                                  RE2::Latin1);
+  const std::string_view message = error->message;
+  const size_t quote = message.find(" at or near ");
+  if (quote == std::string_view::npos || !RE2::PartialMatch({sql.data(), sql.size()}, kMayHaveSecret))
+    return std::string(message);
+  return fmt::format("{} at character {}", message.substr(0, quote), error->cursorpos);
+}
+
 // The text for the parser: of a depth that it can bear, and without comments, which it does not allow between
 // some keywords, as in NOT /* c */ IN. Nor does it know OR REPLACE before MATERIALIZED, so that goes too, and
 // `replacements` gets its places. Those are the same as in `sql`.
@@ -122,7 +135,7 @@ std::string checked(std::string sql, DepthGauge& gauge, std::vector<size_t>& rep
   constexpr std::array kReplacement{PG_QUERY__TOKEN__CREATE, PG_QUERY__TOKEN__OR, PG_QUERY__TOKEN__REPLACE,
                                     PG_QUERY__TOKEN__MATERIALIZED, PG_QUERY__TOKEN__VIEW};
   const PgQueryScanResult scan = pg_query_scan(sql.c_str());
-  const std::string problem = scan.error ? scan.error->message : "statement could not be parsed";
+  const std::string problem = problem_in(sql, scan.error);
   const Unpacked<PgQuery__ScanResult, pg_query__scan_result__free_unpacked> scanned(
       scan.error ? nullptr : pg_query__scan_result__unpack(nullptr, scan.pbuf.len, bytes_of(scan.pbuf)));
   pg_query_free_scan_result(scan);
@@ -165,7 +178,7 @@ std::vector<Statement> Statement::parse(std::string_view sql) {
   DepthGauge gauge;
   const PgQueryProtobufParseResult parsed = pg_query_parse_protobuf(
       (is_harmless ? script->text : checked(script->text, gauge, script->replacements)).c_str());
-  const std::string problem = parsed.error ? parsed.error->message : "statement could not be parsed";
+  const std::string problem = problem_in(sql, parsed.error);
   if (!parsed.error) {
     ProtobufCAllocator allocator = counting_into(script->tree_bytes);
     script->tree.reset(

@@ -142,7 +142,8 @@ class Translator {
       if (skip("[.") || skip("[=")) refuse("a collating element or an equivalence class");
       if (rest_.starts_with("[:")) {
         const size_t end = rest_.find(":]", 2);
-        if (end == Text::npos || rest_[2] == '^') invalid("invalid character class");
+        // Stored views may have RE2's [:^digit:].
+        if (end == Text::npos) invalid("invalid character class");
         put(take(end + 2));
       } else {
         put(rest_.starts_with('\\') ? read_escape() : std::string(take(1)));

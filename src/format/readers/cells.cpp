@@ -262,8 +262,10 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     reader.strings->learn(cell, code);
     out.add(code);
   } else if (type.id == TypeId::kTimestamp) {
-    if (options_.syntax < Syntax::kCopyCsv) refuse_span_of_time(cell, options_.values);
-    const int64_t time = parse_timestamp(cell, options_.values);
+    const bool is_copy = options_.syntax >= Syntax::kCopyCsv;
+    if (!is_copy) refuse_span_of_time(cell, options_.values);
+    const int64_t time =
+        is_copy ? parse_timestamp(cell, options_.values) : parse_loaded_timestamp(cell, options_.values);
     if (options_.event_time) refuse_unclear_time_of_other_zone(cell, options_.values, options_.conventions);
     const bool is_event_time = column == options_.event_time;
     const auto series = [&] { return series_of(row); };

@@ -78,7 +78,8 @@ std::optional<Column> FieldReading::read(const OpenField& field, Type type) cons
   if (type.id == TypeId::kTimestamp) {
     const Bytes time = Bytes::copy_of(text);
     refuse_span_of_time(time.view(), values);
-    if (parse_earliest(time.view(), values) < parse_timestamp(time.view(), values)) return std::nullopt;
+    if (parse_earliest(time.view(), values) < parse_loaded_timestamp(time.view(), values))
+      return std::nullopt;
   }
   ColumnBuilder value(type);
   ValueParser(type, values).append(Bytes::copy_of(text).view(), value);

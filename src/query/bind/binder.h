@@ -68,6 +68,7 @@ struct Binder {
   std::optional<size_t> event_time_place;  // Among the values that an INSERT lists.
   bool reads_records = false;
   bool subscribes = false;
+  bool hides_rows = false;  // It reads a view over something that the user may not read.
   // Otherwise the statement may run by this node's copy while the catalog is out of reach.
   bool needs_confirmed_catalog = false;
 };

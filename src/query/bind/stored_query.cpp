@@ -115,8 +115,10 @@ Plan bind_plain_view(Binder& binder, const PlainView& view) {
   rows.add(std::move(known));
   const std::shared_ptr<const catalog::State> whole = binder.environment.whole_catalog();
   const auto may_read = [&](uint32_t id) { return whole->allows(binder.environment.user, Right::kRead, id); };
-  if (!std::ranges::all_of(whole->relations_under(view.id), may_read))
+  if (!std::ranges::all_of(whole->relations_under(view.id), may_read)) {
     rows.add(Filter{expr::boolean(true), true});
+    binder.hides_rows = true;
+  }
   return rows;
 }
 

@@ -104,6 +104,9 @@ Relation find_relation(Level& level, std::string_view schema, const std::string&
                        const PgQuery__Alias* alias) {
   std::optional<Relation> found;
   if (schema.empty()) found = find_with_query(level, name, alias);
+  // The system's own come first. A stored view knows only the relations that it was made from.
+  if (!found && !is_in_stored_view(level))
+    found = find_virtual(level.binder.environment, schema, name, alias);
   if (!found && (schema.empty() || schema == "public")) found = find_in_catalog(level.binder, name, alias);
   if (!found) found = find_virtual(level.binder.environment, schema, name, alias);
   if (!found) throw undefined_relation(schema.empty() ? name : fmt::format("{}.{}", schema, name));

@@ -37,7 +37,7 @@ Task<std::vector<std::string>> analyze(SessionState& session, Plan plan, PlanTra
   uint64_t count = 0;
   while (const std::optional<Batch> batch = co_await rows.next()) count += batch->rows;
   const Run::Statistics& counted = rows.run().statistics;
-  co_return std::vector{
+  std::vector lines{
       fmt::format("Rows: {}", count),
       fmt::format("Scanned: {} rows in {} partitions", counted.rows_scanned, counted.partitions),
       fmt::format("Received from leaders: {} bytes", counted.bytes_received),
@@ -45,6 +45,9 @@ Task<std::vector<std::string>> analyze(SessionState& session, Plan plan, PlanTra
       fmt::format("Spilled on this node: {} kB", rows.run().memory->spilled_bytes() >> 10),
       fmt::format("Execution Time: {:.3f} ms", (session.engine.runtime().now() - started) / 1.0ms),
   };
+  // The others would tell how many hidden rows meet the reader's conditions.
+  if (traits.hides_rows) lines.erase(lines.begin() + 1, lines.end() - 1);
+  co_return lines;
 }
 
 Task<ExecutionPtr> explain_query(SessionState& session, Plan plan, PlanTraits traits, bool run) {

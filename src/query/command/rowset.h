@@ -10,11 +10,13 @@ struct PlanTraits {
   explicit PlanTraits(const Binder& binder)
       : endless(binder.subscribes),
         heavy(binder.reads_records && !endless),
+        hides_rows(binder.hides_rows),
         reads(*binder.environment.catalog, binder.environment.relations_used, endless) {}
   PlanTraits() = default;
 
   bool endless = false;
   bool heavy = false;  // It waits for its turn.
+  bool hides_rows = false;
   catalog::ReadRights::Reads reads;
 };
 

@@ -108,7 +108,11 @@ constexpr Phrase kPhrases[] = {
     {"pg_catalog.pg_get_constraintdef(_1.oid, true)", "_1.condefinition"},
 
     // JDBC
-    {"_1::regclass", "(SELECT oid FROM pg_catalog.pg_class WHERE relname = _1 LIMIT 1)"},
+    {"_1::regclass",
+     "(SELECT named.oid FROM pg_catalog.pg_class named "
+     "JOIN pg_catalog.pg_namespace home ON home.oid = named.relnamespace "
+     "WHERE CASE WHEN strpos(_1, '\"') > 0 THEN replace(_1, '\"', '') ELSE lower(_1) END "
+     "IN (home.nspname || '.' || named.relname, CASE WHEN named.relvisible THEN named.relname END) LIMIT 1)"},
     {"pg_catalog.pg_get_expr(___)", "NULL::text"},
     {"(pg_catalog.current_schemas(true))[1]", "'pg_catalog'"},
     {"= ANY(current_schemas(true))", "IN ('pg_catalog', 'public')"},
