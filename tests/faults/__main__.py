@@ -38,7 +38,7 @@ def nemesis(options: argparse.Namespace) -> None:
     """Start a local cluster, break it for a while, and keep it running until Enter is pressed."""
     from .local import breakable_cluster   # Here, since `record` and `check` need only this folder.
     with breakable_cluster(options.directory, options.nodes, options.seed, options.only,
-                           options.moves) as breaker:
+                           options.moves, options.lose_power) as breaker:
         print("--http", ",".join(breaker.victims.client.addresses), flush=True)
         breaker.run(options.seconds)
         input("The faults are over. Press Enter to stop the cluster. ")
@@ -48,7 +48,7 @@ def run(options: argparse.Namespace) -> None:
     """Do nemesis, record and check in one."""
     from .local import fault_run
     options.histories = fault_run(options.directory, options.nodes, options.seed, options.seconds,
-                                  options.rate, options.only, options.moves)
+                                  options.rate, options.only, options.moves, options.lose_power)
     judge(options)
 
 
@@ -69,8 +69,11 @@ def main() -> None:
         commands[name].add_argument("directory", type=Path, help="new; for data, logs and the history")
         commands[name].add_argument("--nodes", type=int, default=3)
         commands[name].add_argument("--only", nargs="+", metavar="FAULT", help="use only these kinds")
-        commands[name].add_argument("--moves", action="store_true",
-                                    help="also add, drain, remove and replace nodes; needs five or more")
+        either = commands[name].add_mutually_exclusive_group()
+        either.add_argument("--moves", action="store_true",
+                            help="also add, drain, remove and replace nodes; needs five or more")
+        either.add_argument("--lose-power", action="store_true",
+                            help="mount a file system for each node, which a reboot robs of unsynced writes")
     for name in ("check", "run"):
         commands[name].add_argument("--enforce-delay", action="store_true",
                                     help="also fail if a final or a refusal comes later than promised")

@@ -190,7 +190,7 @@ class Nemesis:
             self.victims.nodes[node].kill()
             self.victims.paused.discard(node)
         for node in nodes if reboot else []:
-            self.victims.nodes[node].forget_witness()
+            self.victims.reboot(node)
             self.unvouched.add(node)
         yield
         for node in running:

@@ -15,6 +15,7 @@ from cluster import ROOT, Cluster, Port
 from .client import Client, Failed
 from .history import Breakdown, Recorder
 from .network import Network
+from .power import OwnDisk
 
 SHIM_SETTINGS = ["clock_shift_s", "sync_ms", "sync_errno", "free_bytes"]
 FOUNDERS, REPLACE_AFTER_S = 3, 10
@@ -31,7 +32,7 @@ def build_shim() -> Path:
 
 
 class Victims:
-    def __init__(self, directory: Path, size: int, recorder: Recorder, moves: bool) -> None:
+    def __init__(self, directory: Path, size: int, recorder: Recorder, moves: bool, lose_power: bool) -> None:
         """With `moves`, only the founders start, and a node that is silent is soon replaced."""
         self._founders = FOUNDERS if moves else size
         replacing = ["--replace-after", REPLACE_AFTER_S] if moves else []
@@ -39,6 +40,7 @@ class Victims:
         self.nodes = self.cluster.nodes
         self.client = Client([node.http_address for node in self.nodes])
         self.paused: set[int] = set()
+        self._disks = [OwnDisk(node.data) for node in self.nodes if lose_power]
         self._recorder = recorder
         self._fronts = [Port() for _ in self.nodes]
         self._shim = build_shim()
@@ -70,6 +72,12 @@ class Victims:
                                                   f"{node.log.read_text()[-1200:]}"))
         node.process = None
         return True
+
+    def reboot(self, number: int) -> None:
+        """The node must be down."""
+        self.nodes[number].forget_witness()
+        if self._disks:
+            self._disks[number].lose_power()
 
     def set_shim(self, number: int, setting: str, value: int) -> None:
         with self._shim_file(number).open("r+b") as file:
@@ -106,4 +114,6 @@ class Victims:
             self.note_crash(number)
             node.kill()
             node.forget_witness()
+        for disk in self._disks:
+            disk.close()
         self.network.close()
