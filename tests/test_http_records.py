@@ -11,6 +11,7 @@ from contextlib import closing
 from decimal import Decimal
 from typing import Any
 
+import psycopg
 import pytest
 
 from cluster import Cluster, eventually
@@ -192,3 +193,22 @@ def test_without_a_majority_rows_are_unacknowledged_and_safe_to_send_again(clust
     cluster[2].start()
     eventually(lambda: meters.send(*records).status == 200)
     assert meters.count() == 20
+
+
+@pytest.mark.parametrize("word", ["", "n/a", "k. A. & -"])
+def test_the_advice_on_a_word_for_null_can_be_put_in_the_url(cluster: Cluster, word: str) -> None:
+    cluster[0].sql("CREATE TABLE t (ts timestamptz PRIMARY KEY, v int) WITH (event_time = 'ts')")
+    record = json.dumps({"ts": "2026-01-05T10:00:00Z", "v": word}) + "\n"
+    advice = cluster[0].http("/v1/tables/t/records", record).json()["error"]["message"].split(" give ")[1]
+    assert cluster[0].http(f"/v1/tables/t/records?{advice}", record).status == 200
+    assert cluster[0].sql("SELECT v FROM t") == [(None,)]
+
+
+def test_a_table_with_a_long_name_shows_its_records_set_aside(cluster: Cluster) -> None:
+    create = "CREATE TABLE {} (ts timestamptz PRIMARY KEY, v int) WITH (event_time = 'ts', partitions = 1)"
+    for name in ("a" * size for size in (57, 58, 62)):
+        cluster[0].sql(create.format(name))
+        cluster[0].http(f"/v1/tables/{name}/records", f"ts,v\n2026-01-05Z,1\n2026-01-05Z,{len(name)}\n")
+        assert cluster[0].sql(f"SELECT v, aside_reason FROM {name}_aside") == [(len(name), "conflict")]
+    with pytest.raises(psycopg.errors.NameTooLong):
+        cluster[0].sql(create.format("a" * 63))

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable
 
+import psycopg
+import pytest
+
 from cluster import Cluster
 
 TABLE = "CREATE TABLE t (ts timestamptz PRIMARY KEY, {}) WITH (event_time = 'ts', partitions = 1)"
@@ -16,6 +19,8 @@ def test_a_record_that_grows_past_a_message_is_refused(make_cluster: Callable[..
     for node in cluster.nodes[:2]:  # One of them is not the leader.
         reply = node.http("/v1/tables/t/records", record, {"Content-Type": "application/x-ndjson"})
         assert b"54000" in reply.body
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="too large to send"):
+            node.sql(f"INSERT INTO t SELECT now(), j, j, j, j, j FROM (SELECT '[{numbers}]'::jsonb AS j) s")
     assert cluster[2].sql("SELECT count(*) FROM t") == [(0,)]
 
 
@@ -29,3 +34,14 @@ def test_a_partial_aggregate_never_outgrows_a_message(make_cluster: Callable[...
                 FROM t, generate_series(1, 1000000) g"""
     for node in cluster.nodes[:2]:
         assert node.sql(median) == [(21,)]
+
+
+def test_a_record_whose_numbers_grow_too_long_is_set_aside(cluster: Cluster) -> None:
+    cluster[0].sql(TABLE.format("j jsonb, a numeric, b numeric, c numeric"))
+    in_one_value = '"j": [' + ", ".join(["1e131000"] * 300) + "]"
+    in_several = '"a": 1e131000, "b": 1e131000, "c": 1e131000'
+    within = '"a": 1e131071, "j": [1e308, 5e-324]'
+    body = "".join(f'{{"ts": "2026-01-01T00:00:0{second}Z", {fields}}}\n'
+                   for second, fields in enumerate([in_one_value, in_several, within]))
+    reply = cluster[0].http("/v1/tables/t/records?on_error=aside", body).json()
+    assert (reply.get("saved"), [row["row"] for row in reply.get("aside", [])]) == (1, [1, 2])

@@ -349,3 +349,13 @@ def test_an_array_of_many_patterns(small: Cluster) -> None:
     patterns = ",".join(f"a{number}.*b" for number in range(100000))
     assert_fits(small.nodes, lambda: small[0].sql(
         f"SELECT count(*) FROM generate_series(1, 10) g WHERE g::text ~ ANY ('{{{patterns}}}')"))
+
+
+def test_numbers_that_grow_as_they_are_written_out(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB"])
+    cluster.form()
+    create_table(cluster[0], "n numeric", partitions=2)
+    rows = "".join(f"{number},2026-01-05T00:00:00Z,{number}e131000\n" for number in range(1, 1001))
+    reply = cluster[0].http("/v1/tables/t/records", "id,ts,n\n" + rows)
+    assert max(map(peak_mib, cluster.nodes)) <= LIMIT_MIB
+    assert reply.json()["saved"] == 1000

@@ -88,7 +88,7 @@ consensus::Lineages State::lineages() const {
 }
 
 bool State::has_relation(std::string_view name) const {
-  return id_of(name) || tables.contains(name) || table_of_aside(name);
+  return id_of(name) || tables.contains(name) || (name.ends_with(kAsideSuffix) && table_of_aside(name));
 }
 
 partition::TablePtr State::stream_table(std::string_view name) const {
@@ -126,8 +126,12 @@ std::set<uint32_t> State::relations_under(uint32_t relation) const {
 }
 
 partition::TablePtr State::table_of_aside(std::string_view name) const {
-  if (!name.ends_with(kAsideSuffix)) return nullptr;
-  return stream_table(name.substr(0, name.size() - kAsideSuffix.size()));
+  // SQL cuts a long name, and so leaves only the suffix's beginning.
+  const size_t least = name.size() == kSqlNameBytesMax ? 1 : kAsideSuffix.size();
+  for (size_t size = kAsideSuffix.size(); size >= least; --size) {
+    if (name.ends_with(kAsideSuffix.substr(0, size))) return stream_table(name.substr(0, name.size() - size));
+  }
+  return nullptr;
 }
 
 bool State::is_keeper(const Address& address) const {

@@ -114,6 +114,7 @@ struct SourceDef {
 };
 
 inline constexpr std::string_view kAsideSuffix = "_aside";
+inline constexpr size_t kSqlNameBytesMax = 63;
 
 // A definition that has not changed keeps its address from one State to the next, except after a node has
 // been far behind.

@@ -53,8 +53,12 @@ Interval parse_interval(std::string_view text);
 inline constexpr size_t kJsonDepthMax = 64;
 // The text that PostgreSQL prints for this jsonb: keys sorted and distinct, numbers as numerics.
 std::string normalize_jsonb(std::string_view text);
-// Likewise, but an object that is a record's fields may not give one of them two values.
-std::string normalize_jsonb_fields(std::string_view text);
+// A number such as 1e100000 is stored with all its digits. A loaded record's values may each double by that,
+// and together grow by this much more.
+inline constexpr size_t kGrowthBytesMax = size_t{256} << 10;
+[[noreturn]] void throw_overgrown();
+// Gives up soon after that limit. With `has_fields`, a member that has two values is an error.
+std::string normalize_loaded_jsonb(std::string_view text, bool has_fields);
 
 // Throws unless `text` is UTF-8 without a zero byte.
 void check_utf8(std::string_view text);

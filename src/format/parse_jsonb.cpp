@@ -33,7 +33,7 @@ enum class RepeatedField : uint8_t { kLastCounts, kRefused };
 
 class Normalizer {
  public:
-  explicit Normalizer(RepeatedField repeated) : repeated_(repeated) {}
+  Normalizer(RepeatedField repeated, size_t bytes_max) : repeated_(repeated), bytes_max_(bytes_max) {}
 
   std::string take() const { return std::string(out_.view()); }
 
@@ -45,6 +45,7 @@ class Normalizer {
     }
     if (out_.size() > kResultBytesMax)
       throw Error(sqlstate::kLimitExceeded, "a jsonb value is limited to 64 MiB");
+    if (out_.size() > bytes_max_) throw_overgrown();
     if (type == ondemand::json_type::object) return add_object(value.get_object(), depth + 1);
     if (type == ondemand::json_type::array) return add_array(value.get_array(), depth + 1);
     if (type == ondemand::json_type::string) return add_string(value.get_string());
@@ -115,10 +116,11 @@ class Normalizer {
   }
 
   RepeatedField repeated_;
+  size_t bytes_max_;
   Buffer out_;
 };
 
-std::string normalize(std::string_view text, RepeatedField repeated) {
+std::string normalize(std::string_view text, RepeatedField repeated, size_t bytes_max) {
   thread_local ondemand::parser parser;
   // Inside an array, a lone scalar is a value like any other.
   std::string wrapped;
@@ -126,7 +128,7 @@ std::string normalize(std::string_view text, RepeatedField repeated) {
   wrapped.append("[").append(text).append("]");
   try {
     ondemand::document document = parser.iterate(wrapped.data(), wrapped.size(), wrapped.capacity());
-    Normalizer normalizer(repeated);
+    Normalizer normalizer(repeated, bytes_max);
     size_t values = 0;
     for (auto value : document.get_array()) {
       if (++values > 1) break;
@@ -142,7 +144,19 @@ std::string normalize(std::string_view text, RepeatedField repeated) {
 
 }  // namespace
 
-std::string normalize_jsonb(std::string_view text) { return normalize(text, RepeatedField::kLastCounts); }
-std::string normalize_jsonb_fields(std::string_view text) { return normalize(text, RepeatedField::kRefused); }
+std::string normalize_jsonb(std::string_view text) {
+  return normalize(text, RepeatedField::kLastCounts, SIZE_MAX);
+}
+
+std::string normalize_loaded_jsonb(std::string_view text, bool has_fields) {
+  return normalize(text, has_fields ? RepeatedField::kRefused : RepeatedField::kLastCounts,
+                   2 * text.size() + kGrowthBytesMax);
+}
+
+void throw_overgrown() {
+  throw Error(sqlstate::kLimitExceeded,
+              "written out without exponents, the record's numbers would add over {} KiB",
+              kGrowthBytesMax >> 10);
+}
 
 }  // namespace millrace::format

@@ -17,7 +17,6 @@ constexpr int32_t kFirstDay = -2451545;
 constexpr int32_t kEndDay = 2921940;
 
 constexpr uint16_t kNumericNegative = 0x4000;
-constexpr char kJsonbVersion = 1;
 constexpr Int128 kUuidFlip = Int128{1} << 127;
 
 void require(bool well_formed, Type type) {

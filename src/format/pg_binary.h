@@ -7,6 +7,8 @@
 
 namespace millrace::format {
 
+inline constexpr char kJsonbVersion = 1;  // The first byte of a binary jsonb.
+
 // Adds one value of the builder's type, or throws and adds none.
 void parse_binary(std::string_view bytes, ColumnBuilder& out);
 

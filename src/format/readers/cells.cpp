@@ -17,6 +17,10 @@ constexpr size_t kKeptPieceBytes = 4096;
 
 bool spans_lines(std::string_view text) { return trim(text).find_first_of("\r\n") != std::string_view::npos; }
 
+bool can_grow(Type type) {
+  return type.id == TypeId::kJsonb || (type.id == TypeId::kNumeric && type.layout() == Layout::kString);
+}
+
 bool is_json(std::string_view text) {
   simdjson::dom::parser parser;
   return parser.parse(text.data(), text.size()).error() == simdjson::SUCCESS;
@@ -37,7 +41,7 @@ std::string advice_on(std::string_view text, Type type, const ReadOptions& optio
       type.id == TypeId::kJsonb)
     return "";
   if (std::ranges::none_of(text, is_digit) || text.starts_with('#'))
-    return said.advise("if that means no value", "null", fmt::format("'{}'", printable(trim(text), 40)));
+    return said.advise("if that means no value", "null", said.quote(printable(trim(text), 40)));
   if (is_number(type)) {
     const std::optional<std::string> number = with_decimal_point(text);
     const bool helps =
@@ -142,8 +146,8 @@ Error Cells::undeclared_field(std::string_view name) const {
   const Conventions& said = options_.conventions;
   const std::string field = printable(name, 100);
   return {kUndeclaredField, "field \"{}\" is not a column, and the table has no open_column{}{}", field,
-          said.advise("if it is one by another name", "column", fmt::format("'COLUMN={}'", field)),
-          said.advise("to leave it out", "ignore", fmt::format("'{}'", field))};
+          said.advise("if it is one by another name", "column", said.quote("COLUMN=" + field)),
+          said.advise("to leave it out", "ignore", said.quote(field))};
 }
 
 std::string_view Cells::keep(std::string_view text) {
@@ -251,10 +255,33 @@ uint64_t Cells::series_of(size_t row) const {
   return hash;
 }
 
+std::string Cells::written_out(std::string_view cell, size_t row, size_t column) {
+  const Type type = options_.schema[column].type;
+  const bool is_binary = options_.syntax == Syntax::kCopyBinary;
+  std::string value;
+  if (type.id == TypeId::kJsonb && (!is_binary || cell.starts_with(kJsonbVersion))) {
+    value =
+        normalize_loaded_jsonb(cell.substr(is_binary ? 1 : 0), !is_binary && column == options_.open_column);
+  } else if (is_binary) {
+    ColumnBuilder one(type);
+    parse_binary(cell, one);
+    value = one.borrow().string(0);
+  } else {
+    value = normalize_numeric(cell);
+  }
+  if (value.size() <= 2 * cell.size()) return value;
+  const size_t growth = value.size() - 2 * cell.size();
+  growth_of_row_[row] += growth;
+  if (growth_of_row_[row] > kGrowthBytesMax) throw_overgrown();
+  step_growth_ += growth;
+  return value;
+}
+
 void Cells::parse(std::string_view cell, size_t row, size_t column) {
   const Type type = options_.schema[column].type;
   ColumnBuilder& out = builder_[column];
   Reader& reader = readers_[column];
+  if (can_grow(type)) return out.add_string(written_out(cell, row, column));
   if (options_.syntax == Syntax::kCopyBinary) return parse_binary(cell, out);
   if (reader.strings) {
     check_utf8(cell);
@@ -272,8 +299,6 @@ void Cells::parse(std::string_view cell, size_t row, size_t column) {
     if (is_event_time && unzoned_times_) unzoned_times_->check(cell, time, series);
     if (local_times_) local_times_->check_exists(cell, time, !is_event_time);
     out.add(time);
-  } else if (column == options_.open_column) {
-    out.add_string(normalize_jsonb_fields(cell));
   } else {
     // Data frames write whole numbers as 101.0 once their column has a gap.
     if (is_integer(type) && options_.syntax < Syntax::kCopyCsv && cell.ends_with(".0")) cell.remove_suffix(2);
@@ -435,10 +460,13 @@ Doubt Cells::located(size_t row, size_t column, Doubt doubt) const {
 
 void Cells::convert_block() {
   const Conventions& said = options_.conventions;
+  const size_t growth_before = step_growth_;
+  std::fill_n(growth_of_row_.begin(), rows_, 0);
   for (size_t column = 0; column < width_ && rows_ > 0; ++column) {
     if (said.decimal_comma || !said.null_words.empty()) follow_conventions(column);
     convert_column(column);
   }
+  if (step_growth_ - growth_before > kGrowthBytesMax) block_rows_ = 1;  // So that steps end in time.
   if (local_times_ && rows_ > 0 && options_.syntax != Syntax::kCopyBinary) observe_local_times();
   for (const auto& [row, fault] : faults_) {
     // Alone, the second row with a key would pass as a duplicate.
@@ -464,6 +492,7 @@ void Cells::convert_block() {
 
 Records Cells::take() {
   convert_block();
+  step_growth_ = 0;
   if (converted_rows_ == 0) return {.first_row = records_.first_row};
   for (Reader& reader : readers_) reader.strings.reset();
   if (kept_.capacity() > 2 * kKeptPieceBytes) kept_ = {};

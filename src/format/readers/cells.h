@@ -47,7 +47,10 @@ class Cells {
   Error undeclared_field(std::string_view name) const;
 
   // Bounds the memory of a step, however short the records and however wide the table.
-  bool full() const { return size() * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax; }
+  bool full() const {
+    return size() * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax ||
+           step_growth_ >= kGrowthBytesMax;
+  }
 
   // The next record's cells, one per column, all NULL. A cell is NULL while its data() is null, and is
   // otherwise padded like a Buffer.
@@ -155,6 +158,7 @@ class Cells {
   void add_values(size_t column, const PlainValues& plain);
   void add_strings(size_t column, const KnownStrings& known);
   void convert_cell(size_t row, size_t column);
+  std::string written_out(std::string_view cell, size_t row, size_t column);
   void parse(std::string_view cell, size_t row, size_t column);
   uint64_t series_of(size_t row) const;
   bool may_hide_records(size_t row, const Fault& fault) const;
@@ -177,11 +181,13 @@ class Cells {
   Records records_;
   BatchBuilder builder_;
   size_t converted_rows_ = 0;
+  size_t step_growth_ = 0;  // See kGrowthBytesMax.
 
   // Of the block.
   std::vector<std::string_view> cells_;
   size_t rows_ = 0;
   std::array<Origin, kBlockRowsMax> origins_;
+  std::array<size_t, kBlockRowsMax> growth_of_row_{};
   std::map<size_t, Fault> faults_;  // By row.
   Buffer kept_;
   std::vector<Buffer> kept_earlier_;

@@ -92,6 +92,18 @@ std::string Conventions::advise(Text condition, Text option, Text value) const {
                                      : fmt::format("; {}, give {}={}", condition, option, value);
 }
 
+std::string Conventions::quote(Text text) const {
+  if (spelling != Spelling::kParameter) return fmt::format("'{}'", text);
+  std::string quoted;
+  // An empty parameter counts as none, and words are trimmed.
+  for (const char c : text.empty() ? " " : text) {
+    const auto byte = static_cast<uint8_t>(c);
+    const bool is_plain = byte < 128 && (std::isalnum(byte) != 0 || Text("-._/=").contains(c));
+    quoted += is_plain ? std::string(1, c) : fmt::format("%{:02X}", byte);
+  }
+  return quoted;
+}
+
 std::string advise_on_conflicts(const Options& values, const Conventions& conventions) {
   if (values.zone != absl::UTCTimeZone()) return "";
   return conventions.advise("if these are local times in the hour that comes twice", "zone", "ZONE");

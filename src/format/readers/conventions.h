@@ -31,6 +31,8 @@ struct Conventions {
 
   // The end of a message, such as "; if it is a date, give --date-order dmy". Empty if there are no options.
   std::string advise(std::string_view condition, std::string_view option, std::string_view value) const;
+  // The input's own text as such a value: for a shell, or for a URL.
+  std::string quote(std::string_view text) const;
 };
 
 struct InputOption {

@@ -152,6 +152,10 @@ void check_stream_column(const Field& column) {
 }
 
 catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateStmt& create) {
+  if (table.name.size() == catalog::kSqlNameBytesMax) {
+    throw Error("42622", "a stream table's name can have {} bytes, so that its records set aside get another",
+                catalog::kSqlNameBytesMax - 1);
+  }
   std::ranges::for_each(table.schema, check_stream_column);
   // Records are hashed and told apart by how their keys are spelt, and the jsonb values 1 and 1.0 are equal.
   for (const uint32_t column : table.key)
