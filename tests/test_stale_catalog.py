@@ -5,6 +5,8 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import psycopg
@@ -145,3 +147,68 @@ def test_a_change_says_so_while_a_partition_cannot_be_fenced(make_cluster: Calla
     cluster[0].sql("ALTER TABLE t ADD COLUMN IF NOT EXISTS kw int")
     assert cluster[3].http(PATH, "".join(row(key, kw=1) for key in range(60))).status == 200
     assert cluster[0].sql("SELECT sum(kw) FROM t") == [(60,)]
+
+
+VIEW = "CREATE MATERIALIZED VIEW v AS SELECT window_end, count(*) FROM TUMBLE(t, ts, '1 minute') GROUP BY 1"
+
+
+def test_a_removal_that_is_repeated_waits_again(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    root = {"user": "root", "password": "pw"}
+    for name in "t", "u", "w":
+        cluster[0].sql(CLOSED.replace("TABLE t", f"TABLE {name}"))
+    cluster[0].sql(f"{VIEW}; {VIEW.replace(' v ', ' x ')}")
+    cluster.await_health()
+    cluster[0].sql("CREATE USER root PASSWORD 'pw'")
+    cluster[0].sql("CREATE USER ann PASSWORD 'pw'; GRANT INSERT ON t TO ann", **root)
+    down = cluster.nodes[3:5]
+    for node in down:
+        node.kill()
+    statements = ["DROP TABLE IF EXISTS u", f"DROP TABLE IF EXISTS w; {CLOSED.replace('TABLE t', 'TABLE w')}",
+                  "DROP MATERIALIZED VIEW IF EXISTS v", "ALTER MATERIALIZED VIEW IF EXISTS x RENAME TO y",
+                  "DROP USER IF EXISTS ann"]
+
+    def waits(node: Node, statement: str) -> None:
+        with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made.*no majority"):
+            node.sql(statement, **root)
+
+    with ThreadPoolExecutor(2 * len(statements)) as pool:
+        list(pool.map(waits, [cluster[0]] * len(statements), statements))
+        tries = [pool.submit(waits, cluster[index % 2], statement)
+                 for index, statement in enumerate(statements)]
+        cluster[0].sql("DROP TABLE IF EXISTS never_made", **root)
+        for tried in tries:
+            tried.result()
+    for node in down:
+        node.start()
+
+    def is_done(statement: str) -> bool:
+        return cluster[0].http("/v1/sql", statement, basic("root", "pw")).status == 200
+
+    for statement in statements:
+        eventually(partial(is_done, statement))
+
+
+def test_an_insert_into_a_table_that_was_made_anew_can_be_repeated(cluster: Cluster) -> None:
+    cluster[0].sql(CLOSED)
+    with (pytest.raises(psycopg.errors.CannotConnectNow, match="made anew"),
+          cluster[0].connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as copy):
+        cluster[0].sql(f"DROP TABLE t; {CLOSED}")
+        copy.write_row((1, "2026-01-05T10:00:05Z"))
+
+
+@pytest.mark.xfail(reason="core-40: removals are remembered only in memory", raises=pytest.fail.Exception,
+                   strict=True)
+def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster[0].sql(CLOSED)
+    cluster.await_health()
+    for node in cluster.nodes[3:5]:
+        node.kill()
+    assert "the change is made" in cluster[0].http("/v1/sql", "DROP TABLE t").body.decode()
+    cluster[0].restart()
+    eventually(lambda: cluster[0].http("/v1/sql", "SELECT * FROM t").status == 404)
+    with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made"):
+        cluster[0].sql("DROP TABLE IF EXISTS t")

@@ -16,6 +16,10 @@ using partition::PartitionId;
 using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
+// Most removals were complete at once, which only the node that made them knows. The others must ask, and
+// that fails if the partitions have gone down since.
+constexpr Duration kRemovalKeptFor = 1h;
+constexpr size_t kRemovalsMax = 256;
 
 bool logs_in_alike(const User& before, const User& after) {
   return before.incarnation == after.incarnation && before.verifier == after.verifier;
@@ -83,7 +87,7 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
 }
 
 // A replica that knows of the removal is gone, and one replica alone commits nothing.
-Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
+Task<> await_removal(Rpc& rpc, partition::TablePtr table, std::shared_ptr<const State> state) {
   std::vector<PartitionId> left = table->partition_ids();
   std::set<Address> unaware;
   for (const PartitionId partition : left) {
@@ -92,7 +96,8 @@ Task<> await_removal(Rpc& rpc, partition::TablePtr table, uint64_t version) {
   const Future<bool> ended(rpc.runtime());
   const Timer timer = rpc.runtime().after(kPatience, [ended] { ended.set(false); });
   const auto ask = [&](Address node) -> Task<> {
-    while (!co_await rpc.call(node, AwaitVersion{version}, kPatience)) co_await sleep(rpc.runtime(), 200ms);
+    while (state->find_node(node) && !co_await rpc.call(node, AwaitVersion{state->version}, kPatience))
+      co_await sleep(rpc.runtime(), 200ms);
     unaware.erase(node);
     std::erase_if(left, [&](PartitionId partition) {
       return std::ranges::count_if(table->holders(partition),
@@ -137,6 +142,38 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
   }
 }
 
+// Those that no longer stand for the same table, materialized view or user.
+std::set<Name> names_removed(const State& before, const State& after) {
+  std::set<Name> names;
+  const auto collect = [&](const auto& old_defs, const auto& defs, auto identity, bool is_user) {
+    if (old_defs == defs) return;
+    for (const auto& [name, old] : old_defs) {
+      const auto def = find(defs, name);
+      if (!def || (*def).*identity != (*old).*identity) names.insert({name, is_user});
+    }
+  };
+  collect(before.tables, after.tables, &TableDef::id, false);
+  collect(before.views, after.views, &ViewDef::id, false);
+  collect(before.users, after.users, &User::incarnation, true);
+  return names;
+}
+
+// Each runs to its end, whatever becomes of the others.
+Task<Result<>> await_all(Runtime& runtime, std::vector<Task<>> fences) {
+  Result<> outcome;
+  const auto see_through = [&](size_t fence) -> Task<> {
+    try {
+      co_await fences[fence];
+    } catch (const Error& error) {
+      // A table that is dropped meanwhile has a fence of its own.
+      if (error.is(sqlstate::kUndefinedTable) || !outcome) co_return;
+      outcome = std::unexpected(error.is(sqlstate::kUnavailable) ? error : unfinished(error));
+    }
+  };
+  co_await for_each_index(runtime, fences.size(), fences.size(), see_through);
+  co_return outcome;
+}
+
 }  // namespace
 
 Result<State> replayed(const State& before, Bytes logged_change) {
@@ -170,23 +207,59 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
   std::vector<Task<>> fences;
   for (const auto& [name, old] : before->tables) {
     if (const partition::TablePtr table = find(after->tables, old->id); !table) {
-      fences.push_back(await_removal(router.rpc(), old, after->version));
+      fences.push_back(await_removal(router.rpc(), old, after));
     } else if (table->epoch > old->epoch) {
       fences.push_back(await_epoch(router, old, table));
     }
   }
-  Result<> outcome;
-  const auto see_through = [&](size_t fence) -> Task<> {
-    try {
-      co_await fences[fence];
-    } catch (const Error& error) {
-      // A table that is dropped meanwhile has a fence of its own.
-      if (error.is(sqlstate::kUndefinedTable) || !outcome) co_return;
-      outcome = std::unexpected(error.is(sqlstate::kUnavailable) ? error : unfinished(error));
+  co_return co_await await_all(router.runtime(), std::move(fences));
+}
+
+void Removals::note(const State& before, const State& after) {
+  Removal removal{after.version, router_.runtime().now() + kRemovalKeptFor, names_removed(before, after)};
+  if (removal.names.empty()) return;
+  for (const auto& [name, old] : before.tables) {
+    const partition::TablePtr table = find(after.tables, name);
+    if (table && table->id == old->id) {
+      if (table->epoch > old->epoch) removal.fenced.insert(old->id);
+    } else if (!old->rollup) {
+      removal.dropped.push_back(old);
     }
-  };
-  co_await for_each_index(router.runtime(), fences.size(), fences.size(), see_through);
+  }
+  if (removals_.size() == kRemovalsMax) removals_.pop_front();
+  removals_.push_back(std::move(removal));
+}
+
+Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State> state) {
+  const Instant now = router_.runtime().now();
+  std::erase_if(removals_, [&](const Removal& removal) { return removal.forgotten_at < now; });
+  std::set<uint64_t> versions;
+  std::set<partition::TableId> fenced;
+  std::vector<Task<>> fences;
+  for (Removal& removal : removals_) {
+    if (std::ranges::none_of(names, [&](const Name& name) { return removal.names.contains(name); })) continue;
+    removal.forgotten_at = now + kRemovalKeptFor;
+    versions.insert(removal.version);
+    fenced.insert(removal.fenced.begin(), removal.fenced.end());
+    for (const partition::TablePtr& table : removal.dropped)
+      fences.push_back(await_removal(router_.rpc(), table, state));
+  }
+  for (const partition::TableId id : fenced) {
+    if (const partition::TablePtr table = find(state->tables, id))
+      fences.push_back(await_epoch(router_, table, table));
+  }
+  if (fences.empty()) co_return {};
+  const Result<> outcome = co_await await_all(router_.runtime(), std::move(fences));
+  if (outcome) std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
   co_return outcome;
+}
+
+Task<Result<>> Removals::await_earlier(std::shared_ptr<const State> before,
+                                       std::shared_ptr<const State> after) {
+  std::erase_if(removals_, [&](const Removal& removal) {
+    return before->version < removal.version && removal.version <= after->version;
+  });
+  co_return co_await await(names_removed(*before, *after), after);
 }
 
 }  // namespace millrace::catalog

@@ -5,7 +5,9 @@
 // still accepts.
 #pragma once
 
-#include "catalog/change.h"
+#include <deque>
+
+#include "catalog/service.h"
 #include "partition/router.h"
 
 namespace millrace::catalog {
@@ -23,5 +25,31 @@ bool may_take_a_right(const State& before, const State& after);
 // group that this needs has no majority; it gets there by itself when it has.
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
                             std::shared_ptr<const State> after);
+
+// A drop or a rename that is repeated finds its name gone, yet has to wait as its first try did. So each node
+// remembers for a while which names it has seen go, and which fences went with them.
+class Removals {
+ public:
+  explicit Removals(partition::Router& router) : router_(router) {}
+
+  // Call it with each state that the node passes to.
+  void note(const State& before, const State& after);
+  // As await_fences(), for all that took away one of these names.
+  Task<Result<>> await(std::set<Name> names, std::shared_ptr<const State> state);
+  // The same for the names that went between two states, whose own fences have been seen through.
+  Task<Result<>> await_earlier(std::shared_ptr<const State> before, std::shared_ptr<const State> after);
+
+ private:
+  struct Removal {
+    uint64_t version = 0;
+    Instant forgotten_at;
+    std::set<Name> names;
+    std::vector<partition::TablePtr> dropped;
+    std::set<partition::TableId> fenced;
+  };
+
+  partition::Router& router_;
+  std::deque<Removal> removals_;
+};
 
 }  // namespace millrace::catalog

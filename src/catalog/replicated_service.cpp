@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalog/fence.h"
-
 namespace millrace::catalog {
 namespace {
 
@@ -96,6 +94,7 @@ void ReplicatedService::publish(StatePtr state) {
     left_behind_in_ = term;
     was_member_ = false;  // Its joining may be among what was lost.
   }
+  removals_.note(*state_, *state);
   state_ = state;
   if (state->cluster != 0) record_identity(state->cluster);
   try {
@@ -231,9 +230,17 @@ Task<Result<>> ReplicatedService::change(Change change) {
   const Result<> made = co_await consult(Proposal{runtime_.random(), std::move(change)}, kChangePatience);
   if (!made) co_return made;
   const StatePtr after = state_;
-  const Result<> fenced = co_await await_fences(router_, before, after);
+  Result<> fenced = co_await await_fences(router_, before, after);
+  // What it has dropped may have been made by a try that dropped another of that name.
+  if (fenced) fenced = co_await removals_.await_earlier(before, after);
   // Until then a partition could still renew a lease.
   if (fenced && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
+  co_return fenced;
+}
+
+Task<Result<>> ReplicatedService::await_removal_of(Name name) {
+  const Result<> fenced = co_await removals_.await({name}, state_);
+  if (fenced && name.is_user) co_await lease_.outlast_others(state_);
   co_return fenced;
 }
 

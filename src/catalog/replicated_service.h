@@ -1,6 +1,7 @@
 // The catalog as a real node has it.
 #pragma once
 
+#include "catalog/fence.h"
 #include "catalog/identity.h"
 #include "catalog/keeper.h"
 #include "catalog/lease.h"
@@ -32,6 +33,7 @@ class ReplicatedService final : public Service {
   StatePtr state() const override { return state_; }
   Signal& changes() override { return changes_; }
   Task<Result<>> change(Change change) override;
+  Task<Result<>> await_removal_of(Name name) override;
   Task<Result<>> sync() override;
   Task<> sync_if_out_of_touch() override;
   Task<Result<>> confirm_rights(std::span<const uint32_t> relations) override {
@@ -116,6 +118,7 @@ class ReplicatedService final : public Service {
   std::vector<Future<Result<>>> sync_waiters_;
 
   Lease lease_{router_, *this};
+  Removals removals_{router_};
   std::vector<std::shared_ptr<void>> handlers_;
   TaskScope tasks_;
 };

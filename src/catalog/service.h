@@ -6,6 +6,14 @@
 
 namespace millrace::catalog {
 
+// Users have a space of names of their own.
+struct Name {
+  std::string text;
+  bool is_user = false;
+
+  auto operator<=>(const Name&) const = default;
+};
+
 // The copy is kept on disk and follows the catalog's group, so it stays usable while that group is down.
 class Service {
  public:
@@ -19,6 +27,8 @@ class Service {
   // Returns once state() shows the change, which is made at most once, and no request can get past it. After
   // kUnavailable it may or may not have been made.
   virtual Task<Result<>> change(Change change) = 0;
+  // For a statement that finds a name gone: waits as the change() that took it away did, if that was lately.
+  virtual Task<Result<>> await_removal_of(Name /*name*/) { co_return {}; }
   // Returns once state() shows every change that any node finished before this call. Costs one round trip,
   // shared between concurrent callers. Fails with kUnavailable within two seconds if the catalog's group is
   // down; readers should then carry on with state().

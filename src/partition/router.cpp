@@ -85,19 +85,26 @@ Task<> Router::inquire(Address node, Address witness) {
   inquired_after_.erase(node);
 }
 
-// If all the others are suspected, the one that was just tried is asked again, unless it is too.
+// If all the others are suspected and have no detour, the one that was just tried is asked again, unless it
+// is suspected too. It may be as cut off from them as this node is, or be this node.
 void Router::try_next_replica(Guess& guess, const TableDef& table, PartitionId partition) {
   const Replicas replicas =
       guess.told.table_version > table.version ? guess.told.holders : table.holders(partition);
   const auto next = [&]() -> const Address& { return replicas[++guess.turn % replicas.size()]; };
-  for (size_t step = 0; step < replicas.size(); ++step) {
-    if (const Address& replica = next(); replica != guess.leader && !rpc_.suspects(replica)) {
-      guess.leader = replica;
-      return;
+  const auto turn_to = [&](auto is_fit) {
+    for (size_t step = 0; step < replicas.size(); ++step) {
+      if (const Address& replica = next(); replica != guess.leader && is_fit(replica)) {
+        guess.leader = replica;
+        return true;
+      }
     }
-  }
-  if (std::ranges::count(replicas, guess.leader) == 0 || rpc_.suspects(guess.leader)) guess.leader = next();
-  if (std::ranges::all_of(replicas, std::bind_front(&Rpc::suspects, &rpc_))) seek_detours(table, replicas);
+    return false;
+  };
+  if (turn_to([&](const Address& replica) { return !rpc_.suspects(replica); })) return;
+  if (!turn_to([&](const Address& replica) { return rpc_.can_reach(replica); }) &&
+      (std::ranges::count(replicas, guess.leader) == 0 || rpc_.suspects(guess.leader)))
+    guess.leader = next();
+  seek_detours(table, replicas);
 }
 
 // No replica can lead the way to the others, so a node of another partition is asked to, or else any.

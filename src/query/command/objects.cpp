@@ -50,6 +50,7 @@ Task<std::string> drop_relations(SessionState& session, Binder& binder, const Pg
   for (const Node* object : MILLRACE_LIST(drop, objects)) {
     const std::vector<std::string> parts = strings_of(items_of(*object));
     const std::string name = relation_name(schema_in(parts), parts.back());
+    if (!state.has_relation(name)) or_throw(co_await session.engine.catalog.await_removal_of({name}));
     if (const auto id = owned_relation(session, binder.environment, name, drop.remove_type, drop.missing_ok))
       listed[{state.relations_under(*id).size(), *id}] = name;
   }
@@ -70,6 +71,8 @@ Task<std::string> rename_view(SessionState& session, Binder& binder, const PgQue
                 rename.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
             "RENAME of anything but a view");
   const std::string name = relation_name(*rename.relation);
+  if (!binder.environment.catalog->has_relation(name))
+    or_throw(co_await session.engine.catalog.await_removal_of({name}));
   if (const auto id =
           owned_relation(session, binder.environment, name, rename.rename_type, rename.missing_ok))
     co_await change_catalog(session, binder.environment, {catalog::RenameView{*id, rename.newname}});

@@ -111,6 +111,8 @@ Task<std::string> drop_users(SessionState& session, Binder& binder, const PgQuer
   std::vector<std::string> names;
   for (const Node* role : MILLRACE_LIST(drop, roles)) {
     const std::string name = user_name(session, *role->role_spec);
+    if (!state.users.contains(name))
+      or_throw(co_await session.engine.catalog.await_removal_of({.text = name, .is_user = true}));
     if (drop.missing_ok && (!state.users.contains(name) || std::ranges::count(names, name) > 0)) {
       session.notice_skipping(Error(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name));
     } else {

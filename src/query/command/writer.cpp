@@ -86,9 +86,20 @@ class StreamWriter : public Writer {
     ended_one_.notify();
   }
 
+  // The statement may have been bound by an old copy of the catalog.
+  [[noreturn]] void rethrow_failure() const {
+    try {
+      std::rethrow_exception(failure_);
+    } catch (const Error& error) {
+      const partition::TablePtr now = session_.engine.catalog.state()->stream_table(request_.table()->name);
+      if (!error.is(sqlstate::kUndefinedTable) || !now || now->id == request_.table()->id) throw;
+      throw Error(sqlstate::kUnavailable, "table \"{}\" has been made anew; send all rows again", now->name);
+    }
+  }
+
   Task<> wait_for_fewer_than(size_t writes) {
     while (writes_.size() >= writes) co_await ended_one_.wait();
-    if (failure_) std::rethrow_exception(failure_);
+    if (failure_) rethrow_failure();
     if (const uint64_t rows = request_.tally()[Outcome::kUnacknowledged]; rows > 0) {
       throw Error(sqlstate::kUnavailable,
                   "{} rows are unacknowledged, because a partition of \"{}\" has no majority or no room; it "

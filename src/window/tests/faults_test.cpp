@@ -255,6 +255,25 @@ TEST_F(Faults, FinalsGetAroundACutBetweenOneNodeAndAllReplicasOfAGroup) {
   }
 }
 
+TEST_F(Faults, FinalsGetAroundACutBetweenAReplicaOfTheClockAndItsPeers) {
+  form(5);
+  const TestView& view = create({.window = {10s, 10s}, .keys = {"district"}});
+  subscribe(0, all_views());
+  feed_for(20s);
+  for (const Address& node : table->clock) {
+    SCOPED_TRACE(node);
+    for (const Address& other : table->clock) {
+      if (other == node) continue;
+      world->cut(node, other);
+      world->cut(other, node);
+    }
+    feed_for(20s);
+    expect_finals(view);
+    world->heal();
+    feed_for(15s);
+  }
+}
+
 TEST_F(Faults, ANodeThatWasCutOffWithItsSubscribersDoesNotScanAWindowAgain) {
   form(6);
   const TestView& view = create({.window = {5min, 10s}, .keys = {"district"}});
