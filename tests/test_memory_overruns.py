@@ -170,6 +170,19 @@ def test_millions_of_meters_at_one_instant(small: Cluster) -> None:
     assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(3,)]
 
 
+def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB", "--threads", "8"])
+    cluster.form()
+    create_table(cluster[0], "kw int", partitions=24)
+    for first in range(0, 8000000, 500000):
+        cluster[0].sql(f"""INSERT INTO t SELECT g * 173, to_timestamp({first / 8e5}), (g % 1000000 = 0)::int
+                           FROM generate_series({first}, {first + 499999}) g""")
+    cluster[0].sql("CALL seal('t', to_timestamp(10))")
+    cluster[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)
+                      FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2 HAVING sum(kw) > 0""")
+    assert within_memory(cluster.nodes, lambda: cluster[0].sql("SELECT count(*) FROM v")) == [(8,)]
+
+
 def create_view_by_meter(small: Cluster) -> None:
     create_table(small[0], "kw int", partitions=6)
     small[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)

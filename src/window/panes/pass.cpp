@@ -1,5 +1,6 @@
 #include "window/panes/pass.h"
 
+#include "base/handle.h"
 #include "base/stoppable.h"
 #include "window/panes/scan.h"
 
@@ -9,6 +10,8 @@ namespace {
 constexpr size_t kPanesMax = 8192;
 // What a scan takes before it has any groups: its cursors' blocks and its pool.
 constexpr size_t kScanBytesReserved = size_t{8} << 20;
+// What the fillers hold is charged between steps.
+constexpr size_t kStepBytes = size_t{24} << 20;
 
 // A scan decodes its records and returns cells of its own, so each must have this much work for a record.
 constexpr size_t kWorkPerScan = 1024;
@@ -36,12 +39,23 @@ TimeRange around(Timestamp time, TimeRange range) {
                             : TimeRange{.begin = range.end};
 }
 
+// The room that the running steps of some jobs may need. Jobs that divide a scan grow at the same moments, so
+// each must not count on the same room.
+struct Growth {
+  size_t bytes = 0;
+  Signal lessened;
+};
+
 // One scan, with a filler for each of its passes.
 class Job {
  public:
   // Only the first of the jobs that have a pass uses the pass's own filler.
-  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first)
-      : context_(context), priority_(pace.priority), is_limited_(!pace.is_apart), charge_(context) {
+  Job(const Context& context, std::span<Pass* const> passes, const Pace& pace, bool is_first, Growth& growth)
+      : context_(context),
+        growth_(growth),
+        priority_(pace.priority),
+        is_limited_(!pace.is_apart),
+        charge_(context) {
     for (Pass* pass : passes)
       fillers_.emplace_back(pass, is_first && pass->filler
                                       ? pass->filler
@@ -63,16 +77,19 @@ class Job {
                            for (const Source& source : sources) opened->read(source.records, source.after);
                            return opened;
                          });
+    const size_t step_bytes = std::min(kStepBytes, context_.memory->limit_bytes / 16);
     for (bool has_more = true; has_more;) {
-      const auto step = [scan] { return scan->step(); };
+      const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved);
+      const auto step = [scan, step_bytes] { return scan->step(step_bytes); };
       has_more = co_await (is_limited_ ? offload_stoppable(context_.runtime, priority_, step)
                                        : context_.slow_work->run(priority_, step));
       processor_time_ += scan->take_processor_time();
       if (is_limited_ && has_more) watch_costs(*scan);
-      keep_in_bounds(*scan, std::max(reserved, scan->memory_bytes()));
+      keep_in_bounds(*scan, reserved);
     }
     context_.runtime.metrics()["window_records_scanned_total"] += scan->records_read();
 
+    const std::shared_ptr<void> room = co_await room_to_grow(*scan, reserved);
     std::vector<Task<>> takings;
     for (const auto& [pass, filler] : fillers_) {
       note_cost(*filler);
@@ -121,9 +138,28 @@ class Job {
     for (Pass* pass : dear) pass->is_slow |= balance.count() > 0;
   }
 
+  // The room lasts as long as the result. One job at a time always has it.
+  Task<std::shared_ptr<void>> room_to_grow(Scan& scan, size_t reserved) {
+    const auto needed = [this] {
+      size_t bytes = 0;
+      for (const auto& [pass, filler] : fillers_) bytes = std::max(bytes, filler->memory_bytes());
+      return bytes;
+    };
+    while (growth_.bytes > 0 && !context_.memory->has_room_for(growth_.bytes + needed())) {
+      co_await growth_.lessened.wait();
+      keep_in_bounds(scan, reserved);
+    }
+    const size_t bytes = needed();
+    growth_.bytes += bytes;
+    co_return on_release([&growth = growth_, bytes] {
+      growth.bytes -= bytes;
+      growth.lessened.notify();
+    });
+  }
+
   // One set's size must not be another's trouble, so only the largest is given up.
-  void keep_in_bounds(Scan& scan, size_t other_bytes) {
-    size_t bytes = other_bytes;
+  void keep_in_bounds(Scan& scan, size_t reserved) {
+    size_t bytes = std::max(reserved, scan.memory_bytes());
     std::pair<size_t, Pass*> largest;
     for (const auto& [pass, filler] : fillers_) {
       const size_t own = filler->memory_bytes();
@@ -145,6 +181,7 @@ class Job {
   }
 
   const Context& context_;
+  Growth& growth_;
   Priority priority_;
   bool is_limited_;
   Instant began_at_ = context_.runtime.now();
@@ -186,6 +223,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
   const bool is_history = pace.priority == Priority::kScan;
   const std::vector<Team> teams =
       in_teams(passes, is_history ? (pace.workers + sources.size() - 1) / sources.size() : pace.workers);
+  Growth growth{.lessened = Signal(context.runtime)};
   std::list<Job> jobs;
   std::vector<Task<>> running;
   for (const Team& team : teams) {
@@ -195,7 +233,7 @@ Task<> scan_for(const Context& context, std::vector<Pass*> passes, TimeRange tim
     std::vector<std::vector<Source>> shares(std::clamp<size_t>(worth, 1, sources.size()));
     for (size_t i = 0; i < sources.size(); ++i) shares[i % shares.size()].push_back(sources[i]);
     for (size_t i = 0; i < shares.size(); ++i) {
-      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0);
+      Job& job = jobs.emplace_back(context, team.passes, pace, i == 0, growth);
       running.push_back(job.run(std::move(shares[i]), time, event_time));
     }
   }

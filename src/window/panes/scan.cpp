@@ -14,8 +14,6 @@ constexpr size_t kStepBatches = 512;
 // Nothing can be decided during a batch, so one that would be many steps' work is added in parts.
 constexpr uint64_t kBatchWorkMax = 8 * kStepWork;
 constexpr size_t kFewRows = 256;
-// What the fillers hold is charged between steps.
-constexpr size_t kStepBytes = size_t{24} << 20;
 // Sets that have finer panes than this split the pool's batches for themselves.
 constexpr Duration kPoolStepMin = 1s;
 
@@ -94,16 +92,16 @@ void Scan::read(const lsm::Snapshot& records, uint64_t position) {
   std::ranges::move(records.scan(spec_), std::back_inserter(cursors_));
 }
 
-bool Scan::step() {
+bool Scan::step(size_t bytes) {
   const Duration began = processor_time();
-  const bool has_more = take_step();
+  const bool has_more = take_step(bytes);
   processor_time_ += processor_time() - began;
   return has_more;
 }
 
-bool Scan::take_step() {
+bool Scan::take_step(size_t bytes) {
   const uint64_t enough = work() + kStepWork;
-  const size_t full = filled_bytes() + kStepBytes;
+  const size_t full = filled_bytes() + bytes;
   for (size_t left = kStepBatches; left > 0 && work() < enough && filled_bytes() < full; --left) {
     if (fillers_.empty() || !add_batch()) return false;
     // A part of a batch that had to be cut is a step's worth.

@@ -29,8 +29,8 @@ class Scan {
   // Adds a partition's records that were logged after `position`. Zero is before every record.
   void read(const lsm::Snapshot& records, uint64_t position);
 
-  // Works for a few milliseconds. False once it is done.
-  bool step();
+  // Works for a few milliseconds, or until the fillers have grown by `bytes`. False once it is done.
+  bool step(size_t bytes);
   // Gives no more records to one of the fillers.
   void leave_out(const Filler& filler);
 
@@ -72,7 +72,7 @@ class Scan {
   size_t rows_worth_a_step() const;
   void add_timed(TimeRange extent);
   void add_some_waiting();
-  bool take_step();
+  bool take_step(size_t bytes);
   // False once every record has been added.
   bool add_batch();
 
