@@ -74,7 +74,7 @@ TEST_F(Rollups, ReadersAndSubscribersGetWindowsWhoseRecordsAreGone) {
 }
 
 TEST_F(Rollups, ASavedWindowThatADiskFailsToReadIsAskedForAgain) {
-  form(3, 1, {.retention = 30s}, size_t{16} << 20);  // So small that saved windows are flushed to files.
+  form(3, 1, {.retention = 30s}, size_t{8} << 20);  // So small that saved windows are flushed to files.
   const TestView& view = create({.window = {10s, 10s}, .keys = {"meter"}});
   keep(view);
   for (int window = 0; window < 40; ++window) {
