@@ -504,3 +504,22 @@ def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
         while ends[-1] != at(30):
             ends.append(next_with(messages, type="window")["window_end"])
         assert at(old + 10) not in ends
+
+
+@pytest.mark.xfail(reason="tools-41: a new group is founded on nodes that were given up",
+                   raises=pytest.fail.Exception, strict=True)
+def test_a_first_view_runs_while_the_nodes_that_were_given_up_are_still_placed(cluster: Cluster) -> None:
+    meters = Meters(cluster[2], view=False, partitions=1)
+    meters.save(reading(1, 1))
+    cluster.restart()   # So that the survivor surely has the record.
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+
+    said = cluster.run("recover", "--accept-loss").stdout
+    meters.node.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    count = f"SELECT count(*) FROM {meters.view} WHERE window_status = 'final'"
+    eventually(lambda: meters.node.http("/v1/sql", count).json().get("rows") == [[1]])
+    if " waits for " in said:
+        pytest.fail("the view needed a second recovery")
