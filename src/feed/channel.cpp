@@ -1,6 +1,7 @@
 #include "feed/channel.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace millrace::feed {
 namespace {
@@ -12,6 +13,8 @@ using partition::ReportReceipt;
 constexpr Duration kReportPeriod = 250ms;
 // A named feed that the clock has heard open this recently need not be announced again before a write.
 constexpr Duration kOpenLifetime = 1s;
+// A request that begins later than this after its arrival does not undo a close that came in between.
+constexpr Duration kDelayMax = 1s;
 constexpr Duration kWaitForClock = 1500ms;
 constexpr Duration kWaitToLeave = 3s;
 constexpr Duration kWaitForStatedProgress = 4s;
@@ -33,11 +36,12 @@ Channel::Channel(partition::Router& router, partition::TableId table, std::strin
       next_{.feed = std::move(feed), .sender = runtime_.random()},
       wanted_(runtime_) {}
 
-uint64_t Channel::begin() {
+uint64_t Channel::begin(std::optional<Instant> arrived_at) {
+  const Instant arrival = arrived_at.value_or(runtime_.now());
   const bool known_open = named() && opened_at_ && runtime_.now() - *opened_at_ < kOpenLifetime;
-  accounts_[++last_number_] = {.began_at = runtime_.now(), .announced = known_open};
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .arrived_at = arrival, .announced = known_open};
   next_.opens = true;
-  last_began_at_ = runtime_.now();
+  last_began_at_ = std::max(last_began_at_, runtime_.now() - arrival < kDelayMax ? runtime_.now() : arrival);
   wake();
   return last_number_;
 }
@@ -56,10 +60,18 @@ void Channel::hold_from(uint64_t request, Timestamp time) {
   earliest = std::min(earliest.value_or(time), time);
 }
 
-std::shared_ptr<void> Channel::note_write() {
+std::shared_ptr<void> Channel::note_write(uint64_t request) {
   next_.active = true;
   ++writes_;
-  return {this, [](Channel* channel) { --channel->writes_; }};
+  ++accounts_.at(request).writes;
+  accounts_.at(request).is_passed = false;
+  return {this, [request](Channel* channel) {
+            --channel->writes_;
+            const auto account = channel->accounts_.find(request);
+            if (account == channel->accounts_.end()) return;
+            --account->second.writes;
+            account->second.wrote_at = channel->runtime_.now();
+          }};
 }
 
 // A record from the future says only that a clock is wrong. Late and expired ones count although they are set
@@ -82,9 +94,35 @@ partition::TimeSample Channel::take_times(uint64_t request) {
 }
 
 Task<> Channel::report(partition::TimeSample times) {
+  const std::optional<Duration> timeout = router_.table(table_)->options.feed_timeout;
   accounts_[++last_number_] = {.began_at = runtime_.now(), .times = std::move(times)};
   wake();
+  pass_stalled(last_number_, {}, timeout);
   co_await finish(last_number_, {});
+}
+
+void Channel::pass_stalled(uint64_t request, Progress progress, std::optional<Duration> timeout) {
+  if (!named() || !timeout) return;
+  const auto own = accounts_.find(request);
+  const auto reach = [](Account& account, Progress said) -> std::optional<Timestamp> {
+    if (said.is_stated()) return said.kind == Progress::Kind::kNow ? kEndOfTime : said.time;
+    return account.times.empty() ? std::nullopt : std::optional(account.times.median());
+  };
+  std::optional<Timestamp> through;
+  std::vector<Account*> stalled;
+  for (auto& [number, account] : std::ranges::subrange(accounts_.begin(), own)) {
+    if (account.progress) {
+      through = std::max(through, reach(account, *account.progress));
+    } else if (!account.is_passed) {
+      if (account.writes > 0 || own->second.began_at - account.wrote_at <= *timeout) return;
+      stalled.push_back(&account);
+    }
+  }
+  if (stalled.empty()) return;
+  through = std::max(through, reach(own->second, progress));
+  if (!through) return;
+  for (Account* account : stalled) account->is_passed = true;
+  next_.incomplete_through = std::max(next_.incomplete_through, through);
 }
 
 Task<> Channel::finish(uint64_t request, Progress progress) {
@@ -137,7 +175,7 @@ void Channel::release_finished() {
     if (account->second.progress) {
       release(account->second);
       account = accounts_.erase(account);
-    } else if (named()) {
+    } else if (named() && !account->second.is_passed) {
       break;
     } else {
       ++account;
@@ -160,7 +198,7 @@ void Channel::release(Account& account) {
   }
   if (!account.times.empty()) next_.event_time = std::max(next_.event_time, {account.times.median()});
   if (is_stated) next_.stated.insert(progress.time);
-  if (progress.kind == Progress::Kind::kNow) caught_up_at_ = std::max(caught_up_at_, {account.began_at});
+  if (progress.kind == Progress::Kind::kNow) caught_up_at_ = std::max(caught_up_at_, {account.arrived_at});
 }
 
 void Channel::add_waiter(Waiter waiter) {
@@ -200,10 +238,12 @@ Task<> Channel::keep_reporting() {
       report.repeats = true;
     }
     holding_ = false;
-    const bool durable = report.repeats || !report.stated.empty() || caught_up_at_ || leaving_;
+    const bool durable =
+        report.repeats || !report.stated.empty() || caught_up_at_ || leaving_ || report.incomplete_through;
 
     const Result<ReportReceipt> receipt =
         co_await deliver(report, std::exchange(caught_up_at_, std::nullopt), durable);
+    if (!receipt) next_.incomplete_through = std::max(next_.incomplete_through, report.incomplete_through);
     if (receipt && report.opens) opened_at_ = runtime_.now();
     if (!receipt || receipt->committed) {
       uncommitted.reset();
@@ -225,6 +265,7 @@ Task<Result<ReportReceipt>> Channel::deliver(FeedReport report, std::optional<In
     report.ages.clear();
     report.renewed_ago.clear();
     for (const auto& [number, account] : accounts_) {
+      if (account.is_passed) continue;
       report.running.push_back(number);
       report.ages[number] = age_of(number);
       if (named()) break;  // The others count after it.

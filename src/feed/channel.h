@@ -16,12 +16,12 @@ class Channel {
   bool idle() const { return tasks_.size() == 0; }
 
   // Returns the new request's number.
-  uint64_t begin();
+  uint64_t begin(std::optional<Instant> arrived_at);
   // Returns once the clock knows to wait for the request, or has been out of reach for a moment: the
   // watermark cannot move without the clock, so there is no need to hold up records for it.
   Task<> announce(uint64_t request);
-  // Keeps the feed from being taken for silent while the result lives.
-  [[nodiscard]] std::shared_ptr<void> note_write();
+  // Keeps the feed and the request from being taken for silent while the result lives.
+  [[nodiscard]] std::shared_ptr<void> note_write(uint64_t request);
   // Keeps the watermark from passing `time` while the request runs, if it is unnamed.
   void hold_from(uint64_t request, Timestamp time);
   // Says that the request has input which it cannot send yet, so that its hold's timeout begins again.
@@ -32,6 +32,9 @@ class Channel {
                      std::span<const Outcome> outcomes);
   // Gives up that evidence, for report().
   partition::TimeSample take_times(uint64_t request);
+  // Call before finish(). If the earlier requests had been silent for `timeout` when this one began, the feed
+  // goes on without them until they write again, and finals say so.
+  void pass_stalled(uint64_t request, Progress progress, std::optional<Duration> timeout);
   Task<> finish(uint64_t request, Progress progress);
   // As a request that ends with such records, but it does not open the feed.
   Task<> report(partition::TimeSample times);
@@ -43,6 +46,10 @@ class Channel {
  private:
   struct Account {
     Instant began_at;
+    Instant arrived_at;
+    Instant wrote_at = began_at;
+    size_t writes = 0;       // Under way.
+    bool is_passed = false;  // Later requests do not wait for it.
     std::optional<Instant> renewed_at;
     partition::TimeSample times;
     std::optional<Timestamp> earliest;

@@ -36,8 +36,9 @@ std::string Tally::describe_aside() const {
 Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose)
     : channel_(std::move(channel)),
       table_(std::move(table)),
-      sender_(channel_->router(), table_, std::move(terms)),
-      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(channel_->begin())) {}
+      sender_(channel_->router(), table_, terms),
+      number_(purpose == Purpose::kResend ? std::nullopt : std::optional(channel_->begin(terms.arrived_at))) {
+}
 
 Request::Request(Request&&) noexcept = default;
 
@@ -70,7 +71,7 @@ Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> asid
   const Instant deadline = channel->router().runtime().now() + patience;
   const Column event_times = aside_as ? Column{} : rows.columns[table_->event_time];
   const auto times = aside_as ? std::span<const int64_t>() : event_times.as<int64_t>();
-  const std::shared_ptr<void> writing = number_ ? channel->note_write() : nullptr;
+  const std::shared_ptr<void> writing = number_ ? channel->note_write(*number_) : nullptr;
   if (number_) keep_hold(rows.rows);
   ++writes_unfinished_;
   if (number_) co_await channel->announce(*number_);
@@ -127,6 +128,7 @@ Task<> Request::finish(Progress progress) {
   } else if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
     channel->abandon(*number_);
   } else {
+    channel->pass_stalled(*number_, progress, table_->options.feed_timeout);
     co_await channel->finish(*number_, progress);
   }
 }

@@ -20,7 +20,7 @@ struct Progress {
   enum class Kind : uint8_t {
     kFromRecords,  // The median of recent event times, less the lateness.
     kUnchanged,
-    kNow,     // Caught up: the cluster's clock when the request began, less the lateness.
+    kNow,     // Caught up: the cluster's clock when the request arrived, less the lateness.
     kStated,  // `time`
   };
 

@@ -12,8 +12,9 @@ struct Terms {
   std::function<void()> authorise;
   // Set if fields were matched to columns by name: how their values were read.
   std::optional<format::Options> named_fields;
-  format::Conventions conventions;  // Likewise.
-  bool is_restored = false;         // As in WriteRows.
+  format::Conventions conventions;    // Likewise.
+  bool is_restored = false;           // As in WriteRows.
+  std::optional<Instant> arrived_at;  // If that may be long before the request begins.
 };
 
 // What only the reader knows of some rows.

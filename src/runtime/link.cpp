@@ -5,6 +5,7 @@
 #include "runtime/connect.h"
 #include "runtime/endpoint.h"
 #include "runtime/socket_owner.h"
+#include "runtime/tcp_state.h"
 
 namespace millrace {
 namespace {
@@ -177,8 +178,17 @@ void Link::rewatch() {
   fail_after(kRedialPause, "the kernel cannot watch more sockets", Blame::kSetup);
 }
 
+// A link that has just been read costs no system call.
+bool Link::was_given_up() const {
+  if (ends_->side != Stream::Side::kAccepted || !is_reading()) return false;
+  if (phase_ == Phase::kOpen && std::chrono::steady_clock::now() - heard_at_ < kLongUnread) return false;
+  return has_hung_up(stream_->socket()) &&
+         time_since(stream_->socket(), &tcp_info::tcpi_last_data_recv) >= kLongUnread;
+}
+
 // The rest of a frame goes straight to its place, and whatever follows it to the stream's scratch.
 void Link::read() {
+  if (was_given_up()) return on_error(Error(sqlstate::kUnavailable, "the connection was closed"));
   heard_at_ = std::chrono::steady_clock::now();
   for (size_t total = 0; is_reading();) {
     Buffer& message = arriving_[frame_.lane].bytes;

@@ -103,6 +103,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   bool is_reading() const { return phase_ == Phase::kGreeting || phase_ == Phase::kOpen; }
   bool is_in_message() const { return frame_missing_ > 0 || arriving_[frame_.lane].left > 0; }
+  bool was_given_up() const;
   void rewatch();
   void write_soon();
   void take(std::string_view input);

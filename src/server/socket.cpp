@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
@@ -11,6 +10,7 @@
 
 #include "base/async.h"
 #include "runtime/endpoint.h"
+#include "runtime/tcp_state.h"
 
 namespace millrace::server {
 namespace {
@@ -48,20 +48,28 @@ class TcpSocket final : public Socket {
     if (peer.is_v6() && peer.to_v6().is_v4_mapped())
       peer = make_address_v4(asio::ip::v4_mapped, peer.to_v6());
     from_loopback_ = peer.is_loopback();
+    // Until something is sent, the kernel counts from the connection's start.
+    const Instant connected_at = time_of(&tcp_info::tcpi_last_data_sent);
+    if (runtime_.now() - connected_at < kLongUnread) return;
+    waiting_since_ = connected_at;
+    kept_waiting_until_ = runtime_.now();
   }
 
   Channel channel() const override { return {from_loopback_, encrypted()}; }
 
-  bool hung_up() override {
-    pollfd watch{.fd = descriptor(), .events = POLLRDHUP};
-    return ::poll(&watch, 1, 0) > 0;
-  }
+  bool hung_up() override { return has_hung_up(descriptor()); }
 
   bool has_sent_within(Duration time) override {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    return getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-           std::chrono::milliseconds(info.tcpi_last_data_sent) < time;
+    const std::optional<Duration> age = time_since(descriptor(), &tcp_info::tcpi_last_data_sent);
+    return age && *age < time;
+  }
+
+  Instant input_arrived_at() const override { return input_arrived_at_; }
+
+  void refuse_if_given_up() override {
+    if (!was_kept_waiting() || !hung_up()) return;
+    throw Error(sqlstate::kUnavailable,
+                "the request waited for this node, and its connection was closed meanwhile; send it again");
   }
 
   void set_idle(bool idle) override { idle_since_ = idle ? std::optional(runtime_.now()) : std::nullopt; }
@@ -89,6 +97,7 @@ class TcpSocket final : public Socket {
   }
 
   Task<> write(std::vector<std::string_view> pieces) override {
+    kept_waiting_until_ = Instant::min();
     co_await (encrypted() ? write_tls(pieces) : write_plain(pieces));
   }
 
@@ -114,6 +123,30 @@ class TcpSocket final : public Socket {
   bool encrypted() const { return tls_ != nullptr; }
   int descriptor() { return socket_.native_handle(); }
 
+  // Never before the event, though the kernel's clock is coarse.
+  Instant time_of(uint32_t tcp_info::* event) {
+    constexpr Duration kTick = 10ms;
+    const Duration age = std::max(time_since(descriptor(), event).value_or(kTick), kTick) - kTick;
+    return runtime_.now() - age;
+  }
+
+  // It lasts a moment, since the peer's close is seen only behind the rest of a long request.
+  bool was_kept_waiting() const { return runtime_.now() - kLongUnread < kept_waiting_until_; }
+
+  // Input that lies behind the peer's own earlier requests is not kept waiting, so that counts only from this
+  // call, or from the reply just before it.
+  Task<bool> wait_for_input(Instant deadline) {
+    const Instant awaited_since = std::exchange(sent_at_, std::nullopt).value_or(runtime_.now());
+    if (!co_await wait(tcp::socket::wait_read, deadline)) co_return false;
+    const Instant arrived_at = time_of(&tcp_info::tcpi_last_data_recv);
+    // A TLS handshake or a slow body hides how long a connection's first request has waited.
+    input_arrived_at_ = was_kept_waiting() ? waiting_since_.value_or(arrived_at) : arrived_at;
+    waiting_since_.reset();
+    if (runtime_.now() - std::max(arrived_at, awaited_since) >= kLongUnread)
+      kept_waiting_until_ = runtime_.now();
+    co_return true;
+  }
+
   Task<bool> wait(tcp::socket::wait_type what, Instant deadline) {
     return wait_until_ready(runtime_, socket_, what, deadline);
   }
@@ -134,7 +167,7 @@ class TcpSocket final : public Socket {
 
   Task<bool> read_plain(Buffer& out, size_t bytes_max, Instant deadline) {
     // Waiting first, even for a fast sender, gives the loop's other work its turn.
-    while (co_await wait(tcp::socket::wait_read, deadline)) {
+    while (co_await wait_for_input(deadline)) {
       const size_t size = out.size();
       const size_t room = std::min(read_bytes_, bytes_max);
       const ssize_t got = ::recv(descriptor(), out.extend(room), room, 0);
@@ -148,7 +181,7 @@ class TcpSocket final : public Socket {
   }
 
   Task<bool> read_tls(Buffer& out, size_t bytes_max, Instant deadline) {
-    if (SSL_has_pending(tls_.get()) == 0 && !co_await wait(tcp::socket::wait_read, deadline)) co_return false;
+    if (SSL_has_pending(tls_.get()) == 0 && !co_await wait_for_input(deadline)) co_return false;
     const auto read_record = [&] {
       const size_t size = out.size();
       const int got = SSL_read(tls_.get(), out.extend(kTlsRecordBytes), kTlsRecordBytes);
@@ -169,6 +202,7 @@ class TcpSocket final : public Socket {
         vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
       }
       const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+      sent_at_ = runtime_.now();
       const ssize_t result = ::sendmsg(descriptor(), &message, MSG_NOSIGNAL);
       if (result < 0 && errno != EAGAIN && errno != EINTR) throw Disconnected();
       size_t sent = std::max<ssize_t>(result, 0);
@@ -184,7 +218,10 @@ class TcpSocket final : public Socket {
   // OpenSSL cannot gather, and each call costs a record and a system call, so small pieces are joined.
   Task<> write_tls(std::span<const std::string_view> pieces) {
     std::string record;
-    const auto send = [&] { return SSL_write(tls_.get(), record.data(), static_cast<int>(record.size())); };
+    const auto send = [&] {
+      sent_at_ = runtime_.now();
+      return SSL_write(tls_.get(), record.data(), static_cast<int>(record.size()));
+    };
     for (std::string_view piece : pieces) {
       while (record.size() + piece.size() >= kTlsRecordBytes) {
         const size_t room = kTlsRecordBytes - record.size();
@@ -203,6 +240,10 @@ class TcpSocket final : public Socket {
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   bool from_loopback_ = false;
   std::optional<Instant> idle_since_;
+  std::optional<Instant> sent_at_;        // If nothing has been read since.
+  std::optional<Instant> waiting_since_;  // If it was long in being accepted, until the first read.
+  Instant input_arrived_at_;
+  Instant kept_waiting_until_ = Instant::min();
   size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };
 

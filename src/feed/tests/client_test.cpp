@@ -343,6 +343,19 @@ TEST_F(FeedTest, ANodeWritesAroundAOneWayCutToALeader) {
   EXPECT_EQ(hosts_["b:1"]->clock(1)->reading().marks.watermark, at(50));
 }
 
+TEST_F(FeedTest, ARequestThatWasKeptWaitingDoesNotUndoALaterClose) {
+  write(all_meters(0));
+  const Instant arrived_at = router_->runtime().now();
+  world_.run_for(2s);
+  world_.run(partition::close_feed(*router_, 1, "north"));
+  Request request = client_->begin(table_, "north", {.arrived_at = arrived_at});
+  EXPECT_THAT(world_.run(request.write(batch_of(*table_, all_meters(0)), 4s)), Each(kDuplicate));
+  world_.run(request.finish());
+  EXPECT_FALSE(world_.run(partition::is_feed_open(*router_, 1, "north")));
+  write(all_meters(1));
+  EXPECT_TRUE(world_.run(partition::is_feed_open(*router_, 1, "north")));
+}
+
 TEST_F(FeedTest, ProgressWaitsForEarlierRequests) {
   Request earlier = client_->begin(table_, "north");
   EXPECT_THROW(write({{1, 200}}, {Progress::Kind::kStated, at(200)}), Error);

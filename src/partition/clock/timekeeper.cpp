@@ -126,6 +126,8 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   ClockRecord::Feed& feed = report.feed.empty() ? *record_.unnamed : open(report.feed);
   Activity& activity = activity_[report.feed];
 
+  if (report.incomplete_through && !report.feed.empty())
+    add_absences({report.feed}, std::min(*report.incomplete_through, moment.cluster_time));
   if (report.active || report.opens) {
     note_delivery(moment);
     activity.delivery_at_last_word = delivery_;
@@ -167,7 +169,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   ClockRecord::Feed& feed = place->second;
   if (!is_new && feed.state == FeedState::kOpen) return feed;
 
-  end_absences([&](const std::string& absent) { return absent == name; });
+  end_absences([&](const Absence& absence) { return absence.feed == name; });
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
   feed.state = FeedState::kOpen;
@@ -197,19 +199,21 @@ void Timekeeper::add_absences(const std::vector<std::string>& names, Timestamp t
   absences.resize(kAbsencesMax);
 }
 
-void Timekeeper::end_absences(const std::function<bool(const std::string& feed)>& is_back) {
+void Timekeeper::end_absences(const std::function<bool(const Absence&)>& is_back) {
   const Timestamp watermark = record_.marks.watermark.value_or(kBeginningOfTime);
   std::vector<Absence>& absences = record_.marks.absences;
   for (Absence& absence : absences) {
-    if (absence.through > watermark && is_back(absence.feed)) absence.through = watermark;
+    if (absence.through > watermark && is_back(absence)) absence.through = watermark;
   }
   std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
 }
 
 void Timekeeper::move_watermark(std::optional<Timestamp> to) {
   if (to <= record_.marks.watermark) return;
-  end_absences([&](const std::string& name) {
-    return record_.is_open(name) && record_.feeds.at(name).progress >= record_.marks.watermark;
+  // One that has its end already is of a stalled request, which the feed's progress does not make up for.
+  end_absences([&](const Absence& absence) {
+    return absence.through == kEndOfTime && record_.is_open(absence.feed) &&
+           record_.feeds.at(absence.feed).progress >= record_.marks.watermark;
   });
   std::vector<std::string> passed;
   for (const auto& [name, feed] : record_.feeds) {
@@ -244,7 +248,7 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& mom
   take_small_load(command.feed, moment);
   if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
   close(command.feed, moment.now);
-  end_absences([&](const std::string& absent) { return absent == command.feed; });
+  end_absences([&](const Absence& absence) { return absence.feed == command.feed; });
 }
 
 void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
@@ -256,7 +260,7 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& m
     retired.insert(name);
   }
   if (retired.empty()) return;
-  end_absences([&](const std::string& absent) { return retired.contains(absent); });
+  end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
   // Other feeds may now take the watermark over records that these had yet to send.
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
   // Earlier senders must not.

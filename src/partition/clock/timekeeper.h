@@ -134,7 +134,7 @@ class Timekeeper {
   void follow_feeds(const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
-  void end_absences(const std::function<bool(const std::string& feed)>& is_back);
+  void end_absences(const std::function<bool(const Absence&)>& is_back);
   void note_delivery(const Moment& moment);
   void take_medians(const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);

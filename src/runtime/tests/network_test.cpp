@@ -136,6 +136,25 @@ TEST(NetworkTest, AClientsCallOutlastsAStallInTheMiddleOfItsReply) {
   EXPECT_TRUE(reply) << reply.error().message();
 }
 
+TEST(NetworkTest, ANodeThatStoodStillDropsTheRequestsOfAClientThatHasGone) {
+  SystemRuntime node({.network = {.listen = "127.0.0.1:0"}});
+  Rpc rpc(node);
+  int served = 0;
+  const auto serving = rpc.serve<Echo>([&](Caller, Echo) -> Task<Echo::Reply> {
+    ++served;
+    co_return {};
+  });
+  rpc.set_gate([](const Credentials&, std::optional<Permission>) -> Result<std::string> { return "user"; });
+  std::jthread([&] {
+    SystemRuntime runtime({});
+    Rpc client(runtime);
+    EXPECT_FALSE(runtime.run(client.call(rpc.self(), Echo{}, 200ms)));
+  }).join();
+  std::this_thread::sleep_for(1500ms);
+  node.run(sleep(node, 200ms));
+  EXPECT_EQ(served, 0);
+}
+
 TEST(NetworkTest, AClientThatGivesUpOnANodeDropsWhatWaitsForIt) {
   boost::asio::io_context io;
   const boost::asio::ip::tcp::acceptor deaf = listen_on(io, "127.0.0.1:0");

@@ -17,6 +17,8 @@ class ScriptedSocket final : public Socket {
   Channel channel() const override { return {.from_loopback = true}; }
   bool hung_up() override { return true; }
   bool has_sent_within(Duration) override { return true; }
+  Instant input_arrived_at() const override { return {}; }
+  void refuse_if_given_up() override {}
   Task<bool> starts_with_tls(Instant) override { co_return false; }
   Task<> accept_tls(TlsContext, Instant) override { co_return; }
   Task<> close_gently(uint64_t /*announced_bytes*/) override { co_return; }

@@ -136,7 +136,9 @@ Task<Request> Connection::read_request() {
     head_charge_.set(2 * head_bytes);  // The buffer grows by doubling.
   }
   socket_.set_idle(false);
+  socket_.refuse_if_given_up();
   Request request = std::move(parser_->request);
+  request.arrived_at = socket_.input_arrived_at();
   if (!request.header("transfer-encoding").empty() && !parser_->chunked()) {
     throw Error(sqlstate::kProtocolViolation, "the only transfer encoding is chunked");
   }
@@ -156,6 +158,7 @@ Task<Bytes> Connection::read_body(size_t wanted_bytes) {
   Instant deadline = kNoDeadline;
   while (!parser_->is_done() && body.size() < wanted_bytes &&
          co_await receive_body(wanted_bytes / 4, deadline)) {
+    socket_.refuse_if_given_up();
     if (deadline == kNoDeadline && !body.empty()) deadline = runtime_.now() + kGatherTime;
   }
   co_return std::exchange(body, {}).share();

@@ -159,12 +159,13 @@ class RecordsCall {
         advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
         table_(std::move(table)),
         stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
-        upload_(call.services.runtime,
-                call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
-                                          {[this] { call_.require(Right::kWrite, table_->id, table_->name); },
-                                           options.values, options.conventions},
-                                          purpose),
-                [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
+        upload_(
+            call.services.runtime,
+            call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
+                                      {[this] { call_.require(Right::kWrite, table_->id, table_->name); },
+                                       options.values, options.conventions, false, call.request.arrived_at},
+                                      purpose),
+            [this](std::span<const Outcome> outcomes) { unsaved_.add(outcomes); }) {}
 
   Task<> run(feed::Progress progress) {
     if (const std::optional<Error> error = co_await failure_of(load())) {

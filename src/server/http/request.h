@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace millrace::server::http {
 
 struct Request {
@@ -13,6 +15,7 @@ struct Request {
   std::string path;  // Still percent-encoded.
   std::multimap<std::string, std::string, std::less<>> parameters;
   std::map<std::string, std::string, std::less<>> headers;  // By lower-case name.
+  Instant arrived_at;                                       // At this machine.
 
   // Fills `path` and `parameters`. Throws if the encoding is wrong.
   void set_target(std::string_view target);

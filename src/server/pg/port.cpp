@@ -106,6 +106,7 @@ Task<> Port::converse(Wire& wire) {
   const Instant deadline = services_.runtime.now() + 1min;
   std::optional<Parameters> parameters = co_await read_startup(wire, deadline);
   if (!parameters) co_return;
+  wire.socket().refuse_if_given_up();
   const auto take = [&](const std::string& name) {
     const auto entry = parameters->extract(name);
     return entry ? entry.mapped() : "";

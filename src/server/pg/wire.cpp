@@ -68,6 +68,8 @@ Task<bool> Wire::receive(size_t bytes_max, Instant deadline) {
     charge_.set(2 * before);  // The buffer grows by doubling.
     const bool received = co_await charge_.await_sender(socket_.read(input_, bytes_max, deadline));
     charge_.note_received(input_.size() - before);
+    if (message_bytes_max_ > kEarlyBytesMax)
+      socket_.refuse_if_given_up();  // A request to cancel still counts.
     co_return received;
   } catch (const Error&) {
     broken_ = true;  // The rest of the message is never read.

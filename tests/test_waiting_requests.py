@@ -1,0 +1,126 @@
+"""Requests that wait: for a node that stands still, or for their own sender."""
+
+import http.client
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from datetime import datetime, timedelta, timezone
+
+import pytest
+
+from cluster import Cluster, Node, eventually
+from meters import Meters, at, ndjson, next_with, reading, subscribe
+
+LONG_WAIT = 1.5  # Longer than a node may keep a request waiting and still take it for wanted.
+STARTUP = b"\0\0\0\x17\0\3\0\0user\0millrace\0\0"
+READY = b"Z\0\0\0\5I"
+TERMINATE = b"X\0\0\0\4"
+
+
+def connect(port: int) -> socket.socket:
+    return socket.create_connection(("127.0.0.1", port), timeout=60)
+
+
+def post(path: str, body: str) -> bytes:
+    return f"POST {path} HTTP/1.1\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+
+
+def query(sql: str) -> bytes:
+    return b"Q" + (len(sql) + 5).to_bytes(4, "big") + sql.encode() + b"\0"
+
+
+def log_in(node: Node) -> socket.socket:
+    connection, answer = connect(node.sql_port), b""
+    connection.sendall(STARTUP)
+    while not answer.endswith(READY):
+        answer += connection.recv(1)
+    return connection
+
+
+def half_close(connection: socket.socket, request: bytes) -> socket.socket:
+    """A node cannot tell that from a close, and the test can see when it is done."""
+    connection.sendall(request)
+    connection.shutdown(socket.SHUT_WR)
+    return connection
+
+
+def rest_of(connection: socket.socket) -> bytes:
+    with connection, connection.makefile("rb") as answer:
+        return answer.read()
+
+
+@contextmanager
+def standing_still(node: Node) -> Iterator[None]:
+    node.pause()
+    try:
+        yield
+        time.sleep(LONG_WAIT)
+    finally:
+        node.resume()
+
+
+@pytest.fixture
+def meters(cluster: Cluster) -> Meters:
+    return Meters(cluster[2])
+
+
+def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
+    node, insert = meters.node, f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"
+    session, patient = log_in(node), log_in(node)
+    with standing_still(node):
+        given_up = [half_close(connect(node.http_port), post("/v1/sql", insert)),
+                    half_close(connect(node.http_port), post(meters.path(feed="f"), ndjson([reading(2, 0)]))),
+                    half_close(connect(node.sql_port), STARTUP + query(insert)),
+                    half_close(session, query(insert) + TERMINATE)]
+        patient.sendall(query("SELECT 6 * 7") + TERMINATE)
+    assert [b"closed meanwhile" in rest_of(connection) for connection in given_up] == [True] * 4
+    assert b"SELECT 1" in rest_of(patient)
+    meters.save(reading(3, 0))
+    assert meters.count() == 1
+
+
+def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"
+    script = (query("SET statement_timeout = 100")
+              + query("SELECT count(*) FROM generate_series(1, 1000000000000)") * 15
+              + query("SET statement_timeout = 0 -- " + "x" * 20_000) + query(insert) + TERMINATE)
+    # On a busy machine a node may really stand still, and then refuses that try.
+    eventually(lambda: b"INSERT 0 1" in rest_of(half_close(log_in(meters.node), script)))
+    upload = post(meters.path(), ndjson([reading(2, 0)]))
+    eventually(lambda: b"200 OK" in rest_of(half_close(connect(meters.node.http_port), upload)))
+
+
+@pytest.mark.parametrize("kept_alive", [False, True])
+def test_now_is_when_the_request_arrived(meters: Meters, kept_alive: bool) -> None:
+    meters.save(feed="f", progress=at(0))
+    with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
+        if kept_alive:
+            connection.request("GET", "/health")
+            connection.getresponse().read()
+        with standing_still(meters.node):
+            connection.request("POST", meters.path(feed="f", progress="now"), "")
+            time.sleep(2 * LONG_WAIT)
+            still_paused_at = datetime.now(timezone.utc)
+        connection.getresponse().read()
+    watermark = eventually(lambda: (mark := meters.watermark()) != at(0) and mark)
+    assert datetime.fromisoformat(str(watermark)) + timedelta(seconds=5) < still_paused_at
+
+
+def test_a_feed_goes_on_without_a_stalled_request_and_finals_say_so(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+    meters.save(reading(1, 0), feed="f", progress=at(0))
+    first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
+    with connect(meters.node.http_port) as stalled:
+        stalled.sendall(post(meters.path(feed="f"), first + rest)[:-len(rest)])
+        eventually(lambda: meters.count() == 2)
+        eventually(lambda: meters.send(reading(1, 21), feed="f", progress=at(30)).status == 200, 30)
+        meters.save(reading(1, 41), feed="f", progress=at(50))
+        with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
+            finals = [next_with(messages, status="final") for _ in range(3)]
+        assert [final["missing_feeds"] for final in finals] == [["f"], ["f"], []]
+        stalled.sendall(rest.encode())
+        response = http.client.HTTPResponse(stalled)
+        response.begin()
+        assert response.status == 422 and meters.aside() == [("late",)]
