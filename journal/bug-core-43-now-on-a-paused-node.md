@@ -7,4 +7,4 @@
   or a slow body would hide the wait. `SO_TIMESTAMP` tells no more, as the kernel joins packets and keeps the later time.
 - **Not covered.** A body that goes on trickling during the pause, on a connection from before it, counts from its latest bytes. What waits outside the machine, as in a proxy, cannot be known: state a time then.
 - **Cost.** As for core-44.
-- **Test.** `test_now_is_when_the_request_arrived`, which was seen to fail.
+- **Test.** `test_now_is_when_the_request_arrived`, which was seen to fail. Its case for what is not covered is expected to fail.

@@ -12,4 +12,4 @@
   the request has been read. A command that gives up a call on `--listen` and keeps its connection. Any request without a reply may yet take effect.
 - **Cost.** One system call for each read on the two ports. A client that closes its end early must send again after a pause.
 - **Test.** `test_a_resumed_node_drops_what_its_clients_gave_up`, which was seen to fail, `test_a_client_may_close_its_end_behind_slow_statements`, `ARequestThatWasKeptWaitingDoesNotUndoALaterClose`, whose case was seen to fail on real
-  processes, and `ANodeThatStoodStillDropsTheRequestsOfAClientThatHasGone`.
+  processes, and `ANodeThatStoodStillDropsTheRequestsOfAClientThatHasGone`, which fails without the fix. `test_a_statement_given_up_at_the_end_of_a_pause_is_dropped` is expected to fail.

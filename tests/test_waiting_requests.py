@@ -80,6 +80,17 @@ def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
     assert meters.count() == 1
 
 
+@pytest.mark.xfail(reason="core-44: the kernel tells only when the last bytes came", raises=AssertionError)
+def test_a_statement_given_up_at_the_end_of_a_pause_is_dropped(meters: Meters) -> None:
+    session = log_in(meters.node)
+    meters.node.pause()
+    session.sendall(query(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"))
+    time.sleep(LONG_WAIT)
+    half_close(session, TERMINATE)
+    meters.node.resume()
+    assert b"closed meanwhile" in rest_of(session)
+
+
 def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"
@@ -92,17 +103,23 @@ def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Clust
     eventually(lambda: b"200 OK" in rest_of(half_close(connect(meters.node.http_port), upload)))
 
 
-@pytest.mark.parametrize("kept_alive", [False, True])
-def test_now_is_when_the_request_arrived(meters: Meters, kept_alive: bool) -> None:
+@pytest.mark.parametrize("kept_alive, trickles", [
+    (False, True), (True, False),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        reason="core-43: the kernel dates only the last bytes", raises=AssertionError, strict=True))])
+def test_now_is_when_the_request_arrived(meters: Meters, kept_alive: bool, trickles: bool) -> None:
     meters.save(feed="f", progress=at(0))
     with closing(http.client.HTTPConnection(meters.node.http_address, timeout=60)) as connection:
         if kept_alive:
             connection.request("GET", "/health")
             connection.getresponse().read()
         with standing_still(meters.node):
-            connection.request("POST", meters.path(feed="f", progress="now"), "")
+            connection.request("POST", meters.path(feed="f", progress="now"),
+                               headers={"Content-Length": str(int(trickles))})
             time.sleep(2 * LONG_WAIT)
             still_paused_at = datetime.now(timezone.utc)
+            time.sleep(0.2)
+            connection.send(b"\n" * trickles)
         connection.getresponse().read()
     watermark = eventually(lambda: (mark := meters.watermark()) != at(0) and mark)
     assert datetime.fromisoformat(str(watermark)) + timedelta(seconds=5) < still_paused_at
