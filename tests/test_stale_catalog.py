@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, Node, Response, eventually
+from meters import Meters
 from test_logins import basic
 
 PATH = "/v1/tables/t/records"
@@ -212,3 +213,26 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
     eventually(lambda: cluster[0].http("/v1/sql", "SELECT * FROM t").status == 404)
     with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made"):
         cluster[0].sql("DROP TABLE IF EXISTS t")
+
+
+def test_a_change_of_idle_advance_waits_for_the_clock(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster.await_health()
+    keepers, others = cluster.nodes[:3], cluster.nodes[3:]
+    for _ in range(12):
+        meters = Meters(keepers[0], ", idle_advance = '1 second'", partitions=1)
+        held = meters.node.sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{meters.table}'")
+        if set(held) == {(node.address,) for node in others}:
+            break
+    else:
+        raise AssertionError("every table is on the catalog's nodes")
+    cluster.await_health()
+    for node in others:
+        node.kill()
+    reset = f"ALTER TABLE {meters.table} RESET (idle_advance)"
+    with pytest.raises(psycopg.errors.CannotConnectNow, match="the change is made.*the clock"):
+        meters.node.sql(reset)
+    for node in others:
+        node.start()
+    eventually(lambda: meters.node.http("/v1/sql", reset).status == 200)

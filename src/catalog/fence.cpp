@@ -86,9 +86,9 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
     co_await partition::forget_dropped_views(router, table->id);
 }
 
-// A replica that knows of the removal is gone, and one replica alone commits nothing.
-Task<> await_removal(Rpc& rpc, partition::TablePtr table, std::shared_ptr<const State> state) {
-  std::vector<PartitionId> left = table->partition_ids();
+// Until at most one replica of each group that is `left` has yet to hear of `state`.
+Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionId> left,
+                     std::shared_ptr<const State> state) {
   std::set<Address> unaware;
   for (const PartitionId partition : left) {
     for (const Address& node : table->holders(partition)) unaware.insert(node);
@@ -108,6 +108,15 @@ Task<> await_removal(Rpc& rpc, partition::TablePtr table, std::shared_ptr<const 
   TaskScope asking;
   for (const Address& node : std::set(unaware)) asking.spawn(ask(node));
   if (!co_await ended) throw unfinished(*table, left);
+}
+
+// A replica that knows of the removal is gone, and one replica alone commits nothing.
+Task<> await_removal(Rpc& rpc, const partition::TablePtr& table, std::shared_ptr<const State> state) {
+  return await_hearing(rpc, table, table->partition_ids(), std::move(state));
+}
+
+bool moves_watermark_alike(const partition::TableOptions& a, const partition::TableOptions& b) {
+  return a.lateness == b.lateness && a.feed_timeout == b.feed_timeout && a.idle_advance == b.idle_advance;
 }
 
 // Those with a view whose name no longer stands for the same query.
@@ -206,11 +215,14 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
                             std::shared_ptr<const State> after) {
   std::vector<Task<>> fences;
   for (const auto& [name, old] : before->tables) {
-    if (const partition::TablePtr table = find(after->tables, old->id); !table) {
+    const partition::TablePtr table = find(after->tables, old->id);
+    if (!table) {
       fences.push_back(await_removal(router.rpc(), old, after));
-    } else if (table->epoch > old->epoch) {
-      fences.push_back(await_epoch(router, old, table));
+      continue;
     }
+    if (table->epoch > old->epoch) fences.push_back(await_epoch(router, old, table));
+    if (!moves_watermark_alike(old->options, table->options))
+      fences.push_back(await_hearing(router.rpc(), table, {partition::kClock}, after));
   }
   co_return co_await await_all(router.runtime(), std::move(fences));
 }
