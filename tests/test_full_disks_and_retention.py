@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from cluster import Cluster, Node, eventually
@@ -67,6 +68,29 @@ def test_a_view_is_read_while_the_watermark_runs_ahead_of_full_partitions(outrun
 
 def test_retention_goes_on(full: Cluster) -> None:
     eventually(lambda: full[0].sql("SELECT count(*) FROM t") == [(0,)], 15)
+
+
+def test_a_restatement_is_refused_until_there_is_room(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    form_with_shims(cluster)
+    meters = Meters(cluster[0])
+    meters.save(reading(1, 1))
+    cluster[0].sql(f"CALL seal('{meters.table}', now())")
+    eventually(lambda: meters.send(reading(2, 1)).json().get("aside"))
+
+    def is_refused(until: str) -> bool:
+        try:
+            cluster[0].sql(f"CALL restate('{meters.table}', to_timestamp(0), {until})")
+        except psycopg.errors.DiskFull:
+            return True
+        return False
+
+    set_shims(cluster.nodes, "free_bytes", 200 << 20)
+    eventually(lambda: is_refused("to_timestamp(1)"))
+    assert cluster[0].sql(f"SELECT window_status FROM {meters.view}") == [("final",)]
+    set_shims(cluster.nodes, "free_bytes", 100 << 30)
+    eventually(lambda: not is_refused("now()"))
+    assert cluster[0].sql(f"SELECT window_status FROM {meters.view}") == [("restated",)] * 2
 
 
 def store(cluster: Cluster, time: str) -> None:

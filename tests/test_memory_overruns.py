@@ -337,6 +337,17 @@ def test_an_insert_into_a_wide_table(small: Cluster) -> None:
     assert within_memory(small.nodes, write_and_read) == [(30,)]
 
 
+def test_a_restore_of_a_wide_table(small: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    create_table(small[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1598)), partitions=2)
+    small[0].sql("INSERT INTO t (id, ts) SELECT g, to_timestamp(0) FROM generate_series(1, 24000) g")
+    small.run("backup", tmp_path / "backup")
+    restored = make_cluster(arguments=["--memory", "128MiB"])
+    restored.form()
+    restored.run("restore", tmp_path / "backup")
+    assert max(map(peak_mib, restored.nodes)) <= 128
+    assert restored[0].sql("SELECT count(*) FROM t") == [(24000,)]
+
+
 def test_a_correlated_subquery_over_many_values(small: Cluster) -> None:
     assert_fits(small.nodes, lambda: small[0].sql(
         """SELECT count(CASE WHEN g % 100000 = 0 THEN

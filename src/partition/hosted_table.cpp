@@ -16,6 +16,9 @@ constexpr Duration kSettleDelay = 3s;
 
 // What a Write holds for each row, beyond its frame.
 constexpr size_t kWriteBytesPerRow = 20;
+// A NULL takes next to nothing in a frame, and its column's width once it is unpacked. So rows that are wider
+// than this count for the rest.
+constexpr size_t kNarrowRowBytes = 256;
 
 }  // namespace
 
@@ -136,6 +139,7 @@ NodeReport HostedTable::describe() const {
   for (const auto& [id, replica] : replicas_) {
     if (replica->leader() == nullptr || !replica->group().has_majority()) continue;
     report.leads.push_back(id);
+    report.is_full |= !context_.scheduler.has_disk_room() || replica->group().lives_on_reserve();
     const Header& header = replica->store().header();
     report.restated = std::min(report.restated, header.restated);
     report.changed.insert(report.changed.end(), header.changed.begin(), header.changed.end());
@@ -225,8 +229,10 @@ Task<Intake::Place> HostedTable::await_turn(WriteRows& request, const Address& s
       request.event_time >= clock()->reading().marks.seal() && request.event_time < kEndOfTime;
   const size_t bytes =
       request.frames.size() + request.feeds.bytes() + aside_bytes_of(request.spellings, request.reading);
+  const size_t width = request.aside_as ? 0 : lsm::slot_bytes(types_of(table()->schema));
+  const size_t row_bytes = kWriteBytesPerRow + width - std::min(width, kNarrowRowBytes);
   return context_.intake.admit({std::move(feed), is_awaited ? request.event_time : std::nullopt, bytes,
-                                bytes + rows * kWriteBytesPerRow, std::clamp<Duration>(request.age, 0s, 24h)},
+                                bytes + rows * row_bytes, std::clamp<Duration>(request.age, 0s, 24h)},
                                [&request] { request = {}; });
 }
 

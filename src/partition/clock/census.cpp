@@ -23,7 +23,7 @@ void Census::hear(const NodeReport& report, Instant now) {
   if (!report.slowdowns.empty()) slowed_[report.node] = {now, report.slowdowns};
   for (const PartitionId id : report.leads) {
     if (id >= partitions_.size()) continue;
-    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal};
+    partitions_[id] = {now, std::max(partitions_[id].restated, report.restated), report.seal, report.is_full};
   }
   if (report.leads.empty()) return;
   if (!changed_.contains(report.restated))
@@ -98,6 +98,8 @@ std::vector<PartitionId> Census::unavailable(Instant now) const {
 }
 
 Timestamp Census::sealed_through() const { return std::ranges::min(partitions_, {}, &Partition::seal).seal; }
+
+bool Census::is_any_full() const { return std::ranges::any_of(partitions_, &Partition::is_full); }
 
 std::vector<Slowdown> Census::slowdowns(Instant now) const {
   std::map<std::string, Slowdown> by_feed;

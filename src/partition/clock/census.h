@@ -36,6 +36,8 @@ class Census {
   std::vector<PartitionId> unavailable(Instant now) const;
   // Every partition is known to have logged a seal this late.
   Timestamp sealed_through() const;
+  // Whether one takes no records, for lack of disk.
+  bool is_any_full() const;
   // If every partition has finished the restatement with this number, the times that it changed.
   std::optional<std::vector<TimeRange>> finished(uint32_t restatement) const;
   // As in ClockReading.
@@ -51,6 +53,7 @@ class Census {
     Instant led_at;
     uint32_t restated;
     Timestamp seal = kBeginningOfTime;
+    bool is_full = false;
   };
   struct Slowed {
     Instant heard_at;

@@ -68,6 +68,7 @@ struct NodeReport {
   uint32_t last_restated = 0;
   std::vector<Leading> logs;  // Of `leads`.
   std::vector<Slowdown> slowdowns;
+  bool is_full = false;  // One of `leads` takes no records, for lack of disk.
 };
 
 struct ReportFeed {

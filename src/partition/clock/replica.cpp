@@ -168,7 +168,8 @@ std::optional<Moment> ClockReplica::moment() const {
                 .views = views_,
                 .last_loss = group_->group().members().last_loss,
                 .saves_windows = table_->rollup.has_value(),
-                .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at};
+                .catalog_is_confirmed = groups_.voters_current_at() >= term_->began_at,
+                .disks_are_full = term_->census.is_any_full()};
 }
 
 Task<std::optional<Moment>> ClockReplica::await_moment(std::shared_ptr<Term> term) {

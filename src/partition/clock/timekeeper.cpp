@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/spill_space.h"
+
 namespace millrace::partition {
 namespace {
 
@@ -56,6 +58,20 @@ size_t least_missed(std::span<const Restatement> done) {
   };
   return std::ranges::min(std::views::iota(size_t{0}, done.size() - Timekeeper::kRestatementsMax - 1), {},
                           harm);
+}
+
+// Where the records begin that the roll-ups may need, to save restated windows. Those may be waiting for the
+// room that earlier records take.
+Timestamp needed_for_restatements_from(const Marks& marks) {
+  Timestamp from = kEndOfTime;
+  for (const Restatement& restatement : marks.recent_restatements) {
+    if (marks.rollups.behind(restatement.number) == nullptr) continue;
+    if (restatement.cause == Restatement::Cause::kLoss) return kBeginningOfTime;
+    // Which windows of its period it changes is known only when it is done.
+    if (!restatement.done) from = std::min(from, restatement.period.begin);
+    for (const TimeRange changed : restatement.changed) from = std::min(from, changed.begin);
+  }
+  return marks.rollups.needed_from(std::max(from, kBeginningOfTime));
 }
 
 void fold_into(Restatement& later, const Restatement& earlier) {
@@ -394,8 +410,11 @@ void Timekeeper::apply(const ClockCommand::Seal& command, const Moment& moment) 
   record_.marks.sealing = true;
 }
 
-void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& /*moment*/) {
+void Timekeeper::apply(const ClockCommand::Restate& command, const Moment& moment) {
   if (record_.restate_token == command.token) return;
+  // It could not be withdrawn, and views, backups and retention would wait for it.
+  if (moment.disks_are_full)
+    throw Error(SpillSpace::kDiskFull, "the table's disks are too full for a restatement");
   Marks& marks = record_.marks;
   const size_t waiting = std::ranges::count(marks.recent_restatements, false, &Restatement::done);
   if (waiting >= kRestatementsMax) {
@@ -627,9 +646,8 @@ void Timekeeper::follow_retention(const Moment& moment) {
   due = marks.rollups.needed_from(due);
   // A window is saved only once, so it stays while its records do: a longer retention could yet want it.
   if (moment.saves_windows) due = std::min(due, record_.outlived_before);
-  // Which windows a restatement changes is known only when it is done.
   if (marks.rollups.behind(marks.restatements_issued()) != nullptr)
-    due = std::min(due, marks.expiring_before);
+    due = std::min(due, std::max(marks.expiring_before, needed_for_restatements_from(marks)));
   if (due < marks.expiring_before) marks.expiring_before = std::max(floor_to(due, 1s), kBeginningOfTime);
 
   if (moment.time_may_be_ahead || !believe_time(moment)) return;

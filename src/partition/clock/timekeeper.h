@@ -81,6 +81,7 @@ struct Moment {
   consensus::Term last_loss = 0;     // In which the clock's own group gave replicas up.
   bool saves_windows = false;        // The table is a roll-up's.
   bool catalog_is_confirmed = true;  // Since this node began to lead the clock.
+  bool disks_are_full = false;       // For some partition.
 };
 
 // Lives for one term of leadership. What it holds besides the record is lost with that term, which can only

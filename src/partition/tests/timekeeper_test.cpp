@@ -368,6 +368,26 @@ TEST_F(TimekeeperTest, RetentionStaysOutOfUnfinishedWindows) {
   EXPECT_EQ(marks().expiring_before, at(701));
 }
 
+TEST_F(TimekeeperTest, ARollupKeepsOnlyTheWindowsThatARestatementMayChange) {
+  const auto expiring_later = [&] {
+    for (int i = 0; i < 6; ++i, pass(10s)) state("north", 5'000);
+    return marks().expiring_before;
+  };
+  moment_.views = {1, "load", 5min, {{.view = 1, .saved_in = 2, .window_size = 5min}}};
+  state("north", 5'000);
+  perform(ClockCommand::NoteSaved{2, {0, at(5'000)}});
+  perform(ClockCommand::Restate{{at(2'000), at(4'000)}, 1});
+  moment_.options.retention = 1min;
+  EXPECT_EQ(expiring_later(), at(1'700));
+
+  Census census(1, moment_.now);
+  census.hear({.leads = {0}, .restated = 1, .changed = {{at(3'000), at(3'001)}}}, moment_.now);
+  keeper_.note_restated(census);
+  EXPECT_EQ(expiring_later(), at(2'700));
+  perform(ClockCommand::NoteSaved{2, {1, at(5'000)}});
+  EXPECT_EQ(expiring_later(), at(4'700));
+}
+
 TEST_F(TimekeeperTest, RetentionWaitsForAPartitionThatLogsNoSeal) {
   moment_.options.retention = 1min;
   moment_.views = {1, "load", 5min};

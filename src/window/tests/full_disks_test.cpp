@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "partition/clock/client.h"
 #include "window/tests/cluster.h"
 
 namespace millrace::window {
@@ -44,6 +47,31 @@ TEST_F(FullDisks, NoWindowExpiresBeforeTheFullPartitionsHaveSealedIt) {
 
   for (const Node& node : nodes) node.machine->disk_faults = {};
   expect_finals(view);
+}
+
+// Expected to fail (tools-39): it cannot be withdrawn, so backups and reads of its windows wait for room.
+TEST_F(FullDisks, ARestatementEndsThoughDisksFillOnceItIsTaken) {
+  form(6);
+  create({.window = {10s, 10s}});
+  feed_for(60s);
+  const Timestamp time = watermark() - 15s;
+  std::vector<Record> late;
+  for (int64_t meter = 1000; meter < 1100; ++meter) late.push_back({meter, time});
+  write(late, {});
+  std::vector<size_t> others;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (std::ranges::count(table->clock, nodes[node].machine->address()) == 0) others.push_back(node);
+  }
+  for (const size_t node : others) nodes[node].machine->kill();
+  world->run_for(10s);
+  EXPECT_THROW(world->run(partition::restate(*router, table->id, {time, time + 1s})), Error);
+  for (const Node& node : nodes)
+    node.machine->disk_faults.capacity_bytes = node.machine->volume().used_bytes() + (200 << 20);
+  world->run_for(5s);
+  for (const size_t node : others) start(node);
+  world->run_for(2min);
+  const partition::Marks marks = world->run(partition::read_clock(*router, table->id)).marks;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks.running_restatement(), nullptr), "running_restatement");
 }
 
 }  // namespace
