@@ -165,28 +165,49 @@ def close_three_large_windows(node: Node) -> None:
     node.sql("CALL seal('t', now())")
 
 
+def follow_finals(node: Node, left_out: int, count: int, subscribed: threading.Barrier,
+                  seconds_per_byte: float = 0) -> int:
+    with stream(node, f"/v1/subscribe?view=v&emit=final&where=id<>{left_out}") as response:
+        subscribed.wait()
+        ends, tail = 0, b""
+        while ends < count and (piece := response.read1(1 << 16)):
+            time.sleep(len(piece) * seconds_per_byte)
+            ends += (tail + piece).count(WINDOW_END)
+            tail = (tail + piece)[1 - len(WINDOW_END):]
+        return ends
+
+
 def test_subscribers_that_read_slowly_are_not_taken_for_stalled(small: Cluster) -> None:
     node, readers = small[0], 8
     create_wide_view(node)
     subscribed = threading.Barrier(readers + 1)
-
-    def follow(reader: int) -> int:
-        with stream(node, f"/v1/subscribe?view=v&emit=final&where=id<>-{reader + 1}") as response:
-            subscribed.wait()
-            ends, tail = 0, b""
-            while ends < 2 and (piece := response.read1(1 << 16)):
-                time.sleep(len(piece) / 2e6)
-                ends += (tail + piece).count(WINDOW_END)
-                tail = (tail + piece)[1 - len(WINDOW_END):]
-            return ends
-
     with ThreadPoolExecutor(readers) as pool:
-        finals = pool.map(follow, range(readers))
+        finals = pool.map(lambda reader: follow_finals(node, -reader - 1, 2, subscribed, 1 / 2e6),
+                          range(readers))
         subscribed.wait()
         close_three_large_windows(node)
         assert list(finals) == [2] * readers
     assert node.metric("millrace_window_subscribers_evicted_total") == 0
     assert_within_limit(small)
+
+
+def test_subscribers_that_share_their_filters(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", LIMIT_BYTES])
+    cluster[0].environment["MALLOC_CONF"] = "dirty_decay_ms:0"  # So that what is resident is in use.
+    cluster.form()
+    node, readers, windows = cluster[0], 12, 20
+    node.sql(TABLE)
+    create_wide_view(node)
+    subscribed = threading.Barrier(readers + 1)
+    with ThreadPoolExecutor(readers) as pool:
+        finals = pool.map(lambda reader: follow_finals(node, -(reader // 2), windows, subscribed),
+                          range(readers))
+        subscribed.wait()
+        node.sql(f"""INSERT INTO t SELECT i, to_timestamp(1700000000 + s), 0, repeat(md5(i::text), 4)
+                     FROM generate_series(1, 15000) i, generate_series(1, {windows}) s""")
+        node.sql("CALL seal('t', now())")
+        assert list(finals) == [windows] * readers
+    assert_within_limit(cluster)
 
 
 def test_watch_resumes_when_it_is_evicted(small: Cluster) -> None:

@@ -1,5 +1,7 @@
 #include "window/delivery/backlog.h"
 
+#include "base/handle.h"
+
 namespace millrace::window {
 namespace {
 
@@ -104,7 +106,8 @@ Backlog::Backlog(Runtime& runtime)
       turns_(runtime, std::max(kTurnsMin, limit_bytes_ / kTurnBytes)),
       memory_turns_(runtime, 1),
       freed_(runtime),
-      charge_(runtime.memory()) {}
+      charge_(runtime.memory()),
+      kept_charge_(runtime.memory()) {}
 
 Task<Turns::Turn> Backlog::wait_for_memory() {
   Turns::Turn turn = co_await memory_turns_.take();
@@ -123,6 +126,22 @@ bool Backlog::has_room_for(std::span<const EventPtr> events, bool are_for_all) c
 size_t Backlog::share_bytes() const {
   if (!is_over(limit_bytes_)) return SIZE_MAX;
   return is_over(2 * limit_bytes_) ? kShareBytesMin : std::max(kShareBytesMin, limit_bytes_ / kSharesInLimit);
+}
+
+// The newest stays whatever its size, since it is the one that most subscribers are about to ask for.
+std::shared_ptr<void> Backlog::keep(std::span<const EventPtr> events, size_t other_bytes,
+                                    std::function<void()> drop) {
+  size_t bytes = other_bytes;
+  for (const EventPtr& event : events) bytes += own_bytes(*event);
+  while (!kept_.empty() && kept_charge_.bytes() + bytes > limit_bytes_ / 2) {
+    const std::function<void()> drop_oldest = kept_.front();
+    drop_oldest();
+  }
+  kept_charge_.set(kept_charge_.bytes() + bytes);
+  return on_release([this, bytes, place = kept_.insert(kept_.end(), std::move(drop))] {
+    kept_charge_.set(kept_charge_.bytes() - bytes);
+    kept_.erase(place);
+  });
 }
 
 Task<> Backlog::evict_stalled() {

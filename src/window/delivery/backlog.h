@@ -59,6 +59,10 @@ class Backlog {
   bool has_room_for(std::span<const EventPtr> events, bool are_for_all) const;
   // What each subscriber may have waiting in memory, whatever the others have.
   size_t share_bytes() const;
+  // Counts events that are kept in case another subscriber wants them, for as long as the result lives.
+  // `drop` must release that. It is called, oldest first, when newer ones need the room.
+  std::shared_ptr<void> keep(std::span<const EventPtr> events, size_t other_bytes,
+                             std::function<void()> drop);
 
  private:
   // One subscriber alone may have a window of any size.
@@ -75,6 +79,8 @@ class Backlog {
   boost::unordered_flat_map<std::pair<const void*, size_t>, uint32_t> holders_;  // By address and size.
   std::list<Account*> debtors_;                                                  // By owing_since_.
   MemoryCharge charge_;
+  std::list<std::function<void()>> kept_;
+  MemoryCharge kept_charge_;
   TaskScope tasks_;
 };
 

@@ -67,10 +67,11 @@ std::shared_ptr<History> Channel::history(Timestamp after, Timestamp through, co
       .first;
 }
 
-std::shared_ptr<Renderer> Channel::renderer(const SharedView& view, const std::optional<expr::Expr>& filter) {
+std::shared_ptr<Renderer> Channel::renderer(Backlog& backlog, const SharedView& view,
+                                            const std::optional<expr::Expr>& filter) {
   std::weak_ptr<Renderer>& known = renderers_[{view->def->name, filter}];
   std::shared_ptr<Renderer> renderer = known.lock();
-  if (!renderer) known = renderer = std::make_shared<Renderer>(context_, view, filter);
+  if (!renderer) known = renderer = std::make_shared<Renderer>(context_, backlog, view, filter);
   return renderer;
 }
 

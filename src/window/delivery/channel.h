@@ -27,7 +27,8 @@ class Channel {
   // One that can go on from `after`. If it is new, it ends at `through`.
   std::shared_ptr<History> history(Timestamp after, Timestamp through, const History::Terms& terms);
   // `view` is this one, under the name by which the subscriber knows it.
-  std::shared_ptr<Renderer> renderer(const SharedView& view, const std::optional<expr::Expr>& filter);
+  std::shared_ptr<Renderer> renderer(Backlog& backlog, const SharedView& view,
+                                     const std::optional<expr::Expr>& filter);
 
  private:
   void count(int subscribers, bool wants_revisions);

@@ -10,8 +10,13 @@ constexpr size_t kRenderingsMax = 64;
 
 }  // namespace
 
-Renderer::Renderer(const Context& context, SharedView view, const std::optional<expr::Expr>& filter)
-    : runtime_(context.runtime), spill_(context.spill), view_(std::move(view)), filter_(filter) {}
+Renderer::Renderer(const Context& context, Backlog& backlog, SharedView view,
+                   const std::optional<expr::Expr>& filter)
+    : runtime_(context.runtime),
+      backlog_(backlog),
+      spill_(context.spill),
+      view_(std::move(view)),
+      filter_(filter) {}
 
 Task<std::vector<EventPtr>> Renderer::events_for(Delivery delivery, Priority priority) {
   co_return (co_await rendering_of(std::move(delivery), priority))->events;
@@ -23,12 +28,13 @@ Task<SharedSpool> Renderer::spool_for(Delivery delivery, Priority priority) {
 }
 
 Task<std::shared_ptr<Renderer::Rendering>> Renderer::rendering_of(Delivery delivery, Priority priority) {
-  const auto found = std::ranges::find(renderings_, delivery, &Rendering::delivery);
+  const auto found = std::ranges::find_if(
+      renderings_, [&](const Kept& kept) { return kept.rendering->delivery == delivery; });
   const auto rendering = found != renderings_.end()
-                             ? *found
+                             ? found->rendering
                              : std::make_shared<Rendering>(delivery, runtime_.now(), Signal(runtime_));
   if (found == renderings_.end()) {
-    if (weak_from_this().use_count() > 1 && !delivery.more) renderings_.push_back(rendering);
+    if (weak_from_this().use_count() > 1 && !delivery.more) renderings_.push_back({rendering});
     if (renderings_.size() > kRenderingsMax) renderings_.pop_front();
     ++runtime_.metrics()["window_renderings_total"];
     tasks_.spawn(run(rendering, priority));
@@ -57,11 +63,21 @@ Task<> Renderer::run(std::shared_ptr<Rendering> rendering, Priority priority) {
         });
   }
   rendering->is_done = true;
+  count(rendering);
   rendering->done.notify();
 }
 
+void Renderer::count(const std::shared_ptr<Rendering>& rendering) {
+  const auto kept = std::ranges::find(renderings_, rendering, &Kept::rendering);
+  if (kept == renderings_.end()) return;
+  size_t bytes = 0;
+  for (const SharedEdition& edition : {rendering->delivery.edition, rendering->delivery.previous})
+    bytes += edition ? edition->memory_bytes() : 0;
+  kept->counted = backlog_.keep(rendering->events, bytes, [this, kept] { renderings_.erase(kept); });
+}
+
 void Renderer::tick() {
-  while (!renderings_.empty() && runtime_.now() - renderings_.front()->started > kRenderingsKeptFor)
+  while (!renderings_.empty() && runtime_.now() - renderings_.front().rendering->started > kRenderingsKeptFor)
     renderings_.pop_front();
 }
 

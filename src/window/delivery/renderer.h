@@ -1,9 +1,10 @@
 // Makes the events of those of a node's subscribers that have the same view and filter, once for all.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "window/context.h"
+#include "window/delivery/backlog.h"
 #include "window/delivery/render.h"
 
 namespace millrace::window {
@@ -11,7 +12,8 @@ namespace millrace::window {
 // Only its subscribers may own it.
 class Renderer : public std::enable_shared_from_this<Renderer> {
  public:
-  Renderer(const Context& context, SharedView view, const std::optional<expr::Expr>& filter);
+  Renderer(const Context& context, Backlog& backlog, SharedView view,
+           const std::optional<expr::Expr>& filter);
 
   // Subscribers that are at the same place share one rendering.
   Task<std::vector<EventPtr>> events_for(Delivery delivery, Priority priority);
@@ -30,14 +32,21 @@ class Renderer : public std::enable_shared_from_this<Renderer> {
     Result<SharedSpool> spool;
   };
 
+  struct Kept {
+    std::shared_ptr<Rendering> rendering;
+    std::shared_ptr<void> counted;  // Once it is done.
+  };
+
   Task<std::shared_ptr<Rendering>> rendering_of(Delivery delivery, Priority priority);
   Task<> run(std::shared_ptr<Rendering> rendering, Priority priority);
+  void count(const std::shared_ptr<Rendering>& rendering);
 
   Runtime& runtime_;
+  Backlog& backlog_;
   std::shared_ptr<SpillSpace> spill_;
   SharedView view_;
   std::optional<expr::Evaluator> filter_;
-  std::deque<std::shared_ptr<Rendering>> renderings_;
+  std::list<Kept> renderings_;
   TaskScope tasks_;
 };
 

@@ -63,7 +63,7 @@ Task<> ViewSubscription::run() {
 Task<> ViewSubscription::start() {
   const partition::Marks marks = (co_await latest_clock_reading(context_, view_->table())).marks;
   channel_ = channels_.join(view_, !options_.finals_only, marks, options_.after);
-  renderer_ = channel_->renderer(view_, options_.filter);
+  renderer_ = channel_->renderer(outbox_.backlog(), view_, options_.filter);
   if (options_.after) {
     cursor_ = *options_.after;
     retained_from_ = std::max(retained_from_, std::exchange(cursor_.claims_from, kBeginningOfTime));
