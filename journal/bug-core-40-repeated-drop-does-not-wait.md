@@ -7,8 +7,10 @@
 - **Fix.** Each node remembers the names of tables, materialized views and users that it has seen go, with the tables that were dropped or fenced in that step. A drop or rename that finds
   its name gone waits for those, and so does one that removes the name again, as `DROP ...; CREATE ...` does when it is repeated. Waiting for all nodes whenever a name is missing was
   rejected: with any two nodes down, every `DROP ... IF EXISTS` would fail.
-- **Cost.** A node that did not make a drop cannot tell that it was complete. So within the hour, naming that object there again can give `57P03` if its partitions have lost their majority since.
-  `DROP USER` of a missing user takes 2 s while a node is down. If the nodes are gone for good, the repeat fails until they are removed.
+  The first form had two faults, which a model tester of the fix found (paused-3). A drop that had succeeded was remembered by all other nodes, so naming it again there failed once two
+  nodes were down. And `DROP USER` of a name that never was took 2 s while one was. Now the node that sees a removal through tells all the others, and only a remembered name waits.
+- **Cost.** A message to each node for each removal. On one that has missed it, naming that object again within the hour gives `57P03` if its partitions have lost their majority since.
+  If the nodes of an unfinished drop are gone for good, the repeat fails until they are removed.
 - **What is left.** The memory is not stored. A node that has restarted since the drop, or that is first asked over an hour or 256 removals later, does not wait. Storing unfinished
   fences in the catalog would end that, and needs a new kind of change. A `CREATE` of the name does not wait for a drop that nobody repeated.
 - **Test.** test_a_removal_that_is_repeated_waits_again, which failed before. test_a_drop_that_is_repeated_after_a_restart_waits_again is expected to fail.

@@ -157,10 +157,11 @@ def test_a_removal_that_is_repeated_waits_again(make_cluster: Callable[..., Clus
     cluster = make_cluster(6)
     cluster.form()
     root = {"user": "root", "password": "pw"}
-    for name in "t", "u", "w":
+    for name in "t", "u", "w", "done":
         cluster[0].sql(CLOSED.replace("TABLE t", f"TABLE {name}"))
     cluster[0].sql(f"{VIEW}; {VIEW.replace(' v ', ' x ')}")
     cluster.await_health()
+    cluster[0].sql("DROP TABLE done")
     cluster[0].sql("CREATE USER root PASSWORD 'pw'")
     cluster[0].sql("CREATE USER ann PASSWORD 'pw'; GRANT INSERT ON t TO ann", **root)
     down = cluster.nodes[3:5]
@@ -178,7 +179,7 @@ def test_a_removal_that_is_repeated_waits_again(make_cluster: Callable[..., Clus
         list(pool.map(waits, [cluster[0]] * len(statements), statements))
         tries = [pool.submit(waits, cluster[index % 2], statement)
                  for index, statement in enumerate(statements)]
-        cluster[0].sql("DROP TABLE IF EXISTS never_made", **root)
+        cluster[1].sql("DROP TABLE IF EXISTS never_made, done", **root)
         for tried in tries:
             tried.result()
     for node in down:

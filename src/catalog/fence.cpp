@@ -16,8 +16,8 @@ using partition::PartitionId;
 using partition::TableDef;
 
 constexpr Duration kPatience = 8s;
-// Most removals were complete at once, which only the node that made them knows. The others must ask, and
-// that fails if the partitions have gone down since.
+// A node that has missed the word of a removal's end must ask, which fails if the partitions have gone down
+// since.
 constexpr Duration kRemovalKeptFor = 1h;
 constexpr size_t kRemovalsMax = 256;
 
@@ -151,22 +151,6 @@ void raise_epochs(const State& before, const Change& change, uint32_t layout, St
   }
 }
 
-// Those that no longer stand for the same table, materialized view or user.
-std::set<Name> names_removed(const State& before, const State& after) {
-  std::set<Name> names;
-  const auto collect = [&](const auto& old_defs, const auto& defs, auto identity, bool is_user) {
-    if (old_defs == defs) return;
-    for (const auto& [name, old] : old_defs) {
-      const auto def = find(defs, name);
-      if (!def || (*def).*identity != (*old).*identity) names.insert({name, is_user});
-    }
-  };
-  collect(before.tables, after.tables, &TableDef::id, false);
-  collect(before.views, after.views, &ViewDef::id, false);
-  collect(before.users, after.users, &User::incarnation, true);
-  return names;
-}
-
 // Each runs to its end, whatever becomes of the others.
 Task<Result<>> await_all(Runtime& runtime, std::vector<Task<>> fences) {
   Result<> outcome;
@@ -227,8 +211,24 @@ Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const Sta
   co_return co_await await_all(router.runtime(), std::move(fences));
 }
 
+Removed removed_between(const State& before, const State& after) {
+  std::set<Name> names;
+  const auto collect = [&](const auto& old_defs, const auto& defs, auto identity, bool is_user) {
+    if (old_defs == defs) return;
+    for (const auto& [name, old] : old_defs) {
+      const auto def = find(defs, name);
+      if (!def || (*def).*identity != (*old).*identity) names.insert({name, is_user});
+    }
+  };
+  collect(before.tables, after.tables, &TableDef::id, false);
+  collect(before.views, after.views, &ViewDef::id, false);
+  collect(before.users, after.users, &User::incarnation, true);
+  return {before.version, after.version, std::move(names)};
+}
+
 void Removals::note(const State& before, const State& after) {
-  Removal removal{after.version, router_.runtime().now() + kRemovalKeptFor, names_removed(before, after)};
+  Removal removal{before.version, after.version, router_.runtime().now() + kRemovalKeptFor,
+                  removed_between(before, after).names};
   if (removal.names.empty()) return;
   for (const auto& [name, old] : before.tables) {
     const partition::TablePtr table = find(after.tables, name);
@@ -260,18 +260,21 @@ Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State
     if (const partition::TablePtr table = find(state->tables, id))
       fences.push_back(await_epoch(router_, table, table));
   }
-  if (fences.empty()) co_return {};
   const Result<> outcome = co_await await_all(router_.runtime(), std::move(fences));
   if (outcome) std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
   co_return outcome;
 }
 
-Task<Result<>> Removals::await_earlier(std::shared_ptr<const State> before,
-                                       std::shared_ptr<const State> after) {
-  std::erase_if(removals_, [&](const Removal& removal) {
-    return before->version < removal.version && removal.version <= after->version;
-  });
-  co_return co_await await(names_removed(*before, *after), after);
+bool Removals::remembers(const Name& name) const {
+  return std::ranges::any_of(removals_, [&](const Removal& removal) { return removal.names.contains(name); });
+}
+
+void Removals::forget(const Removed& removed) {
+  for (Removal& removal : removals_) {
+    if (removal.after >= removed.through || removal.version <= removed.after) continue;
+    for (const Name& name : removed.names) removal.names.erase(name);
+  }
+  std::erase_if(removals_, [](const Removal& removal) { return removal.names.empty(); });
 }
 
 }  // namespace millrace::catalog

@@ -26,6 +26,18 @@ bool may_take_a_right(const State& before, const State& after);
 Task<Result<>> await_fences(partition::Router& router, std::shared_ptr<const State> before,
                             std::shared_ptr<const State> after);
 
+// To all nodes, from the one that has seen through the removal of these names between two versions.
+struct Removed {
+  static constexpr std::string_view kName = "catalog.removed";
+
+  uint64_t after = 0;
+  uint64_t through = 0;
+  std::set<Name> names;
+};
+
+// Those that no longer stand for the same table, materialized view or user.
+Removed removed_between(const State& before, const State& after);
+
 // A drop or a rename that is repeated finds its name gone, yet has to wait as its first try did. So each node
 // remembers for a while which names it has seen go, and which fences went with them.
 class Removals {
@@ -36,11 +48,13 @@ class Removals {
   void note(const State& before, const State& after);
   // As await_fences(), for all that took away one of these names.
   Task<Result<>> await(std::set<Name> names, std::shared_ptr<const State> state);
-  // The same for the names that went between two states, whose own fences have been seen through.
-  Task<Result<>> await_earlier(std::shared_ptr<const State> before, std::shared_ptr<const State> after);
+  bool remembers(const Name& name) const;
+  // Only once the node has come as far.
+  void forget(const Removed& removed);
 
  private:
   struct Removal {
+    uint64_t after = 0;
     uint64_t version = 0;
     Instant forgotten_at;
     std::set<Name> names;

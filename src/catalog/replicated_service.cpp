@@ -73,6 +73,8 @@ void ReplicatedService::start(Observer observer) {
   handlers_.push_back(rpc_.listen<FloorsDue>([this](const Address& /*from*/, const FloorsDue& due) {
     if (steward_) steward_->hear_floors_due(due.groups);
   }));
+  handlers_.push_back(rpc_.listen<Removed>(
+      [this](const Address& /*from*/, const Removed& removed) { tasks_.spawn(forget_in_turn(removed)); }));
   tasks_.spawn(keep_in_touch());
   tasks_.spawn(keep_asking_silent_nodes());
   tasks_.spawn(keep_identity_young());
@@ -231,14 +233,26 @@ Task<Result<>> ReplicatedService::change(Change change) {
   if (!made) co_return made;
   const StatePtr after = state_;
   Result<> fenced = co_await await_fences(router_, before, after);
+  if (!fenced) co_return fenced;
+  const Removed removed = removed_between(*before, *after);
+  removals_.forget(removed);
   // What it has dropped may have been made by a try that dropped another of that name.
-  if (fenced) fenced = co_await removals_.await_earlier(before, after);
+  fenced = co_await removals_.await(removed.names, after);
+  if (!fenced) co_return fenced;
   // Until then a partition could still renew a lease.
-  if (fenced && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
-  co_return fenced;
+  if (may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
+  if (removed.names.empty()) co_return {};
+  for (const NodeDef& node : after->nodes) rpc_.send(node.address, removed);
+  co_return {};
+}
+
+Task<> ReplicatedService::forget_in_turn(Removed removed) {
+  while (state_->version < removed.through) co_await changes_.wait();
+  removals_.forget(removed);
 }
 
 Task<Result<>> ReplicatedService::await_removal_of(Name name) {
+  if (!removals_.remembers(name)) co_return {};
   const Result<> fenced = co_await removals_.await({name}, state_);
   if (fenced && name.is_user) co_await lease_.outlast_others(state_);
   co_return fenced;

@@ -69,6 +69,7 @@ class ReplicatedService final : public Service {
   Task<> compare_copies(Address node);
   Task<> announce_self();
   Task<> repeat_lost_changes();
+  Task<> forget_in_turn(Removed removed);
   Task<> run_syncs();
   Task<Result<>> consult(std::optional<Proposal> proposal, Duration patience);
   Address next_to_ask();
