@@ -1,6 +1,7 @@
 """Views with a retention of their own, whose windows outlive the table's records."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from datetime import timedelta
 from itertools import islice
@@ -119,6 +120,50 @@ def test_saved_windows_follow_an_accepted_loss(make_cluster: Callable[..., Clust
     expire_records(meters)
     eventually(lambda: meters.count() == 0, 120)
     assert [row[:-1] for row in rows(meters.node, meters.view)] == kept
+
+
+def test_a_read_that_waits_across_an_accepted_loss_has_every_whole_window(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    meters = Meters(cluster[0], partitions=2)
+    cluster.await_health()
+    held = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 1")
+    behind, *wiped = (node for node in cluster.nodes if (node.address,) in held)
+    node = meters.node = next(node for node in cluster.nodes if (node.address,) not in held)
+    meters.save(*(reading(0, 10 * window) for window in range(40)), progress=at(400))
+    eventually(lambda: len(meters.finals()) == 40)
+    cluster.await_health()
+    behind.pause()
+    node.sql(f"CREATE MATERIALIZED VIEW r WITH (retention = 'forever') AS {PANELESS.format(meters.table)}")
+    eventually(lambda: node.sql(f"SELECT 1 FROM millrace.views WHERE saved_through = '{at(400)}'"))
+    for each in wiped:
+        each.wipe()
+    behind.resume()
+
+    def count() -> int | None:
+        with suppress(psycopg.errors.CannotConnectNow):
+            return int(node.sql(f"SELECT count(*) FROM r WHERE window_end <= '{at(400)}'")[0][0])
+        return None
+
+    with ThreadPoolExecutor(32) as pool:
+        recovery, reads = pool.submit(cluster.run, "recover", "--accept-loss"), []
+        while not wait([recovery], 0.5).done:
+            reads.append(pool.submit(count))
+        recovery.result()
+    records = meters.count()
+    assert all(windows is None or windows >= records for windows in [read.result() for read in reads])
+
+
+def test_a_restored_rollup_has_as_many_partitions_as_before(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    create_rollup(Meters(cluster[0], view=False))
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    counts = "SELECT table_name, partitions FROM millrace.tables ORDER BY 1"
+    assert target[0].sql(counts) == cluster[0].sql(counts)
 
 
 def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:

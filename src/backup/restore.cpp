@@ -111,7 +111,9 @@ class TableRestorer {
     const partition::Rollup rollup{view.id, original_.rollup->retention, true};
     TableDef saved_in = window::define_saved_windows(source, view.name, rollup, view.id);
     saved_in.options.retention_in_doubt = original_.options.retention_in_doubt;
-    co_await target_.change({catalog::CreateTable{std::move(saved_in)}});
+    // The cluster places them anew.
+    const auto partitions = static_cast<uint32_t>(saved_in.partitions.size());
+    co_await target_.change({catalog::CreateTable{std::move(saved_in), partitions}});
     co_await refresh();
     feed::Request request = feeds_.begin(table_, "", {.is_restored = true});
     co_await each_batch(false, [&](const Batch& batch) { return send_records(request, batch); });

@@ -150,7 +150,7 @@ void WindowReader::find_sources() {
   saved_ = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
       rollup && !saved_unreachable_) {
-    const bool is_current = !doubts_saved_ && rollup->saved.restated == marks.restatements_done();
+    const bool is_current = !doubts_saved_ && is_in_step(rollup->saved.restated, marks);
     saved_ = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
               std::max(whole_.begin, is_current ? rollup->saved.through + 1us : kBeginningOfTime)};
   }
@@ -268,6 +268,15 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
     saved_unreachable_ = error;
   }
+  // A loss is announced before its partitions answer again, and may have taken windows that `marks` call
+  // saved.
+  const auto is_new_loss = [&](const partition::Restatement& restatement) {
+    return restatement.cause == partition::Restatement::Cause::kLoss &&
+           restatement.number > marks.restatements_issued();
+  };
+  if (std::ranges::any_of(context_.partitions.clock(view_->table())->reading().marks.recent_restatements,
+                          is_new_loss))
+    throw Error(kClockMoved, "a loss was accepted while view \"{}\" was read", view_->def->name);
   Stretch stretch{.rest = saved.rest};
   for (Edition& edition : saved.editions) {
     if (edition.result.status == Status::kFinal && is_restated(edition.result.window, marks))
