@@ -383,3 +383,28 @@ def test_recovering_a_removed_node_leaves_its_cluster_alone(cluster: Cluster) ->
 
     if eventually(agreed_count) != [[2]]:
         pytest.fail("the cluster has gone back to what the removed node had")
+
+
+@pytest.mark.xfail(reason="after-2: the catalog keeps no floor from before a loss",
+                   raises=pytest.fail.Exception, strict=True)
+def test_a_node_that_was_replaced_before_a_loss_returns_quietly(cluster: Cluster) -> None:
+    replaced, survivor, wiped = cluster.nodes
+    meters = Meters(survivor, view=False, partitions=1)
+    meters.save(reading(1, 1))
+    cluster.restart()   # So that all surely have the record.
+    replaced.kill()
+    newcomer = cluster.add_node()
+    eventually(lambda: len(survivor.sql("SELECT 1 FROM millrace.nodes")) == 4)
+    cluster.run("drain", replaced.address)
+    for node in wiped, newcomer:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    for node in wiped, newcomer:
+        node.start()
+    cluster.await_health()
+
+    replaced.start()
+    eventually(lambda: stopped_copies(cluster) or cluster.run("status", check=False).returncode == 0)
+    assert meters.count() == 1
+    if stopped_copies(cluster):
+        pytest.fail("it is said to hold writes that are lost")

@@ -1,0 +1,9 @@
+# A node that was replaced before a loss is said to hold lost writes (open)
+
+- **Found by** a model tester of the fix of [tools-37](bug-tools-37-replicas-discarded-without-a-report.md), which brought it.
+- **How it showed.** A node was down and drained. Later two others were lost and the rest recovered. When the first returned, its replicas stopped, `status` failed, and `recover` named
+  writes that would be lost, though the cluster had them all. No group was held up.
+- **Cause.** Its log lacks the loss, as does that of a node which was given up. The floor that covered it before the loss has been replaced.
+- **Fix.** Not tried. The catalog could keep the last floor from before each loss, and let go of what lies under that. The fix of tools-37 stays, since without it records are deleted unreported.
+- **Cost.** None.
+- **Test.** test_a_node_that_was_replaced_before_a_loss_returns_quietly is expected to fail.
