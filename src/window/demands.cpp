@@ -69,11 +69,12 @@ Task<> announce_views(partition::Router& router, const catalog::State& state, pa
   std::ignore = co_await tell_clock(router, state, table);
 }
 
-Task<> announce_rollup(partition::Router& router, const catalog::State& state, partition::TableId table) {
+Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
+                              partition::TableId table) {
   const Result<> told = co_await tell_clock(router, state, table);
   if (told || !router.table(table)->options.retention) co_return;
   throw Error(sqlstate::kUnavailable,
-              "the change is made, but records may expire before their windows are saved, for as long as {}",
+              "the change is made, but records may expire that the view needs, for as long as {}",
               told.error().message());
 }
 

@@ -13,8 +13,8 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
 // Call after creating a view, with a catalog that has it. On return the table has late records, and retention
 // keeps out of the view's unfinished windows. A clock that cannot be reached hears later.
 Task<> announce_views(partition::Router& router, const catalog::State& state, partition::TableId table);
-// The same after giving a view a retention. It throws if the clock has not heard, and may be deleting records
-// behind a split.
-Task<> announce_rollup(partition::Router& router, const catalog::State& state, partition::TableId table);
+// The same, but it throws if the clock has not heard, and may be deleting records behind a split.
+Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
+                              partition::TableId table);
 
 }  // namespace millrace::window

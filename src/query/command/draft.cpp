@@ -178,25 +178,24 @@ catalog::Together Draft::change(const catalog::State& state) const {
 Task<> Draft::announce_views() const {
   const CatalogPtr saved = engine_->catalog.state();
   std::set<partition::TableId> tables;
+  std::set<partition::TableId> must_hear;  // A table that is new has its views from the beginning.
   for (const auto& [name, view] : result_->views) {
     const auto created = is_draft_id(view->plan_id()) ? catalog::find(saved->views, name) : nullptr;
-    if (created) tables.insert(created->table);
+    if (created) (is_draft_id(view->table) ? tables : must_hear).insert(created->table);
   }
   // A retention that is given again has to wait as its first try did.
-  std::set<partition::TableId> with_rollups;
   for (const auto& [name, table] : result_->tables) {
     const auto alters = [&](const auto& edit) { return alteration_of(table->id, edit->step) != nullptr; };
     if (!table->rollup || (!is_draft_id(table->id) && std::ranges::none_of(edits_, alters))) continue;
-    // A table that is new has this roll-up from its beginning.
     const auto view = catalog::find(result_->views, table->rollup->view);
-    if (view && !is_draft_id(view->table)) with_rollups.insert(view->table);
+    if (view && !is_draft_id(view->table)) must_hear.insert(view->table);
   }
-  tables.insert(with_rollups.begin(), with_rollups.end());
+  tables.insert(must_hear.begin(), must_hear.end());
   std::optional<Error> unheard;
   for (const partition::TableId table : tables) {
     try {
-      co_await (with_rollups.contains(table) ? window::announce_rollup(engine_->router(), *saved, table)
-                                             : window::announce_views(engine_->router(), *saved, table));
+      co_await (must_hear.contains(table) ? window::announce_views_or_fail(engine_->router(), *saved, table)
+                                          : window::announce_views(engine_->router(), *saved, table));
     } catch (const Error& error) {
       // The views are committed, and the table may be gone. Its clock also reads the catalog by itself.
       if (error.is(sqlstate::kUnavailable)) unheard = error;

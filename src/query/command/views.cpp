@@ -152,8 +152,9 @@ Task<std::string> create_view(SessionState& session, Binder& binder, const State
       session.warn(std::move(*loss));
     // It may be the repeat of a statement that could not tell the table's clock.
     const CatalogPtr committed = session.engine.catalog.state();
-    if (catalog::saved_windows_of(*committed, old->id))
-      co_await window::announce_rollup(session.engine.router(), *committed, old->table);
+    const partition::TablePtr table = catalog::find(committed->tables, old->table);
+    if (table && table->options.retention && catalog::find(committed->views, old->id))
+      co_await window::announce_views_or_fail(session.engine.router(), *committed, old->table);
   }
   for (const Option& option : options_of(MILLRACE_LIST(*create.into, options))) {
     if (option.name == "retention") steps.push_back(give_retention(environment, view, option));

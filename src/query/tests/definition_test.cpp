@@ -164,8 +164,8 @@ TEST(RollupCreation, ItFailsUntilTheTablesClockHasHeardOfIt) {
   cluster.world.run_for(10s);
   for (const Address& node : far) cluster.world.isolate(node);
   cluster.world.run_for(10s);
-  EXPECT_THAT(cluster.sql("CREATE MATERIALIZED VIEW v" + query), ElementsAre("CREATE MATERIALIZED VIEW"));
-  for (const std::string& statement : {create, create, alter, alter})
+  const std::string plain = "CREATE MATERIALIZED VIEW IF NOT EXISTS v" + query;
+  for (const std::string& statement : {plain, plain, create, create, alter, alter})
     EXPECT_THAT(cluster.sql(statement).front(), HasSubstr("ERROR 57P03: the change is made")) << statement;
 
   cluster.world.heal();
