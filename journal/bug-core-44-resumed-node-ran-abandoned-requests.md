@@ -6,7 +6,7 @@
 - **Cause.** The request and the client's close both lay in the socket, and the close was looked for only after a statement had run for a second.
 - **Fix.** The kernel says how long input has lain. If that is a second or more, and the peer has closed its end, HTTP and the SQL port refuse the request, and `--listen` drops the link unread.
   The close alone would not do, since `nc -N` closes its end and waits. Nor would the age alone: a script's later statements lie unread while its earlier ones run, so only the time since the last reply counts.
-  A request to cancel still counts. The close of a request larger than the socket's buffer comes only behind its end, so it is looked for during a second more. Such an upload may save rows, which is harmless,
+  A request to cancel still counts, and so does a goodbye. The close of a request larger than the socket's buffer comes only behind its end, so it is looked for during a second more. Such an upload may save rows, which is harmless,
   but it reports its true age to the table's clock, and so does not undo a `close_feed`.
 - **Not covered.** A close that never reaches the node, as behind a cut or in a paused virtual machine, or that comes in the pause's last second with TLS's or PostgreSQL's farewell. A pause that begins after
   the request has been read. A command that gives up a call on `--listen` and keeps its connection. Any request without a reply may yet take effect.

@@ -67,13 +67,15 @@ def meters(cluster: Cluster) -> Meters:
 
 def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
     node, insert = meters.node, f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"
-    session, patient = log_in(node), log_in(node)
+    session, patient, leaving = log_in(node), log_in(node), log_in(node)
     with standing_still(node):
         given_up = [half_close(connect(node.http_port), post("/v1/sql", insert)),
                     half_close(connect(node.http_port), post(meters.path(feed="f"), ndjson([reading(2, 0)]))),
                     half_close(connect(node.sql_port), STARTUP + query(insert)),
                     half_close(session, query(insert) + TERMINATE)]
         patient.sendall(query("SELECT 6 * 7") + TERMINATE)
+        half_close(leaving, TERMINATE)
+    assert rest_of(leaving) == b""
     assert [b"closed meanwhile" in rest_of(connection) for connection in given_up] == [True] * 4
     assert b"SELECT 1" in rest_of(patient)
     meters.save(reading(3, 0))
@@ -134,10 +136,24 @@ def test_a_feed_goes_on_without_a_stalled_request_and_finals_say_so(shared_clust
         eventually(lambda: meters.count() == 2)
         eventually(lambda: meters.send(reading(1, 21), feed="f", progress=at(30)).status == 200, 30)
         meters.save(reading(1, 41), feed="f", progress=at(50))
-        with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
-            finals = [next_with(messages, status="final") for _ in range(3)]
-        assert [final["missing_feeds"] for final in finals] == [["f"], ["f"], []]
         stalled.sendall(rest.encode())
         response = http.client.HTTPResponse(stalled)
         response.begin()
         assert response.status == 422 and meters.aside() == [("late",)]
+    meters.save(reading(1, 61), feed="f", progress=at(70))
+    with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
+        finals = [next_with(messages, status="final") for _ in range(4)]
+    assert [final["missing_feeds"] for final in finals] == [["f"], ["f"], ["f"], []]
+
+
+def test_a_request_on_an_older_connection_opens_a_closed_feed(cluster: Cluster, meters: Meters) -> None:
+    meters.save(reading(1, 0), feed="f")
+    with standing_still(meters.node):
+        connection = connect(meters.node.http_port)
+        time.sleep(LONG_WAIT)
+        close = f"CALL close_feed('{meters.table}', 'f')"
+        eventually(lambda: cluster[0].http("/v1/sql", close).status == 200)
+        time.sleep(LONG_WAIT)
+        connection.sendall(post(meters.path(feed="f"), ndjson([reading(1, 0)])))
+    with connection:
+        eventually(lambda: ("f", "open") in cluster[0].sql("SELECT feed, state FROM millrace.feeds"), 30)

@@ -39,7 +39,7 @@ Channel::Channel(partition::Router& router, partition::TableId table, std::strin
 uint64_t Channel::begin(std::optional<Instant> arrived_at) {
   const Instant arrival = arrived_at.value_or(runtime_.now());
   const bool known_open = named() && opened_at_ && runtime_.now() - *opened_at_ < kOpenLifetime;
-  accounts_[++last_number_] = {.began_at = runtime_.now(), .arrived_at = arrival, .announced = known_open};
+  accounts_[++last_number_] = {.began_at = runtime_.now(), .began_after = watched_, .announced = known_open};
   next_.opens = true;
   last_began_at_ = std::max(last_began_at_, runtime_.now() - arrival < kDelayMax ? runtime_.now() : arrival);
   wake();
@@ -70,7 +70,7 @@ std::shared_ptr<void> Channel::note_write(uint64_t request) {
             const auto account = channel->accounts_.find(request);
             if (account == channel->accounts_.end()) return;
             --account->second.writes;
-            account->second.wrote_at = channel->runtime_.now();
+            account->second.wrote_after = channel->watched_;
           }};
 }
 
@@ -95,34 +95,21 @@ partition::TimeSample Channel::take_times(uint64_t request) {
 
 Task<> Channel::report(partition::TimeSample times) {
   const std::optional<Duration> timeout = router_.table(table_)->options.feed_timeout;
-  accounts_[++last_number_] = {.began_at = runtime_.now(), .times = std::move(times)};
+  accounts_[++last_number_] = {
+      .began_at = runtime_.now(), .began_after = watched_, .times = std::move(times)};
   wake();
-  pass_stalled(last_number_, {}, timeout);
+  pass_stalled(last_number_, timeout);
   co_await finish(last_number_, {});
 }
 
-void Channel::pass_stalled(uint64_t request, Progress progress, std::optional<Duration> timeout) {
+void Channel::pass_stalled(uint64_t request, std::optional<Duration> timeout) {
   if (!named() || !timeout) return;
   const auto own = accounts_.find(request);
-  const auto reach = [](Account& account, Progress said) -> std::optional<Timestamp> {
-    if (said.is_stated()) return said.kind == Progress::Kind::kNow ? kEndOfTime : said.time;
-    return account.times.empty() ? std::nullopt : std::optional(account.times.median());
-  };
-  std::optional<Timestamp> through;
-  std::vector<Account*> stalled;
   for (auto& [number, account] : std::ranges::subrange(accounts_.begin(), own)) {
-    if (account.progress) {
-      through = std::max(through, reach(account, *account.progress));
-    } else if (!account.is_passed) {
-      if (account.writes > 0 || own->second.began_at - account.wrote_at <= *timeout) return;
-      stalled.push_back(&account);
-    }
+    if (account.progress || account.is_passed) continue;
+    if (account.writes > 0 || own->second.began_after - account.wrote_after <= *timeout) return;
+    account.is_passed = true;
   }
-  if (stalled.empty()) return;
-  through = std::max(through, reach(own->second, progress));
-  if (!through) return;
-  for (Account* account : stalled) account->is_passed = true;
-  next_.incomplete_through = std::max(next_.incomplete_through, through);
 }
 
 Task<> Channel::finish(uint64_t request, Progress progress) {
@@ -171,16 +158,25 @@ Task<> Channel::leave() {
 
 // Unnamed requests are unrelated, and each holds the watermark for itself. A named feed's count in order.
 void Channel::release_finished() {
+  bool has_passed_one = false;
   for (auto account = accounts_.begin(); account != accounts_.end();) {
     if (account->second.progress) {
+      if (has_passed_one)
+        next_.incomplete_through = std::max(next_.incomplete_through, account->second.reach());
       release(account->second);
       account = accounts_.erase(account);
     } else if (named() && !account->second.is_passed) {
       break;
     } else {
+      has_passed_one |= account->second.is_passed;
       ++account;
     }
   }
+}
+
+std::optional<Timestamp> Channel::Account::reach() {
+  if (progress->is_stated()) return progress->kind == Progress::Kind::kNow ? kEndOfTime : progress->time;
+  return times.empty() ? std::nullopt : std::optional(times.median());
 }
 
 void Channel::release(Account& account) {
@@ -198,7 +194,8 @@ void Channel::release(Account& account) {
   }
   if (!account.times.empty()) next_.event_time = std::max(next_.event_time, {account.times.median()});
   if (is_stated) next_.stated.insert(progress.time);
-  if (progress.kind == Progress::Kind::kNow) caught_up_at_ = std::max(caught_up_at_, {account.arrived_at});
+  if (progress.kind == Progress::Kind::kNow)
+    caught_up_at_ = std::max(caught_up_at_, {progress.as_of.value_or(account.began_at)});
 }
 
 void Channel::add_waiter(Waiter waiter) {
@@ -225,8 +222,11 @@ Task<> Channel::keep_reporting() {
   // The clock's leader answers from memory, and commits a little later. So that a failover cannot lose a
   // feed's last word, that is said again, durably, when the feed falls quiet.
   std::optional<FeedReport> uncommitted;
+  Instant looked_at = runtime_.now();
   while (urgent_ || uncommitted || holding_ || !accounts_.empty() || next_.active) {
     if (!urgent_) co_await wanted_.wait_for(kReportPeriod);
+    watched_ += std::min(runtime_.now() - looked_at, kReportPeriod);
+    looked_at = runtime_.now();
     urgent_ = false;
     if (!waiters_.empty()) reported_at_ = runtime_.now();
     const std::vector<Waiter> waiters = std::exchange(waiters_, {});

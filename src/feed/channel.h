@@ -34,7 +34,7 @@ class Channel {
   partition::TimeSample take_times(uint64_t request);
   // Call before finish(). If the earlier requests had been silent for `timeout` when this one began, the feed
   // goes on without them until they write again, and finals say so.
-  void pass_stalled(uint64_t request, Progress progress, std::optional<Duration> timeout);
+  void pass_stalled(uint64_t request, std::optional<Duration> timeout);
   Task<> finish(uint64_t request, Progress progress);
   // As a request that ends with such records, but it does not open the feed.
   Task<> report(partition::TimeSample times);
@@ -46,8 +46,9 @@ class Channel {
  private:
   struct Account {
     Instant began_at;
-    Instant arrived_at;
-    Instant wrote_at = began_at;
+    // These two are readings of `watched_`.
+    Duration began_after{};
+    Duration wrote_after = began_after;
     size_t writes = 0;       // Under way.
     bool is_passed = false;  // Later requests do not wait for it.
     std::optional<Instant> renewed_at;
@@ -60,6 +61,9 @@ class Channel {
     std::optional<Progress> progress;
     std::optional<Future<bool>> counts;
     std::optional<Future<Result<>>> heard;
+
+    // How far it can take the feed's progress at most, once finished.
+    std::optional<Timestamp> reach();
   };
 
   // Who waits for a report. A refusal of stated progress goes only to those who stated it.
@@ -87,6 +91,8 @@ class Channel {
   uint64_t last_number_ = 0;
   std::map<uint64_t, Account> accounts_;
   size_t writes_ = 0;
+  // The time for which it has run, less pauses of this process, which are no sender's silence.
+  Duration watched_{};
 
   // What the next report will say, and who waits for it.
   partition::FeedReport next_;

@@ -128,7 +128,7 @@ Task<> Request::finish(Progress progress) {
   } else if (writes_unfinished_ > 0 || tally_[Outcome::kUnacknowledged] > 0) {
     channel->abandon(*number_);
   } else {
-    channel->pass_stalled(*number_, progress, table_->options.feed_timeout);
+    channel->pass_stalled(*number_, table_->options.feed_timeout);
     co_await channel->finish(*number_, progress);
   }
 }

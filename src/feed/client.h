@@ -26,6 +26,7 @@ struct Progress {
 
   Kind kind = Kind::kFromRecords;
   Timestamp time;
+  std::optional<Instant> as_of;  // For kNow, if the request may have arrived before it began.
 
   bool is_stated() const { return kind == Kind::kStated || kind == Kind::kNow; }
 };

@@ -65,6 +65,7 @@ class TcpSocket final : public Socket {
   }
 
   Instant input_arrived_at() const override { return input_arrived_at_; }
+  Instant input_began_at() const override { return input_began_at_; }
 
   void refuse_if_given_up() override {
     if (!was_kept_waiting() || !hung_up()) return;
@@ -139,8 +140,8 @@ class TcpSocket final : public Socket {
     const Instant awaited_since = std::exchange(sent_at_, std::nullopt).value_or(runtime_.now());
     if (!co_await wait(tcp::socket::wait_read, deadline)) co_return false;
     const Instant arrived_at = time_of(&tcp_info::tcpi_last_data_recv);
-    // A TLS handshake or a slow body hides how long a connection's first request has waited.
-    input_arrived_at_ = was_kept_waiting() ? waiting_since_.value_or(arrived_at) : arrived_at;
+    input_arrived_at_ = arrived_at;
+    input_began_at_ = was_kept_waiting() ? waiting_since_.value_or(arrived_at) : arrived_at;
     waiting_since_.reset();
     if (runtime_.now() - std::max(arrived_at, awaited_since) >= kLongUnread)
       kept_waiting_until_ = runtime_.now();
@@ -243,6 +244,7 @@ class TcpSocket final : public Socket {
   std::optional<Instant> sent_at_;        // If nothing has been read since.
   std::optional<Instant> waiting_since_;  // If it was long in being accepted, until the first read.
   Instant input_arrived_at_;
+  Instant input_began_at_;
   Instant kept_waiting_until_ = Instant::min();
   size_t read_bytes_ = kReadBytesMin;  // Follows the sender's pace, so that quiet connections stay small.
 };

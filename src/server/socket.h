@@ -31,6 +31,9 @@ class Socket {
   virtual bool has_sent_within(Duration time) = 0;
   // When the input that was last read reached this machine. That is long before, if the node stood still.
   virtual Instant input_arrived_at() const = 0;
+  // The same, or the connection's start if the node kept that waiting: a TLS handshake or a slow body then
+  // hides how old the first request is.
+  virtual Instant input_began_at() const = 0;
   // Throws Error if that input was kept waiting, and the peer has closed its end. It may have given up and
   // had another node do the same, which must not happen again now. Call it after a read.
   virtual void refuse_if_given_up() = 0;

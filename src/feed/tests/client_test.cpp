@@ -57,6 +57,7 @@ class FeedTest : public testing::Test {
     table_ = std::make_shared<partition::TableDef>(table);
     for (const Address& node : table.clock) start(world_.add_node(node), true);
     sim::Machine& machine = world_.add_client();
+    client_machine_ = &machine;
     router_ = &route(machine);
     client_ = &machine.emplace<Client>(*router_);
   }
@@ -168,6 +169,7 @@ class FeedTest : public testing::Test {
   std::map<Address, partition::Router*> routers_;
   partition::Router* router_;
   Client* client_;
+  sim::Machine* client_machine_ = nullptr;
 };
 
 TEST_F(FeedTest, EveryRecordGetsItsOutcomeAndIsSetAsideOnce) {
@@ -341,6 +343,23 @@ TEST_F(FeedTest, ANodeWritesAroundAOneWayCutToALeader) {
   world_.run(partition::close_feed(*router_, 1, "north"));
   world_.run_for(1s);
   EXPECT_EQ(hosts_["b:1"]->clock(1)->reading().marks.watermark, at(50));
+}
+
+TEST_F(FeedTest, APauseOfTheProcessIsNoSilenceOfARequest) {
+  const auto state_progress = [&] {
+    Request request = client_->begin(table_, "north");
+    world_.run(request.finish({Progress::Kind::kStated, at(100)}));
+  };
+  const Duration timeout = table_->options.feed_timeout.value();
+  Request upload = client_->begin(table_, "north");
+  world_.run(upload.write(batch_of(*table_, all_meters(0)), 4s));
+  client_machine_->pause();
+  world_.run_for(timeout + 10s);
+  client_machine_->resume();
+  world_.run_for(1s);
+  EXPECT_THROW(state_progress(), Error);
+  world_.run_for(timeout + 30s);
+  EXPECT_NO_THROW(state_progress());
 }
 
 TEST_F(FeedTest, ARequestThatWasKeptWaitingDoesNotUndoALaterClose) {

@@ -143,7 +143,7 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   Activity& activity = activity_[report.feed];
 
   if (report.incomplete_through && !report.feed.empty())
-    add_absences({report.feed}, std::min(*report.incomplete_through, moment.cluster_time));
+    extend_absence(report.feed, std::min(*report.incomplete_through, moment.cluster_time));
   if (report.active || report.opens) {
     note_delivery(moment);
     activity.delivery_at_last_word = delivery_;
@@ -196,8 +196,11 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   return feed;
 }
 
-// Each starts where the feed, or else the watermark, has come, so no window that is final already gains a
-// name.
+// Where the feed, or else the watermark, has come, so no window that is final already gains a name.
+Timestamp Timekeeper::absent_after(const std::string& name) const {
+  return std::max(record_.feeds.at(name).progress, record_.marks.watermark).value_or(kBeginningOfTime);
+}
+
 void Timekeeper::add_absences(const std::vector<std::string>& names, Timestamp through) {
   if (names.empty()) return;
   std::vector<Absence>& absences = record_.marks.absences;
@@ -206,13 +209,24 @@ void Timekeeper::add_absences(const std::vector<std::string>& names, Timestamp t
     if (absence.through == kEndOfTime) absent.insert(absence.feed);
   }
   for (const std::string& name : names) {
-    const Timestamp after =
-        std::max(record_.feeds.at(name).progress, record_.marks.watermark).value_or(kBeginningOfTime);
+    const Timestamp after = absent_after(name);
     if (after < through && !absent.contains(name)) absences.push_back({name, after, through});
   }
   if (absences.size() <= kAbsencesMax) return;
   std::ranges::sort(absences, std::greater(), &Absence::through);
   absences.resize(kAbsencesMax);
+}
+
+void Timekeeper::extend_absence(const std::string& name, Timestamp through) {
+  const Timestamp after = absent_after(name);
+  for (Absence& absence : record_.marks.absences) {
+    if (absence.feed != name || absence.after > after || absence.through < after ||
+        absence.through == kEndOfTime)
+      continue;
+    absence.through = std::max(absence.through, through);
+    return;
+  }
+  add_absences({name}, through);
 }
 
 void Timekeeper::end_absences(const std::function<bool(const Absence&)>& is_back) {

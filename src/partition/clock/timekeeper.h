@@ -135,6 +135,8 @@ class Timekeeper {
   void follow_feeds(const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
+  void extend_absence(const std::string& name, Timestamp through);
+  Timestamp absent_after(const std::string& name) const;
   void end_absences(const std::function<bool(const Absence&)>& is_back);
   void note_delivery(const Moment& moment);
   void take_medians(const Moment& moment);

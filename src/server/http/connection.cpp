@@ -139,6 +139,7 @@ Task<Request> Connection::read_request() {
   socket_.refuse_if_given_up();
   Request request = std::move(parser_->request);
   request.arrived_at = socket_.input_arrived_at();
+  request.began_at = socket_.input_began_at();
   if (!request.header("transfer-encoding").empty() && !parser_->chunked()) {
     throw Error(sqlstate::kProtocolViolation, "the only transfer encoding is chunked");
   }

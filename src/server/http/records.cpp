@@ -54,7 +54,7 @@ void take_input_options(const Request& request, format::ReadOptions& options) {
 feed::Progress progress_of(const Request& request, const format::Options& options) {
   const std::optional<std::string> text = request.parameter("progress");
   if (!text) return {};
-  if (text == "now") return {feed::Progress::Kind::kNow};
+  if (text == "now") return {.kind = feed::Progress::Kind::kNow, .as_of = request.began_at};
   // Of two times, only the earlier is sure to have been reached.
   return {feed::Progress::Kind::kStated, timestamp(format::parse_earliest(*text, options))};
 }

@@ -15,7 +15,9 @@ struct Request {
   std::string path;  // Still percent-encoded.
   std::multimap<std::string, std::string, std::less<>> parameters;
   std::map<std::string, std::string, std::less<>> headers;  // By lower-case name.
-  Instant arrived_at;                                       // At this machine.
+  // As Socket has them.
+  Instant arrived_at;
+  Instant began_at;
 
   // Fills `path` and `parameters`. Throws if the encoding is wrong.
   void set_target(std::string_view target);

@@ -9,6 +9,7 @@ namespace {
 // A buffer that has grown beyond this is given back once it is empty.
 constexpr size_t kKeptBytesMax = size_t{256} << 10;
 constexpr char kCopyData = 'd';
+constexpr char kTerminate = 'X';
 
 }  // namespace
 
@@ -68,8 +69,9 @@ Task<bool> Wire::receive(size_t bytes_max, Instant deadline) {
     charge_.set(2 * before);  // The buffer grows by doubling.
     const bool received = co_await charge_.await_sender(socket_.read(input_, bytes_max, deadline));
     charge_.note_received(input_.size() - before);
-    if (message_bytes_max_ > kEarlyBytesMax)
-      socket_.refuse_if_given_up();  // A request to cancel still counts.
+    // A request to cancel still counts, and so does a goodbye.
+    const bool is_goodbye = copy_bytes_left_ == 0 && input_.view().starts_with(kTerminate);
+    if (message_bytes_max_ > kEarlyBytesMax && !is_goodbye) socket_.refuse_if_given_up();
     co_return received;
   } catch (const Error&) {
     broken_ = true;  // The rest of the message is never read.
