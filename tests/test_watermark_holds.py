@@ -116,6 +116,16 @@ def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster
     assert meters.count() == 3 * 255
 
 
+def test_such_a_batch_counts_though_the_next_statement_is_wrong(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+    with meters.node.connect() as connection:
+        connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
+        with pytest.raises(psycopg.errors.UndefinedColumn):
+            connection.execute("SELECT missing, %s::int", [1])
+    eventually(lambda: meters.watermark() == at(50), 20)
+
+
 def test_two_loads_from_the_same_descriptor_have_a_feed_each(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     with start_feed(shared_cluster, meters, "/dev/fd/0") as slow:

@@ -101,6 +101,7 @@ Task<> Conversation::converse() {
     portals_.end_fetches(error.has_value());
     runner_.send_warnings();
     if (error) {
+      if (parts_.awaits_next) co_await end_batch();  // The batch has no part in the error.
       parts_ = {};
       session_.note_failure();
       wire_.send_error(*error, "ERROR");
