@@ -104,6 +104,15 @@ def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, 
     eventually(lambda: topic.committed() == 8)
 
 
+@pytest.mark.xfail(reason="inputs-15: the mark is not skipped", raises=AssertionError)
+def test_a_message_may_have_a_byte_order_mark(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    topic.subscribe(", readers = 1")
+    broker.produce(topic.table, 0, [b"\xef\xbb\xbf" + json.dumps(reading(1, 0)).encode()])
+    eventually(lambda: topic.count() or topic.aside())
+    assert topic.count() == 1
+
+
 def test_a_damaged_batch_is_not_skipped(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
     topic.produce(0, [0])

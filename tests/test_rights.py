@@ -128,3 +128,14 @@ def test_a_syntax_error_quotes_no_password(shared_cluster: Cluster) -> None:
         assert "hunter2" not in str(refusal.value)
     with pytest.raises(psycopg.errors.SyntaxError, match='at or near "SELEC"'):
         shared_cluster[0].sql("SELEC 1")
+
+
+@pytest.mark.xfail(reason="inputs-14: every reader gets the window's own error", raises=AssertionError)
+def test_a_failed_window_quotes_no_record_to_a_reader_of_the_view_alone(meters: Meters) -> None:
+    meters.node.sql(f"""CREATE MATERIALIZED VIEW sums AS SELECT window_end, sum(note::int)
+                        FROM TUMBLE({meters.table}, ts, '10 seconds') GROUP BY 1;
+                        GRANT SELECT ON sums TO ana""", **BOSS)
+    meters.node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(1)}', 'secret')", **BOSS)
+    with pytest.raises(psycopg.DataError) as failure:
+        meters.node.sql("SELECT * FROM sums", **ANA)
+    assert "secret" not in str(failure.value)
