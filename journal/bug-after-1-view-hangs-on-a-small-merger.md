@@ -5,4 +5,5 @@
 - **Cause.** A merger knew only the views that its node can run, and took any other of the catalog for one that it had yet to plan.
 - **Fix.** It treats such a view as one without panes, so that nodes which can run it recompute its windows.
 - **Cost.** Such a view has no revisions, and each final is a scan. If it is a roll-up that the small node should save, it still holds the table's retention, and that node logs why.
-- **Test.** `test_a_view_that_its_merger_cannot_run_is_answered_on_larger_nodes`, which was seen to fail first.
+- **Test.** `test_a_view_that_its_merger_cannot_run_is_answered_on_larger_nodes`, which was seen to fail first. `Rollups.RecordsExpireThoughTheSaversNodeIsTooSmallForTheView`
+  is expected to fail, and passes if all nodes are large.

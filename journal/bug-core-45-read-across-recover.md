@@ -8,4 +8,5 @@
   partitions resume. Asking the clock itself each time would add 6 s to every stretch while that is down, so a node that hears the resumed partition before the clock's
   earlier news can still miss it. During a loss, windows that have their records are recomputed.
 - **Cost.** Such a read may end in `57P03`.
-- **Test.** `test_a_read_that_waits_across_an_accepted_loss_has_every_whole_window`, which was seen to fail first.
+- **Test.** `test_a_read_that_waits_across_an_accepted_loss_has_every_whole_window`, which was seen to fail first. `CutFromTheClock` shows what is left in simulation and is
+  expected to fail: it reads 0 of 40 windows, and all 40 without the cut.

@@ -6,5 +6,6 @@
 - **Cause.** These options raise no epoch, so the statement waited for nobody.
 - **Fix.** It waits until at most one replica of the clock has yet to hear of it, as `DROP TABLE` does for partitions. Raising the epoch would change how stored changes are replayed.
 - **Cost.** A call to each replica of the clock, and `57P03` while that has no majority.
-- **What is left.** The one replica that has not heard may lead, and then goes by the old options until it has the catalog. That is a moment, unless it is cut off from every node that has it.
-- **Test.** test_a_change_of_idle_advance_waits_for_the_clock, which failed before.
+- **What is left.** The one replica that has not heard may lead, and then goes by the old options until it has the catalog. If it is cut off from the catalog's nodes, that takes up to 3.3 s,
+  as a model tester of the fix saw on real processes (paused-10).
+- **Test.** test_a_change_of_idle_advance_waits_for_the_clock, which failed before. `HalfCut.SilenceMovesNoWatermarkOnceIdleAdvanceIsReset` is expected to fail, and passes without the cut.

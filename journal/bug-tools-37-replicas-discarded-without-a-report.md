@@ -17,3 +17,4 @@
   A floor from 0.3.0 names no loss.
 - **Test.** test_a_node_that_was_given_up_and_replaced_keeps_its_records and the case "others write meanwhile" of
   test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back, which now wants all three copies of each partition named. Both failed before. Clauses has three more.
+  In the case "others write and still move meanwhile" the survivor returns before the moves have ended.

@@ -5,10 +5,10 @@ import gzip
 import json
 import subprocess
 import threading
-import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from select import select
 
 import pytest
 
@@ -130,61 +130,70 @@ def test_a_live_pipe_and_its_watcher_outlast_their_node(cluster: Cluster) -> Non
             watcher.kill()
 
 
-class Stalling(Network):
-    """Passes only the beginning of what its node sends to a command that connects while it is armed."""
+class Trickling(Network):
+    """Of what its node sends to a command, passes the beginning, and then a byte every three seconds.
 
-    is_armed = False
-    stalled = threading.Event()
+    A command sits out five seconds of silence, so it leaves only if it learns that the node is lost.
+    """
+
+    def __init__(self, front: int, back: int, cluster: Cluster) -> None:
+        self.trickles = threading.Event()
+        self.is_over = False
+        super().__init__([front], [back], lambda: {
+            number: node.process.pid for number, node in enumerate(cluster.nodes) if node.process})
 
     async def _forward(self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if link != (0, -1) or not self.is_armed:
+        if link != (0, -1):
             return await super()._forward(link, reader, writer)
         left = 100_000
         with suppress(OSError):
-            while left and (data := await reader.read(left)):
+            while not self.is_over and (data := await reader.read(max(left, 1))):
                 writer.write(data)
                 left -= len(data)
-        if not left:
-            self.stalled.set()
+                if left <= 0:
+                    self.trickles.set()
+                    await asyncio.sleep(3)
 
 
-def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster()
-    node, front = cluster[0], Port()
+@pytest.mark.parametrize("twist", [None, *(
+    pytest.param(twist, marks=pytest.mark.xfail(reason=f"hours-4: {why}", strict=False))
+    for twist, why in [("first node", "the node that it has left is the next that it tries"),
+                       ("no partition", "only the other replicas of the node's partitions are asked")])])
+def test_a_watcher_soon_leaves_a_node_that_hangs_within_a_final(
+        make_cluster: Callable[..., Cluster], twist: str | None) -> None:
+    cluster = make_cluster(6 if twist == "no partition" else 3)
+    node, front = cluster[0 if twist == "first node" else 2], Port()
     back = int(node.address.split(":")[1])
     node.address = str(front)
     node.arguments += ["--advertise", node.address]
     for each in cluster.nodes:
         each.arguments[each.arguments.index("--join") + 1] = cluster.addresses
+    patience = 8 if twist else 90
 
-    def pids() -> dict[int, int]:
-        return {number: each.process.pid for number, each in enumerate(cluster.nodes) if each.process}
-
-    def seconds_to_leave() -> float:
+    with closing(Trickling(front.number, back, cluster)) as network:
+        cluster.form()
         cluster.await_health()
-        network.stalled.clear()
-        network.is_armed = True
+        for _ in range(12):
+            meters = Meters(cluster[1], partitions=1 if twist == "no partition" else 6)
+            held = cluster[1].sql(f"SELECT node FROM millrace.replicas WHERE table_name = '{meters.table}'")
+            if twist != "no partition" or (node.address,) not in held:
+                break
+        meters.save(*(reading(meter, 1) for meter in range(10_000)), progress=at(10))
+        cluster.await_health()
         with subprocess.Popen([PROGRAM, "watch", meters.view, "--json", "--finals", "1", "--from", at(0),
                                "--cluster", node.address],
                               stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as watcher:
-            try:
-                assert watcher.stdout and watcher.stderr
-                if not network.stalled.wait(30):
-                    return 30
-                node.pause()
-                paused_at = time.monotonic()
-                assert "trying another node" in watcher.stderr.readline()
-                seconds = time.monotonic() - paused_at
-                assert sum(len(json.loads(line).get("rows", [])) for line in watcher.stdout) == 10_000
-                return seconds
-            finally:
-                network.is_armed = False
-                watcher.kill()
-                node.resume()
+            def has_left() -> bool:
+                return bool(select([watcher.stderr], [], [], 0)[0])
 
-    with closing(Stalling([front.number], [back], pids)) as network:
-        cluster.form()
-        meters = Meters(cluster[1])
-        meters.save(*(reading(meter, 1) for meter in range(10_000)), progress=at(10))
-        # It sits out 5 s of a mere stall, so only a busy machine needs more than one try.
-        assert any(seconds_to_leave() < 4 for _ in range(5))
+            try:
+                eventually(lambda: network.trickles.is_set() or has_left())   # As it may on a busy machine.
+                node.pause()
+                eventually(has_left, patience)
+                network.is_over = twist != "first node"
+                output, errors = watcher.communicate(timeout=patience)
+            finally:
+                network.is_over = True
+                watcher.kill()
+    assert "trying another node" in errors
+    assert sum(len(json.loads(line).get("rows", [])) for line in output.splitlines()) == 10_000

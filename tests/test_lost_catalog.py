@@ -261,7 +261,7 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
 
 @pytest.mark.parametrize("founders_left, twist", [
     (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
-    (True, "others write meanwhile")])
+    (True, "others write meanwhile"), (True, "others write and still move meanwhile")])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
@@ -296,7 +296,7 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
         node.start()
     if twist and twist.endswith("meanwhile"):   # Which gives their catalog the later version.
         eventually(lambda: newcomers[0].http("/v1/sql", "CREATE TABLE IF NOT EXISTS a (n int)").status == 200)
-        if twist == "others write meanwhile":
+        if twist.startswith("others write"):
             meters.node = newcomers[0]
             meters.save(*(reading(meter, 4) for meter in range(60)))
         newcomers.append(cluster.add_node())   # Its moves leave floors past the survivor's logs.
@@ -307,7 +307,7 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
         survivor.start()
         eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
         eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
-    if twist == "others write meanwhile":   # Every partition has saved records that the survivor lacks.
+    if twist and twist.startswith("others write"):   # Every partition has records that the survivor lacks.
         eventually(lambda: stopped_copies(cluster) == [3] * 6)
 
     def has_settled() -> bool:

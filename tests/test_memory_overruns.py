@@ -170,17 +170,40 @@ def test_millions_of_meters_at_one_instant(small: Cluster) -> None:
     assert within_memory(small.nodes, lambda: small[0].sql("SELECT count(*) FROM v")) == [(3,)]
 
 
-def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
+def scan_with_eight_workers(make_cluster: MakeCluster, millions: int) -> Cluster:
     cluster = make_cluster(arguments=["--memory", f"{LIMIT_MIB}MiB", "--threads", "8"])
     cluster.form()
     create_table(cluster[0], "kw int", partitions=24)
-    for first in range(0, 8000000, 500000):
-        cluster[0].sql(f"""INSERT INTO t SELECT g * 173, to_timestamp({first / 8e5}), (g % 1000000 = 0)::int
+    for first in range(0, millions * 1000000, 500000):
+        cluster[0].sql(f"""INSERT INTO t
+                           SELECT g * 173, to_timestamp({first / millions / 1e5}), (g % 1000000 = 0)::int
                            FROM generate_series({first}, {first + 499999}) g""")
     cluster[0].sql("CALL seal('t', to_timestamp(10))")
     cluster[0].sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, id, sum(kw), max(kw), count(*)
                       FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1, 2 HAVING sum(kw) > 0""")
-    assert within_memory(cluster.nodes, lambda: cluster[0].sql("SELECT count(*) FROM v")) == [(8,)]
+    assert within_memory(cluster.nodes, lambda: cluster[0].sql("SELECT count(*) FROM v")) == [(millions,)]
+    return cluster
+
+
+def test_workers_that_divide_a_scan_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
+    scan_with_eight_workers(make_cluster, 8)
+
+
+@pytest.mark.xfail(reason="paused-7: scans for different views do not take turns at growing", strict=False)
+def test_scans_of_several_views_do_not_count_on_the_same_room(make_cluster: MakeCluster) -> None:
+    cluster = scan_with_eight_workers(make_cluster, 6)
+    views = {"a": "id % 1000 AS k, count(*) FROM TUMBLE(t, ts, '1 second') GROUP BY 1, 2",
+             "b": "count(DISTINCT id) FROM TUMBLE(t, ts, '2 seconds') GROUP BY 1",
+             "c": "id / 346 AS k, min(kw) FROM TUMBLE(t, ts, '5 seconds') GROUP BY 1, 2 HAVING max(kw) > 0"}
+    for name, query in views.items():
+        cluster[0].sql(f"CREATE MATERIALIZED VIEW {name} AS SELECT window_end, {query}")
+
+    def read(view: str) -> None:
+        assert_fits(cluster.nodes, lambda: cluster[0].sql(f"SELECT * FROM {view}",
+                                                          options="-c statement_timeout=20s"))
+
+    with ThreadPoolExecutor(len(views)) as pool:
+        list(pool.map(read, views))
 
 
 def create_view_by_meter(small: Cluster) -> None:
@@ -335,6 +358,22 @@ def test_an_insert_into_a_wide_table(small: Cluster) -> None:
         return small[0].sql("SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE id % 1000 = 0) sample")
 
     assert within_memory(small.nodes, write_and_read) == [(30,)]
+
+
+@pytest.mark.xfail(reason="after-3: a request of any width is let in, and unpacked whole", strict=False)
+def test_uploads_to_a_wide_table(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB", "--threads", "1"])
+    cluster.form()
+    create_table(cluster[0], ", ".join(f"c{number} numeric(30, 2)" for number in range(1000)), partitions=2)
+    cluster[0].sql("CALL seal('t', now())")
+
+    def upload(number: int) -> None:
+        rows = "".join(f"{row},2020-01-01T00:00Z\n" for row in range(number, 40000, 4))
+        cluster[0].http(f"/v1/tables/t/records?feed=f{number}&on_error=aside", "id,ts\n" + rows)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(upload, range(4)))
+    assert max(map(peak_mib, cluster.nodes)) <= 128
 
 
 def test_a_restore_of_a_wide_table(small: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:

@@ -110,7 +110,8 @@ void ClusterTest::form(size_t count, uint64_t seed, partition::TableOptions opti
   router = &route(laptop);
   client = &laptop.emplace<feed::Client>(*router);
   for (const Address& address : addresses) {
-    nodes.push_back({&world->add_node(address, {.memory_bytes = memory_bytes, .costs = costs})});
+    const size_t bytes = memory_of.contains(nodes.size()) ? memory_of[nodes.size()] : memory_bytes;
+    nodes.push_back({&world->add_node(address, {.memory_bytes = bytes, .costs = costs})});
     start(nodes.size() - 1);
   }
 }

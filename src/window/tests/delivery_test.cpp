@@ -257,6 +257,22 @@ TEST_F(Deliveries, ACursorOutlastsAShorterReplacementThatFreesRetention) {
   EXPECT_GT(world->run(partition::read_clock(*router, table->id)).marks.cutoff, world->wall_time() - 2min);
 }
 
+// Expected to fail (beside-4): the clock holds retention only for a shortened view that was the longest.
+TEST_F(Deliveries, ACursorOutlastsAShorterReplacementAndTheDropOfALongerView) {
+  form(3, 1, {.retention = 1min});
+  const TestView& view = create({.window = {10min, 10min}});
+  const TestView& longer = create({.window = {1h, 1h}});
+  feed_for(5min, 2);
+  const std::string cursor = first_cursor({.views = {view.def}});
+  const ViewPtr shorter = replace(view, {.window = {10s, 10s}});
+  or_throw(world->run(catalog->change(catalog::DropView{longer.def->name})));
+  feed_for(2min, 2);
+  subscribe(1, {.views = {shorter}, .after = {cursor}});
+  world->run_for(10s);
+  const std::string code = subscription_error ? std::string(subscription_error->code()) : "ok";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, "ok"), "72000");
+}
+
 // Expected to fail (core-28): only progress has a newer cursor, and SQL and lines of JSON leave that out.
 TEST_F(Deliveries, TheCursorOfAQuietViewsLastFinalOutlastsRetention) {
   form();

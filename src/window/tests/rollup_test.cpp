@@ -1,4 +1,6 @@
 // Views whose windows outlive the table's records.
+#include <gtest/gtest-spi.h>
+
 #include "catalog/rollups.h"
 #include "partition/clock/client.h"
 #include "window/demands.h"
@@ -95,6 +97,21 @@ TEST_F(Rollups, ASavedWindowThatADiskFailsToReadIsAskedForAgain) {
   const Duration began = world->elapsed();
   expect_all(view);
   EXPECT_GE(world->elapsed() - began, 1s);
+}
+
+// Expected to fail (after-1): only a shard's leader saves windows, whether or not it can run the view.
+TEST_F(Rollups, RecordsExpireThoughTheSaversNodeIsTooSmallForTheView) {
+  memory_of = {{1, size_t{64} << 20}, {2, size_t{64} << 20}};
+  form(3, 1, {.retention = 30s});
+  const ModelView::Term large{compare("tariff", "<>", std::string(3'500'000, 'x')),
+                              [](const Record& record, TimeRange) { return record.tariff.has_value(); }};
+  const TestView& view = create({.window = {10s, 10s}, .terms = {large}});
+  keep(view);
+  const Timestamp began = world->wall_time();
+  feed_for(2min, 2);
+  ASSERT_NE(merger_of(view.def), 0);
+  EXPECT_FALSE(finals(0, view).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(clock().marks.cutoff, began), "cutoff");
 }
 
 TEST_F(Rollups, NothingIsMissingThoughNodesKeepDying) {
