@@ -373,19 +373,12 @@ void Timekeeper::follow_views(const ViewDemands& views) {
   if (views.catalog_version <= record_.catalog_version) return;
   if (views.window_size > record_.window_size_max) record_.marks.expiring_before = kBeginningOfTime;
   record_.catalog_version = views.catalog_version;
-  const auto is_replaced = [&](const std::string& view) {
-    return std::ranges::count(views.replaced_views, view) > 0;
-  };
-  if (record_.replaced_size == Duration::zero())
-    unshortened_ = {views.replaced_views.begin(), views.replaced_views.end()};
-  std::erase_if(unshortened_, std::not_fn(is_replaced));
   if (views.window_size < record_.window_size_max && record_.marks.watermark &&
-      is_replaced(record_.longest_view)) {
-    unshortened_.erase(record_.longest_view);
+      std::ranges::count(views.replaced_views, record_.longest_view) > 0) {
     record_.replaced_size = std::max(record_.replaced_size, record_.window_size_max);
     record_.replaced_size_until = *record_.marks.watermark + std::min<Duration>(record_.replaced_size, 1h);
   }
-  if (views.replaced_views.size() == unshortened_.size()) record_.replaced_size = {};
+  if (views.replaced_views.empty()) record_.replaced_size = {};
   if (!record_.keeps_for_dropped_view() || views.window_size >= record_.window_size_max) {
     record_.longest_view = views.longest_view;
     record_.window_size_max = views.window_size;

@@ -181,8 +181,6 @@ class Timekeeper {
   Instant holds_renewed_at_;
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
-  // Replaced views for which `replaced_size` is not kept. Any other may be a shortened one, renamed.
-  std::set<std::string> unshortened_;
   std::map<std::string, Instant> closed_at_;
   Holds holds_;
   bool was_held_ = false;  // When the watermark last tried to move.

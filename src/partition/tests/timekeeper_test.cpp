@@ -543,7 +543,9 @@ class ShortenedViewTest : public TimekeeperTest {
 TEST_F(ShortenedViewTest, ItHoldsRetentionUnderAnyNameUntilItIsDropped) {
   EXPECT_TRUE(holds_with({"other", "shortened"}));
   EXPECT_TRUE(holds_with({"other", "renamed"}));
-  EXPECT_FALSE(holds_with({"other"}));
+  fail_over();
+  EXPECT_TRUE(holds_with({"other", "renamed"}));
+  EXPECT_FALSE(holds_with({}));
 }
 
 TEST_F(ShortenedViewTest, ItMayTakeTheNameOfADroppedView) {
@@ -552,10 +554,15 @@ TEST_F(ShortenedViewTest, ItMayTakeTheNameOfADroppedView) {
   EXPECT_TRUE(holds_with({"other"}));
 }
 
-// Expected to fail (beside-3): the clock's record does not say for which view it holds.
-TEST_F(ShortenedViewTest, ItsDropFreesRetentionAfterAFailover) {
-  EXPECT_TRUE(holds_with({"other", "shortened"}));
-  fail_over();
+// The clock cannot tell this from the next test's case, nor from a drop and a rename in one step.
+TEST_F(ShortenedViewTest, ItsDropFreesNothingThatAViewShortenedBeforeItNeeds) {
+  kept_under({.longest_view = "shortened", .window_size = 1h, .replaced_views = {"other", "second longest"}});
+  EXPECT_TRUE(holds_with({"other", "second longest", "shortened"}));
+  EXPECT_TRUE(holds_with({"other", "second longest"}));
+}
+
+// Expected to fail (beside-3): the clock does not know which of the replaced views were shortened.
+TEST_F(ShortenedViewTest, ItsDropFreesRetentionBesideAViewThatWasReplacedEarlier) {
   EXPECT_TRUE(holds_with({"other", "shortened"}));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(holds_with({"other"})), "holds_with");
 }
