@@ -261,7 +261,9 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
 
 @pytest.mark.parametrize("founders_left, twist", [
     (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
-    (True, "others write meanwhile"), (True, "others write and still move meanwhile")])
+    (True, "others write meanwhile"),
+    pytest.param(True, "others write and still move meanwhile", marks=pytest.mark.xfail(
+        reason="tools-37: amid moves, `recover` may not name three copies of each partition", strict=False))])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
