@@ -76,6 +76,7 @@ def test_a_restatement_is_refused_until_there_is_room(make_cluster: Callable[...
     meters = Meters(cluster[0])
     meters.save(reading(1, 1))
     cluster[0].sql(f"CALL seal('{meters.table}', now())")
+    eventually(meters.finals)   # Until then, the record might be saved.
     eventually(lambda: meters.send(reading(2, 1)).json().get("aside"))
 
     def is_refused(until: str) -> bool:

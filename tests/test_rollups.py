@@ -408,7 +408,7 @@ def test_without_its_clock_a_node_reads_a_saved_window_only_if_it_missed_no_rest
     with_clock = [node for node in cluster.nodes if (node.address,) in held]
     reader, meters.node, _ = (node for node in cluster.nodes if node not in with_clock)
     meters.save(*(reading(meter, 1) for meter in range(10)), progress=at(10))
-    eventually(lambda: reader.sql("SELECT saved_through FROM millrace.views")[0][0])
+    eventually(lambda: reader.sql(f"SELECT 1 FROM millrace.views WHERE saved_through >= '{at(10)}'"))
     if is_restated:
         eventually(lambda: meters.send(reading(10, 1)).json().get("aside"))
         reader.pause()

@@ -84,13 +84,14 @@ def test_a_resumed_node_drops_what_its_clients_gave_up(meters: Meters) -> None:
 
 @pytest.mark.xfail(reason="core-44: the kernel tells only when the last bytes came", raises=AssertionError)
 def test_a_statement_given_up_at_the_end_of_a_pause_is_dropped(meters: Meters) -> None:
-    session = log_in(meters.node)
-    meters.node.pause()
-    session.sendall(query(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"))
-    time.sleep(LONG_WAIT)
-    half_close(session, TERMINATE)
-    meters.node.resume()
-    assert b"closed meanwhile" in rest_of(session)
+    for _ in range(3):  # A node that happens to resume slowly does drop it.
+        session = log_in(meters.node)
+        meters.node.pause()
+        session.sendall(query(f"INSERT INTO {meters.table} (meter, ts) VALUES (1, '{at(0)}')"))
+        time.sleep(LONG_WAIT)
+        half_close(session, TERMINATE)
+        meters.node.resume()
+        assert b"closed meanwhile" in rest_of(session)
 
 
 def test_a_client_may_close_its_end_behind_slow_statements(shared_cluster: Cluster) -> None:
