@@ -208,6 +208,13 @@ def test_regclass_takes_a_name_as_sql_spells_it(node: Node) -> None:
             assert connection.execute(query.encode(), [name]).fetchall() == [(column,)]
 
 
+def test_a_table_that_is_named_like_a_system_relation_keeps_its_rows(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE TABLE pg_type (oid int); INSERT INTO pg_type VALUES (1), (2), (3)")
+    cluster[0].sql("DELETE FROM pg_type WHERE oid = 1")
+    cluster[0].sql("UPDATE pg_type SET oid = 4 WHERE pg_type.oid = 2")
+    assert cluster[0].sql("SELECT * FROM public.pg_type ORDER BY 1") == [(3,), (4,)]
+
+
 @pytest.mark.xfail(reason="drivers-54: the cast is reworded as a subquery", raises=pytest.fail.Exception)
 def test_regclass_of_a_missing_table_is_an_error(node: Node) -> None:
     with pytest.raises(psycopg.errors.UndefinedTable):

@@ -216,6 +216,22 @@ def test_a_drop_that_is_repeated_after_a_restart_waits_again(make_cluster: Calla
         cluster[0].sql("DROP TABLE IF EXISTS t")
 
 
+@pytest.mark.xfail(reason="paused-11: a node that was down does not hear that the drop is complete",
+                   raises=psycopg.errors.CannotConnectNow, strict=False)
+def test_a_drop_that_a_node_has_missed_is_not_waited_for_again(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6)
+    cluster.form()
+    cluster[0].sql(CLOSED)
+    cluster.restart()   # So that all surely have the table.
+    cluster[5].kill()
+    eventually(lambda: cluster[0].http("/v1/sql", "DROP TABLE IF EXISTS t").status == 200)
+    cluster[5].start()
+    cluster.await_health()
+    for node in cluster.nodes[3:5]:
+        node.kill()
+    cluster[5].sql("DROP TABLE IF EXISTS t")
+
+
 def test_a_change_of_idle_advance_waits_for_the_clock(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(6)
     cluster.form()

@@ -2,8 +2,10 @@
 
 import http.client
 import socket
+import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import datetime, timedelta, timezone
 
@@ -145,6 +147,59 @@ def test_a_feed_goes_on_without_a_stalled_request_and_finals_say_so(shared_clust
     with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
         finals = [next_with(messages, status="final") for _ in range(4)]
     assert [final["missing_feeds"] for final in finals] == [["f"], ["f"], ["f"], []]
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_finals_name_a_stalled_request_though_its_feed_has_been_away(shared_cluster: Cluster,
+                                                                     is_closed: bool) -> None:
+    meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+    meters.save(feed="f", progress=at(0))
+    first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
+    state = f"SELECT state FROM millrace.feeds WHERE table_name = '{meters.table}' AND feed = 'f'"
+
+    def is_silent() -> bool:
+        meters.save(feed="g", progress=at(0))
+        return meters.node.sql(state) == [("silent",)]
+
+    meters.save(feed="g", progress=at(0))
+    with connect(meters.node.http_port) as stalled:
+        stalled.sendall(post(meters.path(feed="f"), first + rest)[:-len(rest)])
+        eventually(lambda: meters.count() == 1)
+        eventually(is_silent)
+        meters.save(feed="f", progress=at(30))
+        if is_closed:
+            meters.node.sql(f"CALL close_feed('{meters.table}', 'f')")
+        else:
+            eventually(is_silent)
+            meters.save(feed="f", progress=at(30))
+        meters.save(feed="g", progress=at(30))
+        with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
+            assert "f" in next_with(messages, status="final")["missing_feeds"]
+
+
+def test_an_upload_that_waits_for_memory_is_not_taken_for_stalled(
+        make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "256MiB"])
+    cluster.form()
+    node = cluster[0]
+    meters, other = Meters(node, ", feed_timeout = '1 second'"), Meters(node, view=False)
+
+    def compressed(note: str) -> bytes:
+        rows = ndjson(reading(meter, 1, note=note) for meter in range(20_000))
+        return subprocess.check_output(["zstd", "--long=25"], input=rows.encode())
+
+    def metric(name: str) -> int:
+        return node.metric(f'millrace_client_input_{name}{{of="compression_windows"}}')
+
+    with connect(node.http_port) as slow, ThreadPoolExecutor(1) as pool:
+        slow.sendall(post(other.path(), " " * 999_999)[:-999_999] + compressed("")[:100])
+        eventually(lambda: metric("bytes"))
+        waiting = pool.submit(node.http, meters.path(feed="f"), compressed("a"))
+        eventually(lambda: metric("refusals_total") or waiting.done())
+        time.sleep(2 * LONG_WAIT)
+        meters.send(feed="f", progress=at(10))
+        slow.close()
+        assert waiting.result().json().get("saved") == 20_000
 
 
 def test_a_request_on_an_older_connection_opens_a_closed_feed(cluster: Cluster, meters: Meters) -> None:

@@ -106,6 +106,54 @@ def test_a_transaction_that_cannot_wait_for_its_commit_moves_its_feed(shared_clu
     eventually(lambda: meters.watermark() == at(50))
 
 
+def insert_five(meters: Meters, second: int) -> bytes:
+    return f"INSERT INTO {meters.table} SELECT g, '{at(second)}' FROM generate_series(1, 5) g".encode()
+
+
+def test_a_transaction_that_ends_with_older_rows_moves_its_feed(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        for second in 25, 55, 35:
+            time.sleep(1.1)  # A median is of one second's records.
+            connection.execute(insert_five(meters, second))
+        assert meters.watermark() is None
+    eventually(lambda: meters.watermark() == at(50))
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_failure_that_is_undone_costs_no_progress(shared_cluster: Cluster, is_undone: bool) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a; SAVEPOINT b")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("SELECT 1 / 0")
+        if is_undone:
+            connection.execute("ROLLBACK TO a")
+    eventually(lambda: not is_held(meters) and meters.watermark() == (at(50) if is_undone else None))
+
+
+@pytest.mark.xfail(reason="later-3: only a write looks at the transaction's age", raises=AssertionError)
+def test_a_transaction_that_stays_idle_moves_its_feed(shared_cluster: Cluster) -> None:
+    for _ in range(3):  # On a busy machine, the write itself may outlast the timeout.
+        meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'")
+        with meters.node.connect(autocommit=False) as connection:
+            connection.execute(insert_five(meters, 55))
+            eventually(meters.watermark, 3)
+
+
+@pytest.mark.xfail(reason="later-4: it looks like a part of a longer batch", raises=AssertionError)
+def test_a_batch_of_255_counts_though_the_next_has_a_wrong_value(shared_cluster: Cluster) -> None:
+    for _ in range(2):  # After a long pause, the next is not taken for its sequel.
+        meters = Meters(shared_cluster[0])
+        insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
+        with meters.node.connect() as connection:
+            connection.cursor().executemany(insert, [(meter, at(55)) for meter in range(255)])
+            with pytest.raises(psycopg.DataError):
+                connection.execute(insert, [1, "junk"])
+        eventually(meters.watermark, 3)
+
+
 def test_a_batch_that_only_looks_like_a_part_of_one_ends(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, now())".encode()

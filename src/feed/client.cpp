@@ -9,6 +9,18 @@
 #include "partition/protocol.h"
 
 namespace millrace::feed {
+namespace {
+
+// The median that a table's clock goes by, if there are records enough.
+std::optional<Timestamp> reach_of(partition::TimeSample times) {
+  constexpr size_t kRecordsMin = partition::TimeSample::kRecordsMin;
+  if (times.records() >= kRecordsMin - 0.5) return times.median();
+  if (times.latest.size() < kRecordsMin) return std::nullopt;
+  std::ranges::sort(times.latest);
+  return times.latest[kRecordsMin / 2];
+}
+
+}  // namespace
 
 void check_resend(Progress progress) {
   if (progress.is_stated()) throw Error(sqlstate::kInvalidParameter, "a resend cannot state progress");
@@ -31,6 +43,15 @@ std::string Tally::describe_aside() const {
   }
   return fmt::format("{} {} set aside ({})", set_aside(), set_aside() == 1 ? "row was" : "rows were",
                      fmt::join(reasons, ", "));
+}
+
+void PendingProgress::weigh() {
+  partition::TimeSample all;
+  for (const auto& [at, times] : last_second_) {
+    all.add(times);
+    all.latest = times.latest;
+  }
+  if (reach_of(all) >= reach_of(furthest_)) furthest_ = std::move(all);
 }
 
 Request::Request(std::shared_ptr<Channel> channel, partition::TablePtr table, Terms terms, Purpose purpose)
@@ -101,6 +122,12 @@ void Request::keep_hold(size_t rows) {
 
 Task<> Request::hold() { return channel_->announce(number_.value()); }
 
+std::shared_ptr<void> Request::note_wait() {
+  if (!number_) return nullptr;
+  return std::make_shared<std::pair<std::shared_ptr<Channel>, std::shared_ptr<void>>>(
+      channel_, channel_->note_write(*number_));
+}
+
 void Request::hold_for(const Request& other) { channel_->hold_from(number_.value(), other.earliest_saved_); }
 
 bool Request::is_overdue() const {
@@ -108,7 +135,7 @@ bool Request::is_overdue() const {
   return timeout && channel_->age_of(number_.value()) > *timeout;
 }
 
-// It keeps what the clock would have gone by: the latest second, and the last few records of all.
+// It keeps what the clock would have gone by: the second that came furthest, and the last few records of all.
 void Request::leave_progress_to(PendingProgress& pending) {
   const partition::TimeSample own = number_ ? channel_->take_times(*number_) : partition::TimeSample();
   if (own.empty()) return;
@@ -117,6 +144,10 @@ void Request::leave_progress_to(PendingProgress& pending) {
   if (!kept.empty()) times.latest = kept.back().second.latest;
   times.add(own);
   const Instant now = channel_->router().runtime().now();
+  if (!kept.empty() && now - kept.front().first > 1s && pending.weighed_at_ <= kept.front().first) {
+    pending.weigh();
+    pending.weighed_at_ = now;
+  }
   kept.emplace_back(now, std::move(times));
   while (now - kept.front().first > 1s) kept.pop_front();
 }
@@ -143,14 +174,10 @@ Request Client::begin(partition::TablePtr table, const std::string& feed, Terms 
 }
 
 Task<> Client::report(partition::TableId table, std::string feed, PendingProgress pending) {
-  partition::TimeSample all;
-  for (const auto& [at, times] : pending.last_second_) {
-    all.add(times);
-    all.latest = times.latest;
-  }
-  if (all.empty()) co_return;
+  pending.weigh();
+  if (pending.furthest_.empty()) co_return;
   const std::shared_ptr<Channel> channel = channel_of(table, feed);
-  co_await channel->report(std::move(all));
+  co_await channel->report(std::move(pending.furthest_));
 }
 
 std::shared_ptr<Channel> Client::channel_of(partition::TableId table, const std::string& feed) {

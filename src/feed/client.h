@@ -60,7 +60,12 @@ class PendingProgress {
   friend class Request;
   friend class Client;
 
+  // Keeps the latest second as `furthest_`, unless an earlier one came further.
+  void weigh();
+
   std::deque<std::pair<Instant, partition::TimeSample>> last_second_;
+  partition::TimeSample furthest_;
+  Instant weighed_at_ = Instant::min();
 };
 
 // One request of a feed: any number of writes, then finish(). Unless it resends, it holds the watermark while
@@ -93,6 +98,8 @@ class Request {
 
   // For a request that is to hold the watermark without writing: returns once it does. It must be no resend.
   Task<> hold();
+  // While the result lives, neither it nor its feed is taken for silent: its input is being kept waiting.
+  [[nodiscard]] std::shared_ptr<void> note_wait();
   // Makes it hold the watermark behind the records that another request has saved so far.
   void hold_for(const Request& other);
   // Whether it is older than the table's feed_timeout. It must be no resend.

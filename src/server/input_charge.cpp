@@ -78,11 +78,13 @@ Task<> InputCharge::wait_and_judge(Signal& wake) {
 }
 
 // Waiters look at random moments, so each is as likely as any other to be next.
-Task<> InputCharge::wait_to_set(size_t bytes) {
+Task<> InputCharge::wait_to_set(size_t bytes, OnWait on_wait) {
   constexpr Duration kPatience = 30s;
   constexpr Duration kLookWithin = 50ms;
+  std::shared_ptr<void> waiting;
   for (const Instant deadline = runtime_.now() + kPatience; !try_set(bytes, true);) {
     if (runtime_.now() >= deadline) refuse();
+    if (on_wait && !waiting) waiting = on_wait();
     co_await sleep(runtime_, Duration(runtime_.random() % kLookWithin.count()));
   }
 }

@@ -19,6 +19,9 @@ enum class InputKind : uint8_t {
 // is alone. It may be destroyed on any thread.
 class InputCharge {
  public:
+  // Called when a wait for room begins. Its result lives until that ends.
+  using OnWait = std::function<std::shared_ptr<void>()>;
+
   explicit InputCharge(Runtime& runtime, InputKind kind = InputKind::kMessage)
       : runtime_(runtime), kind_(kind) {}
   InputCharge(const InputCharge&) = delete;
@@ -28,7 +31,7 @@ class InputCharge {
   [[nodiscard]] bool try_set(size_t bytes) { return try_set(bytes, false); }
   // These throw kTooMuchInput instead: at once, or after waiting for room.
   void set(size_t bytes);
-  Task<> wait_to_set(size_t bytes);
+  Task<> wait_to_set(size_t bytes, OnWait on_wait = {});
 
   // Runs `read`, which waits for the client. Throws kTooMuchInput if the client sends next to nothing for
   // some seconds, while it holds room that others are refused. Tell note_received() of what it does send.

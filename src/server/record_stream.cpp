@@ -37,12 +37,14 @@ class SpilledInput final : public format::SpoolFile {
 
 }  // namespace
 
-RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source source)
+RecordStream::RecordStream(Runtime& runtime, format::ReadOptions options, Source source,
+                           InputCharge::OnWait on_wait)
     : runtime_(runtime),
       streams_(runtime.metrics()["intake_streams"]),
       no_rows_(BatchBuilder(types_of(options.schema)).view()),
       reader_(std::make_shared<format::RecordReader>(std::move(options))),
-      source_(std::move(source)) {
+      source_(std::move(source)),
+      on_wait_(std::move(on_wait)) {
   ++streams_;
 }
 
@@ -58,10 +60,10 @@ size_t RecordStream::piece_bytes() const {
 // since many that each had a part could wait for one another for ever.
 Task<> RecordStream::make_room() {
   constexpr size_t kCopies = 4;
-  co_await window_.wait_to_set(reader_->window_bytes());
+  co_await window_.wait_to_set(reader_->window_bytes(), on_wait_);
   if (long_record_ || reader_->unfinished_bytes() <= piece_bytes()) co_return;
   long_record_ = std::make_shared<InputCharge>(runtime_, InputKind::kLongRecord);
-  co_await long_record_->wait_to_set(kCopies * format::kRecordBytesMax);
+  co_await long_record_->wait_to_set(kCopies * format::kRecordBytesMax, on_wait_);
 }
 
 Task<Bytes> RecordStream::receive() {

@@ -22,7 +22,8 @@ class RecordStream {
   // end.
   using Source = std::function<Task<Bytes>(size_t)>;
 
-  RecordStream(Runtime& runtime, format::ReadOptions options, Source source);
+  RecordStream(Runtime& runtime, format::ReadOptions options, Source source,
+               InputCharge::OnWait on_wait = {});
   RecordStream(const RecordStream&) = delete;
   ~RecordStream() { --streams_; }
 
@@ -47,6 +48,7 @@ class RecordStream {
   Batch no_rows_;
   std::shared_ptr<format::RecordReader> reader_;
   Source source_;
+  InputCharge::OnWait on_wait_;
   InputCharge window_{runtime_, InputKind::kCompressionWindow};
   std::shared_ptr<InputCharge> long_record_;  // While one that is longer than a piece is arriving.
   bool source_gave_way_ = false;

@@ -23,6 +23,8 @@ class Upload {
   // Drains, and then moves the feed's progress unless a record is unacknowledged.
   Task<> finish(feed::Progress progress);
 
+  [[nodiscard]] std::shared_ptr<void> note_wait() { return request_.note_wait(); }
+
   const feed::Tally& tally() const { return tally_; }
 
  private:

@@ -185,7 +185,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   ClockRecord::Feed& feed = place->second;
   if (!is_new && feed.state == FeedState::kOpen) return feed;
 
-  end_absences([&](const Absence& absence) { return absence.feed == name; });
+  end_absences_of(name, is_new || feed.state == FeedState::kClosed);
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
   feed.state = FeedState::kOpen;
@@ -238,6 +238,13 @@ void Timekeeper::end_absences(const std::function<bool(const Absence&)>& is_back
   std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
 }
 
+// Unless the feed was closed, one that has its end already is of a stalled request, and stays.
+void Timekeeper::end_absences_of(const std::string& name, bool was_closed) {
+  end_absences([&](const Absence& absence) {
+    return absence.feed == name && (was_closed || absence.through == kEndOfTime);
+  });
+}
+
 void Timekeeper::move_watermark(std::optional<Timestamp> to) {
   if (to <= record_.marks.watermark) return;
   // One that has its end already is of a stalled request, which the feed's progress does not make up for.
@@ -277,8 +284,9 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& mom
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
   take_small_load(command.feed, moment);
   if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
+  const bool was_closed = record_.feeds.at(command.feed).state == FeedState::kClosed;
   close(command.feed, moment.now);
-  end_absences([&](const Absence& absence) { return absence.feed == command.feed; });
+  end_absences_of(command.feed, was_closed);
 }
 
 void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {

@@ -138,6 +138,7 @@ class Timekeeper {
   void extend_absence(const std::string& name, Timestamp through);
   Timestamp absent_after(const std::string& name) const;
   void end_absences(const std::function<bool(const Absence&)>& is_back);
+  void end_absences_of(const std::string& name, bool was_closed);
   void note_delivery(const Moment& moment);
   void take_medians(const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);

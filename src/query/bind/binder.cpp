@@ -123,7 +123,11 @@ Plan bind_insert(Binder& binder, const PgQuery__InsertStmt& insert, const Schema
 
 Plan bind_update(Binder& binder, const PgQuery__RangeVar& table, Nodes assignments, const Node* where) {
   Level level{.binder = binder};
-  auto [plan, scope] = bind_table(level, table);
+  // The rows are stored in the user's table, so a system relation of its name must not hide it.
+  std::string schema = "public";
+  PgQuery__RangeVar own = table;
+  own.schemaname = schema.data();
+  auto [plan, scope] = bind_table(level, own);
   level.scope = std::move(scope);
   Project changed{plan.columns()};
   Expr chosen = expr::boolean(true);

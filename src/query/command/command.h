@@ -14,6 +14,8 @@ using ExecutionPtr = std::unique_ptr<Execution>;
 struct Cursor;
 
 struct Session::State {
+  using ProgressByFeed = std::map<std::pair<partition::TableId, std::string>, feed::PendingProgress>;
+
   // A BEGIN that has not ended.
   struct Block {
     enum class Health : uint8_t {
@@ -33,6 +35,7 @@ struct Session::State {
       uint64_t writes = 0;
       Health health = Health::kSound;
       uint64_t cursors_declared = 0;
+      ProgressByFeed progress_before_failure;
     };
 
     uint64_t writes = 0;
@@ -109,7 +112,7 @@ struct Session::State {
   // On the watermarks of the tables that the transaction has written to. See hold_watermark().
   std::map<partition::TableId, feed::Request> holds;
   // Of the feeds that it has written through. See report_progress().
-  std::map<std::pair<partition::TableId, std::string>, feed::PendingProgress> pending_progress;
+  ProgressByFeed pending_progress;
   std::vector<Error> warnings;
   Activity activity;
   std::function<void(Interrupt)> interrupt = [](Interrupt) {};

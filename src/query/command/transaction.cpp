@@ -110,6 +110,11 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
   block.health = found->health;
+  // Nothing was saved since, so the failure that is undone has left no load half done.
+  for (Block::Savepoint& undone : std::span(found.base() - 1, block.savepoints.end())) {
+    if (!undone.progress_before_failure.empty())
+      session.pending_progress = std::exchange(undone.progress_before_failure, {});
+  }
   block.savepoints.erase(found.base(), block.savepoints.end());
   return "ROLLBACK";
 }
@@ -262,6 +267,8 @@ void Session::note_failure() {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
     state_->forget_unzoned_keys();
+    if (!block->savepoints.empty() && !state_->pending_progress.empty())
+      block->savepoints.back().progress_before_failure = std::exchange(state_->pending_progress, {});
   } else {
     state_->close_cursors_since(end_transaction(*state_));
     roll_back_settings(*state_);

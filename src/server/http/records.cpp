@@ -158,7 +158,8 @@ class RecordsCall {
         expects_aside_(options.keep_invalid),
         advice_on_conflicts_(format::advise_on_conflicts(options.values, options.conventions)),
         table_(std::move(table)),
-        stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection)),
+        stream_(call.services.runtime, options, std::bind_front(&Connection::read_body, &call.connection),
+                [this] { return upload_.note_wait(); }),
         upload_(
             call.services.runtime,
             call.services.feeds.begin(table_, call.request.parameter("feed").value_or(""),
