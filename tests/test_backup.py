@@ -234,3 +234,18 @@ def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
     target.run("restore", tmp_path / "backup")
     target[0].sql("CALL restate('t', '2024-01-01 00:00Z', '2024-01-01 00:01Z')")
     assert target[0].sql("SELECT note, count(*) FROM t GROUP BY 1") == [("0" * 100, 20_000)]
+
+
+@pytest.mark.xfail(reason="core-50: it keeps to the catalog of its start", raises=pytest.fail.Exception,
+                   strict=False)
+def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path: Path) -> None:
+    for name in "a", "scratch":
+        cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 2)""")
+    cluster[0].sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path / "backup", check=False)
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        cluster[0].sql("DROP TABLE scratch")
+    if backup.result().returncode != 0:
+        pytest.fail(backup.result().stderr)

@@ -212,3 +212,5 @@ def test_a_table_with_a_long_name_shows_its_records_set_aside(cluster: Cluster) 
         assert cluster[0].sql(f"SELECT v, aside_reason FROM {name}_aside") == [(len(name), "conflict")]
     with pytest.raises(psycopg.errors.NameTooLong):
         cluster[0].sql(create.format("a" * 63))
+    cluster[0].sql(f"CREATE TABLE {'b' * 63} (v int)")
+    cluster[0].sql(create.format("IF NOT EXISTS " + "b" * 63))

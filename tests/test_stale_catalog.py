@@ -253,3 +253,28 @@ def test_a_change_of_idle_advance_waits_for_the_clock(make_cluster: Callable[...
     for node in others:
         node.start()
     eventually(lambda: meters.node.http("/v1/sql", reset).status == 200)
+
+
+@pytest.mark.xfail(reason="paused-14: nodes that were given up still count",
+                   raises=psycopg.errors.CannotConnectNow)
+def test_a_change_of_lateness_does_not_wait_for_nodes_that_were_given_up(cluster: Cluster) -> None:
+    meters = Meters(cluster[2], view=False, partitions=1)
+    cluster.restart()   # So that the survivor surely has the table.
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (lateness = '1 hour')")
+
+
+@pytest.mark.xfail(reason="paused-13: the removal is forgotten before the lease is out", strict=False)
+def test_a_repeated_drop_of_a_user_waits_as_long_as_the_first(cluster: Cluster) -> None:
+    root = {"user": "root", "password": "pw"}
+    cluster[0].sql("CREATE USER root PASSWORD 'pw'; CREATE USER ann PASSWORD 'pw'")
+    absent = cluster.add_node()
+    eventually(lambda: absent.http("/v1/sql", "SELECT 1", basic("ann", "pw")).status == 200)
+    absent.pause()
+    with ThreadPoolExecutor(1) as pool:
+        first = pool.submit(cluster[0].sql, "DROP USER ann", **root)
+        time.sleep(0.3)
+        cluster[0].sql("DROP USER IF EXISTS ann", **root)
+        first.result(0.3)

@@ -177,6 +177,26 @@ def test_finals_name_a_stalled_request_though_its_feed_has_been_away(shared_clus
             assert "f" in next_with(messages, status="final")["missing_feeds"]
 
 
+@pytest.mark.xfail(reason="paused-12: the mark reaches to the median, not to the progress",
+                   raises=pytest.fail.Exception)
+def test_finals_do_not_name_a_stalled_request_that_ended_in_time(shared_cluster: Cluster) -> None:
+    for _ in range(2):  # On a busy machine it may not be passed.
+        meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)
+        meters.save(feed="f", progress=at(0))
+        first, rest = ndjson([reading(1, 1)]), ndjson([reading(2, 2)])
+        with connect(meters.node.http_port) as stalled:
+            stalled.sendall(post(meters.path(feed="f"), first + rest)[:-len(rest)])
+            eventually(meters.count)
+            time.sleep(2 * LONG_WAIT)
+            meters.save(*(reading(meter, 4) for meter in range(5)), feed="f")
+            stalled.sendall(rest.encode())
+            http.client.HTTPResponse(stalled).begin()
+        meters.save(feed="f", progress=at(10))
+        with subscribe(meters.node, view=meters.view, since=at(0)) as messages:
+            if next_with(messages, status="final")["missing_feeds"]:
+                pytest.fail("the watermark had not passed the request")
+
+
 def test_an_upload_that_waits_for_memory_is_not_taken_for_stalled(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(arguments=["--memory", "256MiB"])

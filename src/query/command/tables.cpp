@@ -152,10 +152,6 @@ void check_stream_column(const Field& column) {
 }
 
 catalog::CreateTable define_stream_table(TableDef table, const PgQuery__CreateStmt& create) {
-  if (table.name.size() == catalog::kSqlNameBytesMax) {
-    throw Error("42622", "a stream table's name can have {} bytes, so that its records set aside get another",
-                catalog::kSqlNameBytesMax - 1);
-  }
   std::ranges::for_each(table.schema, check_stream_column);
   // Records are hashed and told apart by how their keys are spelt, and the jsonb values 1 and 1.0 are equal.
   for (const uint32_t column : table.key)
@@ -257,6 +253,12 @@ Task<std::string> create_table(SessionState& session, Binder& binder, const PgQu
   const std::string name = relation_name(*create.relation);
   catalog::Step step;
   if (create.n_options > 0 || create.partspec) {
+    // Earlier releases made such tables.
+    if (name.size() == catalog::kSqlNameBytesMax && !binder.environment.catalog->has_relation(name)) {
+      throw Error("42622",
+                  "a stream table's name can have {} bytes, so that its records set aside get another",
+                  catalog::kSqlNameBytesMax - 1);
+    }
     step = define_stream_table({.name = name, .schema = columns.schema, .key = key}, create);
   } else {
     const Batch none = BatchBuilder(types_of(columns.schema)).view();
