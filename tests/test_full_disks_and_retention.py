@@ -82,7 +82,8 @@ def test_a_restatement_is_refused_until_there_is_room(make_cluster: Callable[...
     def is_refused(until: str) -> bool:
         try:
             cluster[0].sql(f"CALL restate('{meters.table}', to_timestamp(0), {until})")
-        except psycopg.errors.DiskFull:
+        except psycopg.errors.CannotConnectNow as error:
+            assert "too full for a restatement" in str(error)
             return True
         return False
 

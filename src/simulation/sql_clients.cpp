@@ -54,10 +54,8 @@ Task<std::optional<std::vector<Batch>>> attempt_sql(Stage& stage, size_t at, std
     spdlog::debug("{}: {}", sql, error.message());
     // A restatement is asked for again and again while it cannot run, and only so many may wait.
     const bool is_one_too_many = error.is(sqlstate::kLimitExceeded) && sql.starts_with("CALL restate");
-    const bool has_no_room =
-        error.is(SpillSpace::kDiskFull) && sql.starts_with("CALL restate") && !stage.scenario.mild;
     // A node that is cut off from the catalog may not know of a view yet.
-    const bool excused = is_one_too_many || has_no_room || error.is(sqlstate::kUnavailable) ||
+    const bool excused = is_one_too_many || error.is(sqlstate::kUnavailable) ||
                          error.is(sqlstate::kUndefinedTable) ||
                          (!stage.scenario.mild && (error.is(sqlstate::kIo) || error.is(sqlstate::kDamaged)));
     if (!excused && machine.running())
