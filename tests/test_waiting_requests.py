@@ -222,6 +222,41 @@ def test_an_upload_that_waits_for_memory_is_not_taken_for_stalled(
         assert waiting.result().json().get("saved") == 20_000
 
 
+def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    cluster.form()
+    node = cluster[0]
+    meters, other = Meters(node, ", feed_timeout = '1 second'"), Meters(node, view=False)
+
+    def metric(name: str) -> int:
+        return node.metric(f'millrace_client_input_{name}{{of="long_records"}}')
+
+    def copy_a_long_row() -> None:
+        with node.connect() as connection:
+            connection.execute("SET millrace.feed = 'f'")
+            statement = f"COPY {meters.table} (meter, ts, note) FROM STDIN".encode()
+            with connection.cursor().copy(statement) as copy:
+                copy.write(f"1\t{at(1)}\t")
+                for _ in range(110):
+                    copy.write("y" * 8192)
+                copy.write("\n")
+
+    meters.save(feed="f", progress=at(0))
+    with ThreadPoolExecutor(1) as pool, connect(node.http_port) as first, connect(node.http_port) as second:
+        for slow in first, second:
+            slow.sendall(post(other.path(), '{"note": "' + "x" * 999_999)[:-400_000])
+        eventually(lambda: metric("bytes") == (128 << 20) // 16)
+        waiting = pool.submit(copy_a_long_row)
+        eventually(lambda: metric("refusals_total") or waiting.done())
+        for _ in range(12):
+            time.sleep(0.25)
+            for slow in first, second:
+                slow.sendall(b"x" * 16_384)
+            meters.save(feed="g", progress=at(30))
+    waiting.result()
+    assert meters.count() == 1
+
+
 def test_a_request_on_an_older_connection_opens_a_closed_feed(cluster: Cluster, meters: Meters) -> None:
     meters.save(reading(1, 0), feed="f")
     with standing_still(meters.node):

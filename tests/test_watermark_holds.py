@@ -126,11 +126,53 @@ def test_a_failure_that_is_undone_costs_no_progress(shared_cluster: Cluster, is_
     with meters.node.connect(autocommit=False) as connection:
         connection.execute(insert_five(meters, 55))
         connection.execute("SAVEPOINT a; SAVEPOINT b")
-        with pytest.raises(psycopg.errors.DivisionByZero):
-            connection.execute("SELECT 1 / 0")
+        fail_a_read(connection)
         if is_undone:
             connection.execute("ROLLBACK TO a")
     eventually(lambda: not is_held(meters) and meters.watermark() == (at(50) if is_undone else None))
+
+
+def fail_a_read(connection: psycopg.Connection[object]) -> None:
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute("SELECT 1 / 0")
+
+
+def takes_an_early_row(meters: Meters) -> bool:
+    eventually(lambda: not is_held(meters))
+    return meters.watermark() is None and meters.send(reading(9, 1)).json()["saved"] == 1
+
+
+def test_a_load_that_fails_twice_in_a_savepoint_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        fail_a_read(connection)
+        connection.commit()
+        connection.execute("SAVEPOINT a")
+        connection.execute(insert_five(meters, 55))
+        fail_a_read(connection)
+        connection.execute("ROLLBACK TO a")
+    assert takes_an_early_row(meters)
+
+
+def test_a_load_that_is_left_after_an_undone_failure_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with closing(meters.node.connect(autocommit=False)) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a")
+        fail_a_read(connection)
+        connection.execute("ROLLBACK TO a")
+    assert takes_an_early_row(meters)
+
+
+@pytest.mark.xfail(reason="last-3: it looks like a sender that skips its bad rows", raises=AssertionError)
+def test_a_load_that_commits_in_spite_of_an_error_can_be_sent_again(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 25))
+        fail_a_read(connection)
+        connection.execute(insert_five(meters, 55))
+    assert takes_an_early_row(meters)
 
 
 @pytest.mark.xfail(reason="later-3: only a write looks at the transaction's age", raises=AssertionError)

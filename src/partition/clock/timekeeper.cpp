@@ -177,6 +177,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
     closed_at_.clear();
+    retired_.clear();
     if (record_.feeds.size() >= kFeedsMax) {
       throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
     }
@@ -185,7 +186,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   ClockRecord::Feed& feed = place->second;
   if (!is_new && feed.state == FeedState::kOpen) return feed;
 
-  end_absences_of(name, is_new || feed.state == FeedState::kClosed);
+  end_absences_of(name);
   // What a closed feed promised ended with it. A silent one takes up where it left off.
   if (feed.state == FeedState::kClosed) feed.progress.reset();
   feed.state = FeedState::kOpen;
@@ -238,10 +239,11 @@ void Timekeeper::end_absences(const std::function<bool(const Absence&)>& is_back
   std::erase_if(absences, [](const Absence& absence) { return absence.through <= absence.after; });
 }
 
-// Unless the feed was closed, one that has its end already is of a stalled request, and stays.
-void Timekeeper::end_absences_of(const std::string& name, bool was_closed) {
+// Unless the feed was retired, one that has its end already is of a stalled request, and stays.
+void Timekeeper::end_absences_of(const std::string& name) {
+  const bool was_retired = retired_.erase(name) > 0;
   end_absences([&](const Absence& absence) {
-    return absence.feed == name && (was_closed || absence.through == kEndOfTime);
+    return absence.feed == name && (was_retired || absence.through == kEndOfTime);
   });
 }
 
@@ -284,9 +286,8 @@ void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& mom
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
   take_small_load(command.feed, moment);
   if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
-  const bool was_closed = record_.feeds.at(command.feed).state == FeedState::kClosed;
   close(command.feed, moment.now);
-  end_absences_of(command.feed, was_closed);
+  end_absences_of(command.feed);
 }
 
 void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& moment) {
@@ -298,6 +299,7 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& m
     retired.insert(name);
   }
   if (retired.empty()) return;
+  retired_.insert(retired.begin(), retired.end());
   end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
   // Other feeds may now take the watermark over records that these had yet to send.
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));

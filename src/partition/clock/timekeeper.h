@@ -138,7 +138,7 @@ class Timekeeper {
   void extend_absence(const std::string& name, Timestamp through);
   Timestamp absent_after(const std::string& name) const;
   void end_absences(const std::function<bool(const Absence&)>& is_back);
-  void end_absences_of(const std::string& name, bool was_closed);
+  void end_absences_of(const std::string& name);
   void note_delivery(const Moment& moment);
   void take_medians(const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);
@@ -183,6 +183,7 @@ class Timekeeper {
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
+  std::set<std::string> retired_;  // The next leader does not know, and names these feeds for longer.
   Holds holds_;
   bool was_held_ = false;  // When the watermark last tried to move.
   bool waits_for_writes_ = false;

@@ -225,6 +225,20 @@ TEST_F(TimekeeperTest, RetiringFeedsReleasesNoTimeThatOneHadNotReached) {
   EXPECT_THAT(marks().missing_feeds({at(500), at(600)}), IsEmpty());
 }
 
+TEST_F(TimekeeperTest, AStalledRequestStaysMarkedThoughItsFeedIsClosedAndOpened) {
+  state("holder", 100);
+  state("stalled", 100);
+  hear({.feed = "stalled", .stated = {at(500)}, .incomplete_through = at(500)});
+  perform(ClockCommand::CloseFeed{"stalled"});
+  perform(ClockCommand::CloseFeed{"stalled"});
+  perform(ClockCommand::OpenFeed{"stalled"});
+  pass(1s);
+  state("stalled", 500);
+  state("holder", 500);
+  EXPECT_EQ(marks().watermark, at(500));
+  EXPECT_THAT(marks().missing_feeds({at(100), at(200)}), ElementsAre("stalled"));
+}
+
 TEST_F(TimekeeperTest, SmallLoadsTakeAMedianTogether) {
   for (const int64_t time : {100, 200, 300}) {
     const std::string feed = fmt::format("load-{}", time);
@@ -559,6 +573,11 @@ TEST_F(ShortenedViewTest, ItsDropFreesNothingThatAViewShortenedBeforeItNeeds) {
   kept_under({.longest_view = "shortened", .window_size = 1h, .replaced_views = {"other", "second longest"}});
   EXPECT_TRUE(holds_with({"other", "second longest", "shortened"}));
   EXPECT_TRUE(holds_with({"other", "second longest"}));
+}
+
+// Expected to fail (last-2): the clock knows its longest view only by name.
+TEST_F(ShortenedViewTest, ItHoldsRetentionIfItIsRenamedInTheSameStep) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds_with({"other", "renamed"})), "holds_with");
 }
 
 // Expected to fail (beside-3): the clock does not know which of the replaced views were shortened.

@@ -35,10 +35,13 @@ struct Session::State {
       uint64_t writes = 0;
       Health health = Health::kSound;
       uint64_t cursors_declared = 0;
+      uint64_t loads = 0;
       ProgressByFeed progress_before_failure;
     };
 
     uint64_t writes = 0;
+    uint64_t loads = 0;  // Statements that left progress pending, also those whose rows were all duplicates.
+    bool has_failed = false;  // Even if that was undone.
     Health health = Health::kSound;
     std::vector<Savepoint> savepoints;
   };

@@ -94,6 +94,7 @@ class CopyIn : public Execution {
   Task<> write_invalid(std::vector<std::string> raw_rows) override {
     return in_time(writer_->write_invalid(std::move(raw_rows)));
   }
+  std::shared_ptr<void> note_wait() override { return writer_->note_wait(); }
   Task<> finish() override { count_ = co_await in_time(writer_->finish()); }
 
  private:

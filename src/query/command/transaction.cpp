@@ -93,7 +93,7 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
     if (block.savepoints.size() >= kSavepointsMax)
       throw Error(sqlstate::kLimitExceeded, "a transaction can have at most {} savepoints", kSavepointsMax);
     block.savepoints.push_back({name, session.draft, session.settings, session.settings_after->commit,
-                                block.writes, block.health, session.cursors_declared});
+                                block.writes, block.health, session.cursors_declared, block.loads});
     return "SAVEPOINT";
   }
   const auto found =
@@ -110,11 +110,12 @@ std::string run_savepoint(SessionState& session, const PgQuery__TransactionStmt&
   session.settings = found->settings;
   session.settings_after->commit = found->settings_at_commit;
   block.health = found->health;
-  // Nothing was saved since, so the failure that is undone has left no load half done.
   for (Block::Savepoint& undone : std::span(found.base() - 1, block.savepoints.end())) {
     if (!undone.progress_before_failure.empty())
       session.pending_progress = std::exchange(undone.progress_before_failure, {});
   }
+  // A load that is left half done will be sent again.
+  if (std::exchange(found->loads, block.loads) != block.loads) session.pending_progress.clear();
   block.savepoints.erase(found.base(), block.savepoints.end());
   return "ROLLBACK";
 }
@@ -266,6 +267,7 @@ void Session::note_failure() {
   if (std::optional<Block>& block = state_->block) {
     const bool goes_on = block->writes > 0 && state_->draft.empty() && block->health != Health::kAborted;
     block->health = goes_on ? Health::kImpaired : Health::kAborted;
+    block->has_failed = true;
     state_->forget_unzoned_keys();
     if (!block->savepoints.empty() && !state_->pending_progress.empty())
       block->savepoints.back().progress_before_failure = std::exchange(state_->pending_progress, {});
@@ -278,7 +280,10 @@ void Session::note_failure() {
   state_->take_draft();
 }
 
-Task<> Session::leave() { return report_progress(*state_); }
+Task<> Session::leave() {
+  if (state_->block && state_->block->has_failed) state_->pending_progress.clear();
+  return report_progress(*state_);
+}
 
 Session::Transaction Session::transaction() const {
   if (!state_->block) return Transaction::kIdle;

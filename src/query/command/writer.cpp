@@ -38,6 +38,8 @@ class StreamWriter : public Writer {
     return start(request_.write_invalid(std::move(raw_rows), kPatience));
   }
 
+  std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
+
   Task<uint64_t> finish() override {
     co_await wait_for_fewer_than(1);
     const partition::TableId table = request_.table()->id;
@@ -48,6 +50,7 @@ class StreamWriter : public Writer {
     const bool reports = is_held && (hold->second.is_overdue() ||
                                      (tally.set_aside() > 0 && !session_.settings.expects_aside()));
     if (is_held) request_.leave_progress_to(session_.pending_progress[{table, feed_}]);
+    if (is_held && session_.block) ++session_.block->loads;
     co_await request_.finish();
     if (reports) co_await report_progress(session_);
     const uint64_t saved = tally[Outcome::kSaved] + tally[Outcome::kDuplicate];

@@ -23,6 +23,8 @@ class Writer {
   // The rows have all of the table's columns. Waits while too much is unacknowledged.
   virtual Task<> write(Batch rows) = 0;
   virtual Task<> write_invalid(std::vector<std::string> raw_rows) = 0;
+  // As feed::Request::note_wait().
+  virtual std::shared_ptr<void> note_wait() { return nullptr; }
   // Returns the number of rows that are in the table. Throws, or warns, if that is not all of them.
   virtual Task<uint64_t> finish() = 0;
 };

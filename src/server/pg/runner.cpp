@@ -94,16 +94,18 @@ Task<> Runner::receive_rows(Execution& copy) {
   co_await wire_.flush();
   const query::CopyOptions& given = copy.copy_options();
   bool done = false;
-  RecordStream stream(runtime_,
-                      {.syntax = syntax_of(given.format),
-                       .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
-                       .schema = copy.columns(),
-                       .key = given.key,
-                       .event_time = given.event_time,
-                       .values = format_options(),
-                       .keep_invalid = session_.sets_invalid_aside(),
-                       .make_spool_file = spool_files_of(queries_)},
-                      [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); });
+  RecordStream stream(
+      runtime_,
+      {.syntax = syntax_of(given.format),
+       .dialect = {given.header, given.delimiter, given.quote, given.escape, given.null_text},
+       .schema = copy.columns(),
+       .key = given.key,
+       .event_time = given.event_time,
+       .values = format_options(),
+       .keep_invalid = session_.sets_invalid_aside(),
+       .make_spool_file = spool_files_of(queries_)},
+      [&](size_t wanted_bytes) { return gather_copy_data(wanted_bytes, done); },
+      [&] { return copy.note_wait(); });
   while (std::optional<format::Records> records = co_await stream.next()) {
     if (records->batch.rows > 0 || records->invalid.empty())
       co_await guarded(copy.write(std::move(records->batch)));
