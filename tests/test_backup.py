@@ -236,8 +236,6 @@ def test_the_first_late_record_of_a_key_is_still_first_after_a_restore(
     assert target[0].sql("SELECT note, count(*) FROM t GROUP BY 1") == [("0" * 100, 20_000)]
 
 
-@pytest.mark.xfail(reason="core-50: it keeps to the catalog of its start", raises=pytest.fail.Exception,
-                   strict=False)
 def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path: Path) -> None:
     for name in "a", "scratch":
         cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
@@ -249,3 +247,27 @@ def test_a_backup_outlasts_the_drop_of_a_later_table(cluster: Cluster, tmp_path:
         cluster[0].sql("DROP TABLE scratch")
     if backup.result().returncode != 0:
         pytest.fail(backup.result().stderr)
+
+
+def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    node.sql("""CREATE TABLE a (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 2)""")
+    node.sql("INSERT INTO a SELECT generate_series(1, 2000000), '2020-01-01Z'")
+    create(node)
+    send(node, "1,2024-01-01T00:00:00Z,old\n")
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(cluster.run, "backup", tmp_path / "backup")
+        eventually(lambda: backup.done() or any(tmp_path.glob("backup/*")))
+        node.sql("DROP TABLE t CASCADE")
+        create(node)
+        send(node, "1,2024-01-01T00:00:00Z,new\n")
+    started_over = "starts over" in backup.result().stdout
+    assert len([path for path in (tmp_path / "backup").iterdir() if path.is_dir()]) == 2
+
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    assert target[0].sql("SELECT count(*) FROM a") == [(2000000,)]
+    assert target[0].sql("SELECT note FROM t") == [("new" if started_over else "old",)]

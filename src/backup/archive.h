@@ -54,8 +54,10 @@ struct Manifest {
   DroppedViews dropped_views;
 };
 
+inline std::string table_path(partition::TableId table) { return std::to_string(table); }
+
 inline std::string partition_path(partition::TableId table, size_t partition) {
-  return fmt::format("{}/{}", table, partition);
+  return fmt::format("{}/{}", table_path(table), partition);
 }
 
 inline std::string chunk_path(partition::TableId table, size_t partition, bool aside, uint64_t chunk) {

@@ -15,6 +15,7 @@ constexpr size_t kPartitionsAtOnce = 8;
 constexpr Duration kLeaderPatience = 10s;
 constexpr Duration kSealPatience = 2s;
 constexpr int kTriesMax = 3;
+constexpr int kStartsMax = 3;
 constexpr Duration kChunkTimeout = 60s;
 
 class TableSaver {
@@ -92,6 +93,26 @@ class TableSaver {
   SavedTable saved_;
 };
 
+// Returns the table that failed, and why.
+Task<std::optional<std::pair<partition::TablePtr, Error>>> save_tables(Rpc& rpc, Manifest& manifest,
+                                                                       const Report& report) {
+  // A window is saved before any of its records expires, so those that the records lack are there by then.
+  const auto all = std::views::values(manifest.catalog.tables);
+  std::vector<partition::TablePtr> tables(all.begin(), all.end());
+  std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
+  for (const partition::TablePtr& table : tables) {
+    try {
+      TableSaver saver(rpc, table);
+      const SavedTable& saved = manifest.tables[table->id] = co_await saver.run(manifest.dropped_views);
+      report(fmt::format("Table {}: {} records, and {} set aside", table->name,
+                         saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
+    } catch (const Error& error) {
+      co_return std::pair(table, error);
+    }
+  }
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
@@ -101,21 +122,34 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
   if (std::ranges::any_of(disk.list(""), is_in_the_way))
     throw Error(sqlstate::kInvalidParameter, "the directory is not empty");
 
-  Manifest manifest{or_throw(co_await catalog::fetch_state(rpc, seeds, 10s, {.whole = true}))};
-  const catalog::State& state = manifest.catalog;
-  // A window is saved before any of its records expires, so those that the records lack are there by then.
-  const auto all = std::views::values(state.tables);
-  std::vector<partition::TablePtr> tables(all.begin(), all.end());
-  const auto saved_windows = std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
-  for (const partition::TablePtr& table : tables) {
-    TableSaver saver(rpc, table);
-    const SavedTable& saved = manifest.tables[table->id] = co_await saver.run(manifest.dropped_views);
-    report(fmt::format("Table {}: {} records, and {} set aside", table->name,
-                       saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
+  const auto fetch_catalog = [&] { return catalog::fetch_state(rpc, seeds, 10s, {.whole = true}); };
+  Manifest manifest{or_throw(co_await fetch_catalog())};
+  std::set<partition::TableId> begun;
+  // Leaving a dropped table out would give a catalog that never was, without what may have taken its place.
+  for (int starts = 1;; ++starts) {
+    const auto failure = co_await save_tables(rpc, manifest, report);
+    if (!failure) break;
+    const auto& [table, error] = *failure;
+    Result<catalog::State> present = co_await fetch_catalog();
+    if (!present || catalog::find(present->tables, table->id)) throw Error(error);
+    if (starts == kStartsMax) {
+      throw Error(sqlstate::kCancelled, "table {} was dropped during the backup, which has begun {} times",
+                  table->name, starts);
+    }
+    report(fmt::format("Table {} has been dropped, so the backup starts over", table->name));
+    for (const partition::TableId id : std::views::keys(manifest.tables)) begun.insert(id);
+    begun.insert(table->id);
+    manifest = {std::move(*present)};
   }
+  for (const partition::TableId id : begun) {
+    if (!manifest.tables.contains(id)) disk.remove(table_path(id));
+  }
+
   write_document(disk, kManifestPath, kFormatVersion, to_stored(manifest).view());
-  report(fmt::format("Saved {} tables, {} views and {} users",
-                     tables.size() - saved_windows.size() + state.reference_tables.size(),
+  const catalog::State& state = manifest.catalog;
+  const size_t streams =
+      std::ranges::count_if(state.tables, [](const auto& named) { return !named.second->rollup; });
+  report(fmt::format("Saved {} tables, {} views and {} users", streams + state.reference_tables.size(),
                      state.views.size() + state.plain_views.size(), state.users.size()));
 }
 
