@@ -506,8 +506,6 @@ def test_a_subscriber_outlasts_a_clock_that_starts_anew_after_retention(
         assert at(old + 10) not in ends
 
 
-@pytest.mark.xfail(reason="tools-41: a new group is founded on nodes that were given up",
-                   raises=pytest.fail.Exception, strict=True)
 def test_a_first_view_runs_while_the_nodes_that_were_given_up_are_still_placed(cluster: Cluster) -> None:
     meters = Meters(cluster[2], view=False, partitions=1)
     meters.save(reading(1, 1))
@@ -523,3 +521,41 @@ def test_a_first_view_runs_while_the_nodes_that_were_given_up_are_still_placed(c
     eventually(lambda: meters.node.http("/v1/sql", count).json().get("rows") == [[1]])
     if " waits for " in said:
         pytest.fail("the view needed a second recovery")
+
+
+@pytest.mark.parametrize("relief", ["return empty", "are replaced"])
+def test_a_table_and_roll_up_made_on_a_lone_survivor_run_and_regain_their_replicas(
+        make_cluster: Callable[..., Cluster], tmp_path: Path, relief: str) -> None:
+    cluster = make_cluster(3, ["--replace-after", 4] if relief == "are replaced" else [])
+    cluster.form()
+    *given_up, survivor = cluster.nodes
+    for node in given_up:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    meters = Meters(survivor, partitions=2)
+    survivor.sql(f"ALTER MATERIALIZED VIEW {meters.view} SET (retention = 'forever')")
+
+    def finals() -> Any:
+        query = f"SELECT count(*) FROM {meters.view} WHERE window_status = 'final'"
+        return meters.node.http("/v1/sql", query).json().get("rows")
+
+    meters.save(*(reading(meter, 1) for meter in range(METERS)))
+    survivor.sql(f"CALL seal('{meters.table}', '{at(10)}')")
+    eventually(lambda: finals() == [[METERS]])
+    cluster.run("backup", tmp_path / "backup")
+
+    if relief == "return empty":
+        for node in given_up:
+            node.start()
+        meters.node = given_up[0]
+    else:
+        meters.node, _ = cluster.add_node(), cluster.add_node()
+        eventually(lambda: len(survivor.sql("SELECT 1 FROM millrace.nodes")) == 5)
+        for node in given_up:
+            eventually(lambda: cluster.run("drain", node.address, "--remove", check=False).returncode == 0)
+    cluster.await_health()
+    survivor.wipe()   # Its empty replicas must not take their groups for new.
+    survivor.start()
+    cluster.await_health()
+    assert meters.count() == METERS
+    eventually(lambda: finals() == [[METERS]])

@@ -357,6 +357,12 @@ void apply_change(State& state, const SetNodeState& set) {
   if (set.only_from.value_or(node.state) == node.state) node.state = set.state;
 }
 
+void apply_change(State& state, const GiveUpNodes& given_up) {
+  for (NodeDef& node : state.nodes) {
+    if (given_up.nodes.contains(node.address)) node.lineage = consensus::kGivenUp;
+  }
+}
+
 void apply_change(State& state, const RemoveNode& remove) {
   if (const size_t held = state.replicas_on(remove.node); held > 0) {
     throw Error(sqlstate::kHasDependents, "node {} still holds {} replicas", remove.node, held);

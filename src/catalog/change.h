@@ -155,6 +155,11 @@ struct SetNodeState {
   std::optional<NodeState> only_from;
 };
 
+// Each has the lineage kGivenUp until it announces its own again, also in the groups founded meanwhile.
+struct GiveUpNodes {
+  std::set<Address> nodes;
+};
+
 // It must hold no replica.
 struct RemoveNode {
   Address node;
@@ -229,7 +234,7 @@ struct Together {
 using Change = std::variant<CreateTable, AlterTable, CreateReferenceTable, ReplaceReferenceTable, DropTable,
                             CreateView, DropView, CreateSource, DropSource, CreateUser, SetPassword, DropUser,
                             Grant, PutNode, SetNodeState, RemoveNode, Relocate, Release, AddUsers, Together,
-                            AddShards, PutPlainView, NoteReading>;
+                            AddShards, PutPlainView, NoteReading, GiveUpNodes>;
 
 // The change itself, or those of its steps, if of this kind.
 template <class Kind>

@@ -101,7 +101,7 @@ struct Administer {
   using Reply = std::monostate;
 
   std::variant<SetNodeState, RemoveNode, CreateTable, AlterTable, CreateReferenceTable, CreateView, AddUsers,
-               CreateSource, PutPlainView>
+               CreateSource, PutPlainView, GiveUpNodes>
       change;
 
   Permission permission() const { return {Right::kAdmin}; }

@@ -30,7 +30,7 @@ struct NodeDef {
   Address sql;
   Address http;
   Since<2> since_2;
-  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced.
+  consensus::Lineage lineage = consensus::kNoLineage;  // The last that it announced, or kGivenUp.
 
   bool operator==(const NodeDef&) const = default;
 };

@@ -94,7 +94,7 @@ std::vector<NodeDef> Steward::nodes_in_touch() const {
   const auto state = catalog_.state();
   std::vector<NodeDef> nodes = state->nodes;
   for (NodeDef& node : nodes) {
-    if (is_overdue(node, *state)) node.state = NodeState::kLost;
+    if (is_overdue(node, *state) || node.lineage == consensus::kGivenUp) node.state = NodeState::kLost;
   }
   return nodes;
 }

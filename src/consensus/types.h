@@ -22,6 +22,8 @@ using Term = uint64_t;
 using Lineage = uint64_t;
 using Lineages = std::map<Address, Lineage>;
 inline constexpr Lineage kNoLineage = 0;
+// Stands for that of a node which `recover` has given up. No replica answers under it.
+inline constexpr Lineage kGivenUp = UINT64_MAX;
 
 // An older answer counts toward no quorum. Otherwise a leader that was frozen could add up the answers of two
 // disks that have since been lost, one after the other.

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "catalog/client.h"
 #include "catalog/protocol.h"
 #include "consensus/protocol.h"
 #include "node/survey.h"
@@ -273,6 +274,23 @@ Task<catalog::State> resume_catalog(Client& client, std::span<const Stuck> stuck
   co_return co_await await_newest_catalog(client, survivors, state.losses.size() + 1);
 }
 
+// So that the groups of new tables and views do not wait for those nodes. The catalog may be among the groups
+// that cannot carry on, which must not hold up the others.
+Task<> record_given_up(Client& client, std::span<const Stuck> stuck) {
+  catalog::GiveUpNodes given_up;
+  for (const Stuck& group : stuck) {
+    if (!group.survivors.empty() && !has_no_sound_copy(group))
+      given_up.nodes.insert(group.gone.begin(), group.gone.end());
+  }
+  if (given_up.nodes.empty()) co_return;
+  try {
+    co_await catalog::administer(client.rpc, client.seeds, {given_up});
+  } catch (const Error& error) {
+    fmt::print(client.out, "If a new table or view waits for {}, run this command again: {}.\n",
+               fmt::join(given_up.nodes, " and "), error.message());
+  }
+}
+
 void name_retentions_in_doubt(const catalog::State& state, std::ostream& out) {
   std::vector<std::string> names;
   for (const auto& [name, table] : state.tables) {
@@ -315,6 +333,7 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
     or_throw(co_await client.rpc.call(node, catalog::DiscardLostTables{}, kCallTimeout));
   // What the clocks must be told of goes last, so that it is still stuck if this command is interrupted.
   const catalog::State state = co_await resume_catalog(client, stuck);
+  co_await record_given_up(client, stuck);
   for (const Stuck& group : stuck) {
     if (!is_catalog(group) && !must_be_announced(group, state)) co_await let_carry_on(client, group);
   }

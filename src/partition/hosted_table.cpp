@@ -49,6 +49,7 @@ void HostedTable::update(TablePtr table) {
       if (!held) continue;
       clock();
       replicas_[id] = std::make_shared<Replica>(context_, groups_, id, self);
+      start_if_sole_founder(groups_, group_id(table->id, id), self);
     } else if (held) {
       replica->second->follow_table();
     } else {
@@ -64,6 +65,7 @@ void HostedTable::update(TablePtr table) {
   } else {
     clock();
     clock_replica_ = std::make_shared<ClockReplica>(groups_, router_, context_.pacer, poll_, table);
+    start_if_sole_founder(groups_, group_id(table->id, kClock), self);
   }
 
   shard_groups_.resize(table->shards.size());
@@ -75,6 +77,7 @@ void HostedTable::update(TablePtr table) {
       group->follow_table(*table);
     } else {
       group = std::make_shared<ShardGroup>(groups_, *table, id);
+      start_if_sole_founder(groups_, group_id(table->id, id), self);
     }
   }
 }
