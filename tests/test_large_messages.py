@@ -45,3 +45,20 @@ def test_a_record_whose_numbers_grow_too_long_is_set_aside(cluster: Cluster) -> 
                    for second, fields in enumerate([in_one_value, in_several, within]))
     reply = cluster[0].http("/v1/tables/t/records?on_error=aside", body).json()
     assert (reply.get("saved"), [row["row"] for row in reply.get("aside", [])]) == (1, [1, 2])
+
+
+@pytest.mark.xfail(reason="core-62: heartbeats wait behind an entry, which is sent whole",
+                   raises=AssertionError, strict=False)
+def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.environment["LD_PRELOAD"] = str(cluster.compile_library("slow_line.c"))
+    cluster.form()
+    cluster[0].sql("CREATE TABLE tariffs (id int PRIMARY KEY, name text)")
+
+    def peers_lost() -> int:
+        return sum(node.metric("millrace_raft_peers_lost_total") for node in cluster.nodes)
+
+    before = peers_lost()
+    cluster[0].http("/v1/sql", "INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 50000) i")
+    assert peers_lost() == before

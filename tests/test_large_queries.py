@@ -3,6 +3,7 @@
 import os
 import threading
 from collections.abc import Callable
+from itertools import combinations
 
 import psycopg
 import pytest
@@ -91,6 +92,34 @@ def test_a_join_spills_however_many_keys_are_null(loaded: Cluster) -> None:
     with loaded[0].connect() as connection:
         connection.execute("SET millrace.query_memory = '20MB'")
         assert connection.execute(join).fetchall() == [(ROWS + 10, 10)]
+
+
+@pytest.mark.xfail(reason="core-64: the partner's failure is taken for the leader's", raises=AssertionError)
+def test_a_large_join_names_the_table_that_lacks_a_majority(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(6, arguments=["--memory", "1GiB"])
+    cluster.form()
+    for table in "abcd":
+        cluster[0].sql(f"""CREATE TABLE {table} (id int, ts timestamptz, s text, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 2)""")
+    cluster.await_health()
+    holders: dict[tuple[str, int], set[str]] = {}
+    for table, partition, address in cluster[0].sql(
+            "SELECT table_name, partition_id, node FROM millrace.replicas WHERE partition_id IS NOT NULL"):
+        holders.setdefault((table, partition), set()).add(address)
+
+    def struck_by(pair: tuple[Node, Node]) -> list[str]:
+        return [table for (table, _), nodes in holders.items() if {node.address for node in pair} <= nodes]
+
+    pair = next(pair for pair in combinations(cluster.nodes[::-1], 2) if 0 < len(set(struck_by(pair))) < 4)
+    broken, sound = struck_by(pair)[0], min(set("abcd") - set(struck_by(pair)))
+    for table, rows in (sound, 1000), (broken, 1_200_000):
+        cluster[0].sql(f"""INSERT INTO {table} SELECT i, '2026-01-01', md5(i::text)
+                           FROM generate_series(1, {rows}) i""")
+    for node in pair:
+        node.kill()
+    asked = next(node for node in cluster.nodes if node not in pair)
+    reply = asked.http("/v1/sql", f"SELECT max({broken}.s) FROM {sound} JOIN {broken} USING (id)")
+    assert f'table "{broken}" has no majority' in reply.json()["error"]["message"]
 
 
 def test_spill_files_go_after_a_cancel_or_a_crash(loaded: Cluster) -> None:

@@ -128,6 +128,21 @@ def test_a_return_to_an_old_machine_with_its_equally_old_witness(cluster: Cluste
     assert_holds(cluster, 200)
 
 
+def test_a_rolling_reboot_can_go_by_health_while_tables_are_made(cluster: Cluster) -> None:
+    for number in range(12):
+        node, other = cluster[number % 3], cluster[(number + 1) % 3]
+        node.kill()
+        node.forget_witness()
+        if number > 0:
+            other.sql(f"INSERT INTO t{number - 1} SELECT i, now() FROM generate_series(1, 50) i")
+        other.sql(TABLE.format(12).replace("TABLE t", f"TABLE t{number}"))
+        other.sql(f"INSERT INTO t{number} SELECT i, now() FROM generate_series(1, 50) i")
+        node.start()
+        deadline = time.monotonic() + 60
+        while node.http("/health").status != 200:  # With no pause, or the moment would be missed.
+            assert time.monotonic() < deadline
+
+
 def test_health_fails_on_a_node_that_cannot_vote_and_the_other_ports_still_answer(cluster: Cluster) -> None:
     cluster[0].sql(TABLE.format(4))
     cluster.await_health()

@@ -47,8 +47,7 @@ class ReplicatedService final : public Service {
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
 
-  // Whether state() has been confirmed by the catalog's leader at some time since this process began.
-  bool has_synced() const { return has_synced_; }
+  bool has_synced() const override { return has_synced_; }
   // Whether answers may count that this node has given, or would after a restart, without the catalog's
   // floors.
   bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }

@@ -51,8 +51,8 @@ class Storage {
   catalog::Gate gate_;
   feed::Relay relay_{router};
   std::map<partition::TableId, partition::TablePtr> tables_;
-  std::optional<std::vector<consensus::GroupId>>
-      first_groups_;                // Those that the process began with, in order.
+  // Those that the process had when its catalog was first confirmed, in order.
+  std::optional<std::vector<consensus::GroupId>> first_groups_;
   std::set<std::string> reported_;  // What has been logged of leftovers.
   bool strays_dropped_ = false;
   std::shared_ptr<void> serving_;
