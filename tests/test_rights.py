@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, Node, eventually
-from meters import Meters, at, stream
+from meters import Meters, at, next_with, stream
 from test_logins import basic
 
 BOSS = {"user": "boss", "password": "b0ss"}
@@ -130,12 +130,46 @@ def test_a_syntax_error_quotes_no_password(shared_cluster: Cluster) -> None:
         shared_cluster[0].sql("SELEC 1")
 
 
-@pytest.mark.xfail(reason="inputs-14: every reader gets the window's own error", raises=AssertionError)
 def test_a_failed_window_quotes_no_record_to_a_reader_of_the_view_alone(meters: Meters) -> None:
-    meters.node.sql(f"""CREATE MATERIALIZED VIEW sums AS SELECT window_end, sum(note::int)
-                        FROM TUMBLE({meters.table}, ts, '10 seconds') GROUP BY 1;
-                        GRANT SELECT ON sums TO ana""", **BOSS)
-    meters.node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(1)}', 'secret')", **BOSS)
-    with pytest.raises(psycopg.DataError) as failure:
-        meters.node.sql("SELECT * FROM sums", **ANA)
-    assert "secret" not in str(failure.value)
+    node = meters.node
+    node.sql(f"""CREATE MATERIALIZED VIEW sums AS SELECT window_end, sum(note::int)
+                 FROM TUMBLE({meters.table}, ts, '10 seconds') GROUP BY 1;
+                 CREATE VIEW plain AS SELECT * FROM sums; GRANT SELECT ON sums, plain TO ana""", **BOSS)
+    node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(1)}', 'secret')", **BOSS)
+
+    def selected(login: dict[str, str], view: str) -> str:
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation) as failure:
+            node.sql(f"SELECT * FROM {view}", **login)
+        return str(failure.value)
+
+    def streamed(login: dict[str, str]) -> str:
+        with stream(node, f"/v1/subscribe?view=sums&from={at(0)}", basic(**login)) as response:
+            message = next_with(map(json.loads, response), type="window")
+        assert message["error"]["code"] == "22P02" and message["cursor"]
+        return str(message)
+
+    def watched(login: dict[str, str], *options: str) -> str:
+        return subprocess.check_output(
+            [PROGRAM, "watch", "sums", "--finals", "1", "--from", at(0), "--cluster", node.address,
+             "--user", login["user"], *options],
+            env=os.environ | {"MILLRACE_PASSWORD": login["password"]}, text=True, timeout=60)
+
+    for login in ANA, BOSS:
+        for told in selected(login, "sums"), streamed(login):
+            assert ("secret" in told) == (login is BOSS), told
+    node.sql(f"CALL seal('{meters.table}', '{at(10)}')", **BOSS)
+    for login in ANA, BOSS:
+        [(error,)] = node.sql(f"SELECT error FROM subscribe('sums', 'final', since => '{at(0)}') LIMIT 1",
+                              **login)
+        for told in (error, selected(login, "sums"), selected(login, "plain"), streamed(login),
+                     watched(login), watched(login, "--json")):
+            assert ("secret" in told) == (login is BOSS), told
+
+    node.sql(f"GRANT SELECT ON {meters.table} TO ana", **BOSS)
+    with stream(node, f"/v1/subscribe?view=sums&emit=final&from={at(0)}", basic(**ANA)) as response:
+        messages = map(json.loads, response)
+        assert "secret" in str(next_with(messages, status="failed"))
+        node.sql(f"REVOKE SELECT ON {meters.table} FROM ana", **BOSS)
+        node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(11)}', 'secret'); "
+                 f"CALL seal('{meters.table}', '{at(20)}')", **BOSS)
+        assert "secret" not in str(next_with(messages, status="failed"))

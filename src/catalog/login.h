@@ -47,6 +47,10 @@ class ReadRights {
 
   // Throws unless the user may still read it all.
   Task<> check();
+  // Of any relation, by this node's copy of the catalog. Call it after check().
+  bool may_read(uint32_t relation) const {
+    return catalog_.state()->allows(login_.user, Right::kRead, relation);
+  }
 
  private:
   class Judge;

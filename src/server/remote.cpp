@@ -45,7 +45,10 @@ Task<WatchRequest::Reply> RemoteViews::watch(Caller caller, WatchRequest request
     event = std::make_shared<window::Event>(std::move(own));
   }
   // Whoever has the secret is no user.
-  if (user) co_await rights.check();
+  if (user) {
+    co_await rights.check();
+    window::hide_records(events, rights);
+  }
   resting_[key] = {std::move(subscription),
                    lapse_after(services_.runtime, caller.address, 30s, [this, key] { resting_.erase(key); })};
   co_return events;

@@ -4,6 +4,10 @@
 #include "base/time.h"
 #include "catalog/state.h"
 
+namespace millrace::catalog {
+class ReadRights;
+}
+
 namespace millrace::window {
 
 enum class Status : uint8_t { kProvisional, kIncomplete, kFinal, kRestated, kFailed };
@@ -59,5 +63,15 @@ struct Event {
 std::array<std::string_view, 3> json_pieces(const Event& event, std::string_view suffix);
 
 using EventPtr = std::shared_ptr<const Event>;
+
+// The value of "error" in an event's JSON.
+std::string json_of(const Error& error);
+
+// The error of a view's computation can quote a record. So only a user who may read the table gets its text.
+bool may_quote_a_record(const Error& error);
+Error without_records(const Error& error, const catalog::ViewDef& view);
+
+// Changes the events that need it. Call it after `rights` were checked.
+void hide_records(std::span<EventPtr> events, const catalog::ReadRights& rights);
 
 }  // namespace millrace::window

@@ -27,9 +27,7 @@ Expr listed(std::span<const std::string> feeds) {
 class ViewStream : public Stream {
  public:
   ViewStream(Run& run, window::ReadRequest request)
-      : run_(run),
-        width_(request.view->columns.size()),
-        reading_(run.engine.windows.read(std::move(request))) {}
+      : run_(run), view_(request.view), reading_(run.engine.windows.read(std::move(request))) {}
 
   // Small windows go many to a batch, unless the query may want only the first few.
   Task<std::optional<Batch>> next() override {
@@ -48,14 +46,26 @@ class ViewStream : public Stream {
   static constexpr size_t kSmallRows = 2048;
   static constexpr size_t kSingleWindows = 64;
 
+  Task<std::optional<window::WindowResult>> next_result() {
+    std::optional<Error> failure;
+    try {
+      co_return co_await reading_->next();
+    } catch (const Error& error) {
+      if (!window::may_quote_a_record(error)) throw;
+      failure = error;
+    }
+    co_await run_.rights->check();
+    throw run_.rights->may_read(view_->table) ? *failure : window::without_records(*failure, *view_);
+  }
+
   Task<std::optional<Batch>> next_window() {
     ++windows_read_;
-    std::optional<window::WindowResult> result = co_await reading_->next();
+    std::optional<window::WindowResult> result = co_await next_result();
     if (const std::optional<Error> missing = reading_->warning(); missing && !std::exchange(warned_, true)) {
       run_.warn(Error(code::kWarning, "the result is incomplete: {}", missing->message()));
     }
     if (!result) co_return std::nullopt;
-    result->rows.columns.resize(width_);
+    result->rows.columns.resize(view_->columns.size());
     add_constant(result->rows, expr::text(name_of(result->status)));
     add_constant(result->rows, listed(result->missing_feeds));
     warn_of_missing_feeds(*result);
@@ -73,7 +83,7 @@ class ViewStream : public Stream {
   }
 
   Run& run_;
-  size_t width_;
+  window::ViewPtr view_;
   std::unique_ptr<window::Reading> reading_;
   size_t windows_read_ = 0;
   bool warned_ = false;
@@ -89,8 +99,9 @@ class SubscriptionStream : public Stream {
 
   Task<std::optional<Batch>> next() override {
     while (ready_.empty()) {
-      const std::vector<window::EventPtr> events = co_await subscription_->next();
+      std::vector<window::EventPtr> events = co_await subscription_->next();
       co_await run_.rights->check();
+      window::hide_records(events, *run_.rights);
       for (const window::EventPtr& event : events) {
         if (event->type == window::Event::Type::kWindow) add(*event);
       }

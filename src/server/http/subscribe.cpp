@@ -101,6 +101,7 @@ class Subscriber {
   Task<std::vector<window::EventPtr>> next() {
     std::vector<window::EventPtr> events = co_await subscription_->next();
     co_await rights_.check();
+    window::hide_records(events, rights_);
     co_return events;
   }
 

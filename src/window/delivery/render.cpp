@@ -151,11 +151,7 @@ Bytes window_json(const View& view, const Event& event, const Batch& replaced) {
   line.rows("removed", view.json, event.removed);
   if (replaced.rows > 0) line.rows("replaced", view.json, replaced);
   line.texts("missing_feeds", event.missing_feeds);
-  if (event.error) {
-    line.field("error").append(fmt::format(R"({{"code":{},"message":{}}})",
-                                           format::to_json_string(event.error->code()),
-                                           format::to_json_string(event.error->message())));
-  }
+  if (event.error) line.field("error").append(json_of(*event.error));
   line.field("more").append(event.more ? "true" : "false");
   if (!event.more) line.text("cursor", event.cursor);
   return line.finish();
