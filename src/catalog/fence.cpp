@@ -115,10 +115,6 @@ Task<> await_removal(Rpc& rpc, const partition::TablePtr& table, std::shared_ptr
   return await_hearing(rpc, table, table->partition_ids(), std::move(state));
 }
 
-bool moves_watermark_alike(const partition::TableOptions& a, const partition::TableOptions& b) {
-  return a.lateness == b.lateness && a.feed_timeout == b.feed_timeout && a.idle_advance == b.idle_advance;
-}
-
 // Those with a view whose name no longer stands for the same query.
 std::set<uint32_t> tables_of_changed_views(const State& before, const State& after) {
   std::set<uint32_t> tables;

@@ -34,6 +34,13 @@ TableOptions TableOptions::decode(Reader& in) {
   return options;
 }
 
+TableOptions moving_watermark_as(TableOptions options, const TableOptions& other) {
+  options.lateness = other.lateness;
+  options.feed_timeout = other.feed_timeout;
+  options.idle_advance = other.idle_advance;
+  return options;
+}
+
 Relocation Relocation::decode(Reader& in) {
   using millrace::decode;
   if (in.layout() >= 2) {

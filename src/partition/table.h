@@ -52,6 +52,12 @@ struct TableOptions {
   bool operator==(const TableOptions&) const = default;
 };
 
+// `options`, but with those of `other` that say how the watermark moves.
+TableOptions moving_watermark_as(TableOptions options, const TableOptions& other);
+inline bool moves_watermark_alike(const TableOptions& a, const TableOptions& b) {
+  return moving_watermark_as(a, b) == a;
+}
+
 // What is remembered of a group that has moved.
 struct Relocation {
   Replicas founders;

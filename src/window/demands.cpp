@@ -61,6 +61,7 @@ std::map<partition::TableId, partition::ViewDemands> demands_of(const catalog::S
                                             table->rollup->is_restored ? kBeginningOfTime : kEndOfTime});
   }
   const auto lost = std::ranges::count(state.nodes, catalog::NodeState::kLost, &catalog::NodeDef::state);
+  for (const auto& [name, table] : state.tables) demands[table->id].options = table->options;
   for (auto& [table, views] : demands) views.nodes = state.nodes.size() - lost;
   return demands;
 }
@@ -75,6 +76,14 @@ Task<> announce_views_or_fail(partition::Router& router, const catalog::State& s
   if (told || !router.table(table)->options.retention) co_return;
   throw Error(sqlstate::kUnavailable,
               "the change is made, but records may expire that the view needs, for as long as {}",
+              told.error().message());
+}
+
+Task<> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table) {
+  const Result<> told = co_await tell_clock(router, state, table);
+  if (told) co_return;
+  throw Error(sqlstate::kUnavailable,
+              "the change is made, but the watermark may move by the old options for as long as {}",
               told.error().message());
 }
 

@@ -16,5 +16,7 @@ Task<> announce_views(partition::Router& router, const catalog::State& state, pa
 // The same, but it throws if the clock has not heard, and may be deleting records behind a split.
 Task<> announce_views_or_fail(partition::Router& router, const catalog::State& state,
                               partition::TableId table);
+// The same after a change of how the watermark moves. It throws unless the clock goes by the new options.
+Task<> announce_options(partition::Router& router, const catalog::State& state, partition::TableId table);
 
 }  // namespace millrace::window

@@ -60,6 +60,7 @@ struct ViewDemands {
   WindowEnds window_ends;
   TableId saves_windows_of = 0;  // If the table is a roll-up's, the one that has the records.
   std::vector<std::string> replaced_views;
+  std::optional<TableOptions> options;  // For a clock's leader whose own catalog is older.
 };
 
 // Sorts `ranges` and joins the closest until at most 64 are left.

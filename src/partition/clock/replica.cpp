@@ -153,13 +153,31 @@ size_t ClockReplica::clocks_expected() const {
   return std::max(voters, views_.nodes);
 }
 
+void ClockReplica::Term::hear_options(const ViewDemands& views) {
+  if (views.catalog_version <= heard_version) return;
+  heard_version = views.catalog_version;
+  heard_options = views.options;
+}
+
+// A change of options returns once the record has its catalog's version, and all voters but one have that
+// catalog. So a new leader that is behind the record learns of it from any other voter.
+bool ClockReplica::knows_options() const {
+  return std::max(views_.catalog_version, term_->heard_version) >= committed_.catalog_version ||
+         term_->has_heard_a_voter || group_->group().members().voters.size() < 2;
+}
+
+TableOptions ClockReplica::options() const {
+  const bool is_behind = term_->heard_options && term_->heard_version > views_.catalog_version;
+  return is_behind ? moving_watermark_as(table_->options, *term_->heard_options) : table_->options;
+}
+
 std::optional<Moment> ClockReplica::moment() const {
   const Instant now = runtime_.now();
   const std::optional<ClusterTime> time = term_->census.cluster_time(now, clocks_expected());
-  if (!time) return std::nullopt;
+  if (!time || !knows_options()) return std::nullopt;
   return Moment{.now = now,
                 .cluster_time = time->time,
-                .options = table_->options,
+                .options = options(),
                 .partitions_available = term_->census.unavailable(now).empty(),
                 .sealed_through = term_->census.sealed_through(),
                 .time_is_sure = time->sure,
@@ -213,15 +231,20 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
   if (!term) co_return redirect<FollowClock::Reply>();
   const bool knew_time = term->census.cluster_time(runtime_.now(), clocks_expected()).has_value();
   if (!knew_time) poll_clocks();
+  const bool knew_options = knows_options();
+  term->hear_options(request.report.views);
+  term->has_heard_a_voter |= request.report.node != router_.rpc().self() &&
+                             std::ranges::count(group_->group().members().voters, request.report.node) > 0;
   term->census.hear(request.report, runtime_.now());
   term->timekeeper.hear_of_node(request.report);
   if (request.known_version > committed_.version)
     term->timekeeper.hear_of_later_reading(request.known_version);
   for (const NodeReport& report : request.passed_on) {
+    term->hear_options(report.views);
     term->census.hear(report, runtime_.now());
     term->timekeeper.hear_of_node(report);
   }
-  if (!knew_time) progress_.notify();
+  if (!knew_time || !knew_options) progress_.notify();
 
   const bool restating = committed_.marks.running_restatement() != nullptr;
   const Instant deadline = runtime_.now() + (restating ? 50ms : kFollowPeriod);
@@ -235,6 +258,8 @@ Task<FollowClock::Reply> ClockReplica::serve(FollowClock request) {
 Task<ClockCommand::Reply> ClockReplica::serve(ClockCommand request) {
   const std::shared_ptr<Term> term = term_;
   if (!term || !co_await group_->group().read_index()) co_return redirect<ClockCommand::Reply>();
+  if (const auto* told = std::get_if<ClockCommand::FollowViews>(&request.action))
+    term->hear_options(told->views);
   const std::optional<Moment> now = co_await await_moment(term);
   if (!now) co_return redirect<ClockCommand::Reply>();
   term->timekeeper.perform(request.action, *now);

@@ -34,6 +34,12 @@ class ClockReplica : private consensus::SmallMachine {
     uint64_t rounds_ended = 0;
     uint64_t rounds_wanted = 0;
     bool has_news = true;
+    // The newest catalog that anybody has told of, and the table's options in it.
+    uint64_t heard_version = 0;
+    std::optional<TableOptions> heard_options;
+    bool has_heard_a_voter = false;  // Other than this node.
+
+    void hear_options(const ViewDemands& views);
   };
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
@@ -49,6 +55,8 @@ class ClockReplica : private consensus::SmallMachine {
 
   void poll_clocks();
   size_t clocks_expected() const;
+  bool knows_options() const;
+  TableOptions options() const;
   std::optional<Moment> moment() const;
   ClockReading reading(const Moment& moment) const;
   template <class Reply>

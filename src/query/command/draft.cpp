@@ -190,12 +190,21 @@ Task<> Draft::announce_views() const {
     const auto view = catalog::find(result_->views, table->rollup->view);
     if (view && !is_draft_id(view->table)) must_hear.insert(view->table);
   }
+  std::set<partition::TableId> with_new_options;
+  for (const auto& [name, table] : result_->tables) {
+    const partition::TablePtr old = catalog::find(base_->tables, name);
+    if (old && old->id == table->id && !moves_watermark_alike(old->options, table->options))
+      with_new_options.insert(table->id);
+  }
   tables.insert(must_hear.begin(), must_hear.end());
+  tables.insert(with_new_options.begin(), with_new_options.end());
   std::optional<Error> unheard;
   for (const partition::TableId table : tables) {
     try {
-      co_await (must_hear.contains(table) ? window::announce_views_or_fail(engine_->router(), *saved, table)
-                                          : window::announce_views(engine_->router(), *saved, table));
+      const auto announce = with_new_options.contains(table) ? window::announce_options
+                            : must_hear.contains(table)      ? window::announce_views_or_fail
+                                                             : window::announce_views;
+      co_await announce(engine_->router(), *saved, table);
     } catch (const Error& error) {
       // The views are committed, and the table may be gone. Its clock also reads the catalog by itself.
       if (error.is(sqlstate::kUnavailable)) unheard = error;

@@ -22,7 +22,6 @@ TEST_F(HalfCut, ATableOnOneSetOfReplicasIsReadByADetour) {
   EXPECT_EQ(code_of("SELECT count(*) FROM " + table), "ok");
 }
 
-// Expected to fail (core-46): the statement does not wait for the last replica of the clock, which may lead.
 TEST_F(HalfCut, SilenceMovesNoWatermarkOnceIdleAdvanceIsReset) {
   const std::string table = create_stream_elsewhere("u");
   run({"ALTER TABLE " + table + " SET (lateness = '1 second')", "INSERT INTO " + table + " VALUES (now())"});
@@ -39,7 +38,27 @@ TEST_F(HalfCut, SilenceMovesNoWatermarkOnceIdleAdvanceIsReset) {
     cluster.world.run_for(10s);
     if (cluster.sql("SELECT watermark > '" + reset_at + "' FROM millrace.tables") == Lines{"t"}) ++overruns;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overruns, 0), "overruns");
+  EXPECT_EQ(overruns, 0);
+}
+
+TEST_F(HalfCut, AClockThatFailsOverToAReplicaWithAnOldCatalogKeepsANewOption) {
+  const std::string table = create_stream_elsewhere("u");
+  run({"ALTER TABLE " + table + " SET (lateness = '1 second')", "INSERT INTO " + table + " VALUES (now())"});
+  const partition::Replicas clock = cluster[0].catalog.state()->tables.at(table)->clock;
+  for (int round = 0; round < 6; ++round) {  // Either of the others may be elected.
+    run({"ALTER TABLE " + table + " SET (idle_advance = '1 second')"});
+    cluster.world.run_for(20s);
+    for (size_t keeper = 0; keeper < 3; ++keeper)
+      cluster.world.cut(SqlCluster::address(keeper), clock[1 + round % 2]);
+    run({"ALTER TABLE " + table + " RESET (idle_advance)"});
+    cluster.world.machine(clock[0]).pause();
+    const std::string reset_at = cluster.sql("SELECT now()").at(0);
+    cluster.world.run_for(10s);
+    cluster.world.machine(clock[0]).resume();
+    cluster.world.heal();
+    cluster.world.run_for(10s);
+    EXPECT_EQ(cluster.sql("SELECT watermark > '" + reset_at + "' FROM millrace.tables"), Lines{"f"});
+  }
 }
 
 class CutFromTheClock : public StatementTest {
