@@ -101,8 +101,11 @@ Task<std::optional<View>> Replica::read(ReadLevel level, Instant deadline) {
   while (leader_ && !store_.damaged()) {
     const Header& header = store_.header();
     if (header.seal >= level.sealed_through && header.restated >= level.restated &&
-        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch)
-      co_return store_.view(partition_);
+        header.epoch >= level.epoch && header.retention_epoch >= level.retention_epoch) {
+      View view = store_.view(partition_);
+      view.last_loss = leading_.last_loss;
+      co_return view;
+    }
     if (!co_await changed_.wait_until(deadline)) break;
   }
   co_return std::nullopt;

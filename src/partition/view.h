@@ -63,6 +63,8 @@ struct View {
   Header header;
   lsm::Snapshot records;
   lsm::Snapshot aside;  // Read it with AsideReader (partition/aside.h).
+  // The last term in which its group gave replicas up. Only Host::read() gives it.
+  consensus::Term last_loss = 0;
 };
 
 struct Views {

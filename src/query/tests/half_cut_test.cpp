@@ -1,6 +1,4 @@
 // A node that has lost its links to some nodes, which its neighbours still reach.
-#include <gtest/gtest-spi.h>
-
 #include <sstream>
 
 #include "node/recover.h"
@@ -66,7 +64,6 @@ class CutFromTheClock : public StatementTest {
   CutFromTheClock() : StatementTest(9) {}
 };
 
-// Expected to fail (core-45): a reader learns of a loss only from the clock.
 TEST_F(CutFromTheClock, AReadThatWaitsAcrossAnAcceptedLossHasEveryWholeWindow) {
   sim::World& world = cluster.world;
   run({"CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = ts, partitions = 2)",
@@ -106,7 +103,7 @@ TEST_F(CutFromTheClock, AReadThatWaitsAcrossAnAcceptedLossHasEveryWholeWindow) {
   world.heal();
   EXPECT_EQ(cluster.sql("SELECT count(*) FROM t"), Lines{"40"});
   if (code_in(count) == "57P03") count = {"40"};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, Lines{"40"}), "\"0\"");
+  EXPECT_EQ(count, Lines{"40"});
 }
 
 }  // namespace

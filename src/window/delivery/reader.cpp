@@ -62,6 +62,10 @@ Task<ReadWindows::Answer> read_from(const Context& context, ReadWindows request,
   co_return joined(request, answers);
 }
 
+Error loss_during_read(const View& view) {
+  return {kClockMoved, "a loss was accepted while view \"{}\" was read", view.def->name};
+}
+
 struct Heard {
   partition::ClockReading reading;
   bool is_fresh = true;
@@ -114,9 +118,13 @@ void WindowReader::require(Timestamp watermark, uint32_t restated) {
   restated_min_ = restated;
 }
 
+Duration WindowReader::clock_patience() const {
+  return request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience;
+}
+
 Task<> WindowReader::read_marks() {
-  Heard heard = co_await hear_clock(context_, view_->table(),
-                                    request_.allow_incomplete ? kIncompleteClockPatience : kClockPatience);
+  Heard heard = co_await hear_clock(context_, view_->table(), clock_patience());
+  clock_is_fresh_ = heard.is_fresh;
   clock_ = std::move(heard.reading);
   const partition::Marks& marks = clock_.marks;
   if (marks.seal() < watermark_min_ || marks.restatements_done() < restated_min_) {
@@ -150,7 +158,7 @@ void WindowReader::find_sources() {
   saved_ = {kEndOfTime, kEndOfTime};
   if (const partition::RollupMark* rollup = marks.rollups.of_view(view_->def->plan_id());
       rollup && !saved_unreachable_) {
-    const bool is_current = !doubts_saved_ && is_in_step(rollup->saved.restated, marks);
+    const bool is_current = !doubts_saved_ && !may_lack_saved_ && is_in_step(rollup->saved.restated, marks);
     saved_ = {std::max(first_whole_end(windows, rollup->from), saved_reader_.cutoff()),
               std::max(whole_.begin, is_current ? rollup->saved.through + 1us : kBeginningOfTime)};
   }
@@ -268,15 +276,8 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     if (!request_.allow_incomplete || !error.is(sqlstate::kUnavailable)) throw;
     saved_unreachable_ = error;
   }
-  // A loss is announced before its partitions answer again, and may have taken windows that `marks` call
-  // saved.
-  const auto is_new_loss = [&](const partition::Restatement& restatement) {
-    return restatement.cause == partition::Restatement::Cause::kLoss &&
-           restatement.number > marks.restatements_issued();
-  };
-  if (std::ranges::any_of(context_.partitions.clock(view_->table())->reading().marks.recent_restatements,
-                          is_new_loss))
-    throw Error(kClockMoved, "a loss was accepted while view \"{}\" was read", view_->def->name);
+  if (has_new_loss(context_.partitions.clock(view_->table())->reading().marks))
+    throw loss_during_read(*view_);
   Stretch stretch{.rest = saved.rest};
   for (Edition& edition : saved.editions) {
     if (edition.result.status == Status::kFinal && is_restated(edition.result.window, marks))
@@ -284,6 +285,26 @@ Task<WindowReader::Stretch> WindowReader::take_saved(TimeRange ends) {
     stretch.editions.push_back(std::make_shared<Edition>(std::move(edition)));
   }
   co_return stretch;
+}
+
+// Such a loss may have taken windows that `clock_` calls saved.
+bool WindowReader::has_new_loss(const partition::Marks& marks) const {
+  return std::ranges::any_of(marks.recent_restatements, [&](const partition::Restatement& restatement) {
+    return restatement.cause == partition::Restatement::Cause::kLoss &&
+           restatement.number > clock_.marks.restatements_issued();
+  });
+}
+
+// A loss is announced before its partition answers again, so the clock now knows of any that the last answer
+// told of. Without the clock, the windows that have their records are recomputed.
+Task<> WindowReader::check_loss_of_saved() {
+  const consensus::Term loss = saved_reader_.last_loss();
+  if (loss == checked_loss_) co_return;
+  Heard heard{.is_fresh = false};
+  if (clock_is_fresh_) heard = co_await hear_clock(context_, view_->table(), clock_patience());
+  if (has_new_loss(heard.reading.marks)) throw loss_during_read(*view_);
+  may_lack_saved_ = !heard.is_fresh;
+  checked_loss_ = loss;
 }
 
 Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
@@ -310,6 +331,8 @@ Task<WindowReader::Stretch> WindowReader::take_whole(TimeRange ends) {
   if (saved_.contains(first)) {
     some = intersection(some, saved_);
     Stretch stretch = co_await take_saved(some);
+    co_await check_loss_of_saved();
+    if (may_lack_saved_) co_return {.rest = ends};
     stretch.rest = left_of(ends, some, stretch.rest, descending);
     co_return stretch;
   }

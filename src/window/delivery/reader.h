@@ -49,6 +49,7 @@ class WindowReader final : public Reading {
   Task<WindowResult> next_part();
   Task<> find_next(Future<Outcome> outcome);
   Task<> watch_partitions(Future<Outcome> outcome) const;
+  Duration clock_patience() const;
   Task<> read_marks();
   Task<bool> may_have_missed_restatement() const;
   Task<> begin();
@@ -56,6 +57,8 @@ class WindowReader final : public Reading {
   Task<Stretch> take();
   Task<Stretch> take_whole(TimeRange ends);
   Task<Stretch> take_saved(TimeRange ends);
+  Task<> check_loss_of_saved();
+  bool has_new_loss(const partition::Marks& marks) const;
   Task<ReadWindows::Answer> ask_mergers(TimeRange ends);
   Task<> check_seal();
   Task<ReadWindows::Answer> ask_mergers_while_sealing(TimeRange ends);
@@ -77,6 +80,9 @@ class WindowReader final : public Reading {
   SavedReader saved_reader_;
   std::optional<Error> saved_unreachable_;
   bool doubts_saved_ = false;  // A restatement that `clock_` lacks may have outdated the saved windows.
+  bool clock_is_fresh_ = false;
+  consensus::Term checked_loss_ = 0;  // Of the saved windows' partition. `clock_` is known to tell of it.
+  bool may_lack_saved_ = false;       // That could not be found out.
   // The ends of the windows that have all their records, and of those that are saved as they are now.
   TimeRange whole_;
   TimeRange saved_{kEndOfTime, kEndOfTime};

@@ -121,9 +121,12 @@ Task<ReadSaved::Reply> answer_saved(const Context& context, ReadSaved request) {
       co_await context.partitions.read(table->id, {partition_of(*table, request)}, {.confirmed = true});
   if (views.served.empty()) co_return {.ask_instead = views.redirected.front().leader};
   try {
-    co_return {co_await offload(
-        context.runtime, Priority::kScan,
-        [view = std::move(views.served.front()), request] { return select(view, request); })};
+    co_return {
+        co_await offload(context.runtime, Priority::kScan, [view = std::move(views.served.front()), request] {
+          ReadSaved::Answer answer = select(view, request);
+          answer.last_loss = view.last_loss;
+          return answer;
+        })};
   } catch (const Error& error) {
     throw for_caller(error);
   }
@@ -140,6 +143,7 @@ Task<SavedReader::Stretch> SavedReader::take(partition::TableId saved_in, TimeRa
   ReadSaved::Answer answer =
       co_await ask(context_, {.table = saved_in, .ends = ends, .descending = descending_, .span = span_});
   cutoff_ = std::max(cutoff_, answer.cutoff);
+  last_loss_ = answer.last_loss;
   const int64_t bytes =
       std::transform_reduce(answer.records.begin(), answer.records.end(), int64_t{0}, std::plus(), weight_of);
   if (bytes < kStretchBytesMax / 4 && answer.rest != ends) span_ = std::min(4 * span_, kSpanMax);

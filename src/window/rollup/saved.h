@@ -13,6 +13,7 @@ struct ReadSaved {
     Timestamp cutoff;  // The windows that end earlier are gone. If `ends` has any such, nothing is read.
     std::vector<SavedRecord> records;
     TimeRange rest;
+    consensus::Term last_loss = 0;  // As in partition::View.
   };
 
   static constexpr std::string_view kName = "window.read_saved";
@@ -42,6 +43,8 @@ class SavedReader {
   Task<Stretch> take(partition::TableId saved_in, TimeRange ends);
   // As far as is known, the windows that end before this are past the roll-up's retention.
   Timestamp cutoff() const { return cutoff_; }
+  // The last term in which the partition that gave the latest stretch had given replicas up, or 0.
+  consensus::Term last_loss() const { return last_loss_; }
 
  private:
   const Context& context_;
@@ -49,6 +52,7 @@ class SavedReader {
   bool descending_;
   Duration span_;  // It grows for as long as the stretches stay small.
   Timestamp cutoff_ = kBeginningOfTime;
+  consensus::Term last_loss_ = 0;
 };
 
 // The edition's result, with the rows of one of its saved pages. They are numbered from 1.
