@@ -177,8 +177,6 @@ def test_finals_name_a_stalled_request_though_its_feed_has_been_away(shared_clus
             assert "f" in next_with(messages, status="final")["missing_feeds"]
 
 
-@pytest.mark.xfail(reason="paused-12: the mark reaches to the median, not to the progress",
-                   raises=pytest.fail.Exception)
 def test_finals_do_not_name_a_stalled_request_that_ended_in_time(shared_cluster: Cluster) -> None:
     for _ in range(2):  # On a busy machine it may not be passed.
         meters = Meters(shared_cluster[0], ", feed_timeout = '1 second'", partitions=1)

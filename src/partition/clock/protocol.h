@@ -37,7 +37,7 @@ struct FeedReport {
   // Each request's is judged alone, since the requests may be those of different clients.
   std::set<Timestamp> stated;
   std::optional<Duration> caught_up_ago;
-  // The feed has gone on without a request that stalled, so windows up to this may lack its records.
+  // The feed has gone on without a request that stalled, so progress up to this may pass its records.
   std::optional<Timestamp> incomplete_through;
 };
 

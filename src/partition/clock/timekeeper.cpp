@@ -139,11 +139,9 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     const FeedState state = known->second.state;
     if (state == FeedState::kClosed || (state == FeedState::kSilent && !report.active)) return {};
   }
-  ClockRecord::Feed& feed = report.feed.empty() ? *record_.unnamed : open(report.feed);
+  if (!report.feed.empty()) open(report.feed);
   Activity& activity = activity_[report.feed];
 
-  if (report.incomplete_through && !report.feed.empty())
-    extend_absence(report.feed, std::min(*report.incomplete_through, moment.cluster_time));
   if (report.active || report.opens) {
     note_delivery(moment);
     activity.delivery_at_last_word = delivery_;
@@ -153,17 +151,18 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
     while (moment.now - activity.last_second.front().first > 1s) activity.last_second.pop_front();
     activity.last_records.add({.latest = report.times.latest});
     with_new_times_.insert(report.feed);
+    if (report.incomplete_through) activity.passed_stalled_at = moment.now;
   }
   raise(record_.event_time, std::min(report.event_time, {moment.cluster_time}));
   if (report.caught_up_ago && !moment.time_may_be_ahead) {
     const Timestamp arrival = moment.cluster_time - std::max(*report.caught_up_ago, Duration::zero());
-    raise(feed.progress, arrival - moment.options.lateness);
+    raise_progress(report.feed, arrival - moment.options.lateness, report.incomplete_through);
     raise(record_.event_time, arrival);
   }
   Refusals refusals;
   for (const Timestamp stated : report.stated) {
     if (const Result<Timestamp> allowed = not_ahead(stated, moment, "the stated progress")) {
-      raise(feed.progress, stated);
+      raise_progress(report.feed, stated, report.incomplete_through);
     } else {
       refusals.emplace(stated, allowed.error());
     }
@@ -173,7 +172,21 @@ Refusals Timekeeper::hear(const FeedReport& report, const Moment& moment) {
   return refusals;
 }
 
-ClockRecord::Feed& Timekeeper::open(const std::string& name) {
+// Every step of progress that passes a stalled request is marked here, so the mark ends where that does.
+void Timekeeper::raise_progress(const std::string& name, Timestamp to,
+                                std::optional<Timestamp> incomplete_through) {
+  if (incomplete_through && !name.empty()) extend_absence(name, std::min(to, *incomplete_through));
+  raise((name.empty() ? *record_.unnamed : record_.feeds.at(name)).progress, to);
+}
+
+void Timekeeper::follow_median(const std::string& name, Timestamp median, const Moment& moment) {
+  const Activity& activity = activity_.at(name);
+  const bool passes_stalled = activity.passed_stalled_at >= activity.last_second.front().first;
+  raise_progress(name, median - moment.options.lateness,
+                 passes_stalled ? std::optional(kEndOfTime) : std::nullopt);
+}
+
+void Timekeeper::open(const std::string& name) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
     closed_at_.clear();
@@ -184,7 +197,7 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   }
   const auto [place, is_new] = record_.feeds.try_emplace(name);
   ClockRecord::Feed& feed = place->second;
-  if (!is_new && feed.state == FeedState::kOpen) return feed;
+  if (!is_new && feed.state == FeedState::kOpen) return;
 
   end_absences_of(name);
   // What a closed feed promised ended with it. A silent one takes up where it left off.
@@ -194,7 +207,6 @@ ClockRecord::Feed& Timekeeper::open(const std::string& name) {
   raise(feed.progress, record_.marks.watermark);
   activity_[name] = {.delivery_at_last_word = delivery_};
   with_new_times_.erase(name);
-  return feed;
 }
 
 // Where the feed, or else the watermark, has come, so no window that is final already gains a name.
@@ -211,7 +223,9 @@ void Timekeeper::add_absences(const std::vector<std::string>& names, Timestamp t
   }
   for (const std::string& name : names) {
     const Timestamp after = absent_after(name);
-    if (after < through && !absent.contains(name)) absences.push_back({name, after, through});
+    // An absence without an end may get one before `through`.
+    if (after < through && (through < kEndOfTime || !absent.contains(name)))
+      absences.push_back({name, after, through});
   }
   if (absences.size() <= kAbsencesMax) return;
   std::ranges::sort(absences, std::greater(), &Absence::through);
@@ -324,7 +338,7 @@ void Timekeeper::take_small_load(const std::string& name, const Moment& moment) 
     return;
   const Timestamp median =
       std::min({sample_of(last_loaded_.latest).median(), std::ranges::max(own), moment.cluster_time});
-  raise(record_.feeds.at(name).progress, median - moment.options.lateness);
+  follow_median(name, median, moment);
   advance(moment);
 }
 
@@ -539,8 +553,7 @@ void Timekeeper::take_medians(const Moment& moment) {
     const Timestamp median = std::min(times.median(), moment.cluster_time);
     raise(record_.event_time, median);
     if (times.records() < TimeSample::kRecordsMin - 0.5) continue;
-    raise((name.empty() ? *record_.unnamed : record_.feeds.at(name)).progress,
-          median - moment.options.lateness);
+    follow_median(name, median, moment);
   }
 }
 

@@ -126,10 +126,13 @@ class Timekeeper {
   struct Activity {
     std::deque<std::pair<Instant, TimeSample>> last_second;
     TimeSample last_records;
-    Duration delivery_at_last_word{};  // delivery_ when it was last heard.
+    Duration delivery_at_last_word{};          // delivery_ when it was last heard.
+    std::optional<Instant> passed_stalled_at;  // When times last came from beyond a stalled request.
   };
 
-  ClockRecord::Feed& open(const std::string& name);
+  void open(const std::string& name);
+  void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
+  void follow_median(const std::string& name, Timestamp median, const Moment& moment);
   void close(const std::string& name, Instant now);
   void take_small_load(const std::string& name, const Moment& moment);
   void follow_feeds(const Moment& moment);

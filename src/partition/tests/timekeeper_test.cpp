@@ -63,6 +63,47 @@ TEST_F(TimekeeperTest, TheWatermarkIsTheLeastProgressAndNeverMovesBack) {
   EXPECT_EQ(marks().watermark, at(500));
 }
 
+class PassingAStalledRequest : public TimekeeperTest {
+ protected:
+  void SetUp() override { state("f", 100); }
+  void send_past_it(int64_t second) {
+    FeedReport report{.feed = "f", .incomplete_through = at(second)};
+    report.times.add(std::vector(5, micros(at(second))));
+    hear(report);
+  }
+};
+
+TEST_F(PassingAStalledRequest, AMedianIsMarkedAsFarAsItTakesTheFeed) {
+  send_past_it(200);
+  wait(2s);
+  send("f", {300, 300, 300, 300, 300});
+  EXPECT_EQ(marks().watermark, at(270));
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(170)}));
+}
+
+TEST_F(PassingAStalledRequest, SoIsNow) {
+  hear({.feed = "f", .caught_up_ago = 0s, .incomplete_through = kEndOfTime});
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(9'970)}));
+}
+
+TEST_F(PassingAStalledRequest, AMedianThatIsTakenLaterGoesByTheLatenessOfThen) {
+  moment_.partitions_available = false;
+  send_past_it(200);
+  wait(5s);
+  moment_.partitions_available = true;
+  moment_.options.lateness = 10s;
+  wait(1s);
+  EXPECT_EQ(marks().watermark, at(190));
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"f", at(100), at(190)}));
+}
+
+TEST_F(PassingAStalledRequest, ItIsMarkedAlsoWhileTheFeedIsBehindASeal) {
+  perform(ClockCommand::Seal{at(120)});
+  send_past_it(200);
+  EXPECT_EQ(marks().watermark, at(170));
+  EXPECT_THAT(marks().missing_feeds({at(160), at(170)}), ElementsAre("f"));
+}
+
 // After one loss, numbers go on from the time of day, and frequent restatements outrun it.
 TEST_F(TimekeeperTest, ALossGetsANumberThatNoPartitionHasLogged) {
   const Census census(1, moment_.now);
