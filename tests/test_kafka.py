@@ -104,7 +104,6 @@ def test_a_bad_message_is_set_aside_and_blocks_nothing(shared_cluster: Cluster, 
     eventually(lambda: topic.committed() == 8)
 
 
-@pytest.mark.xfail(reason="inputs-15: the mark is not skipped", raises=AssertionError)
 def test_a_message_may_have_a_byte_order_mark(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
     topic.subscribe(", readers = 1")

@@ -4,6 +4,7 @@
 
 #include "column/builder.h"
 #include "format/printable.h"
+#include "format/readers/byte_order_mark.h"
 #include "format/scan.h"
 
 namespace millrace::kafka {
@@ -17,7 +18,7 @@ class Decoder {
   }
 
   void add(std::string_view payload) {
-    const std::string_view text = format::trim(payload);
+    const std::string_view text = format::trim(format::without_byte_order_marks(payload));
     if (text.empty()) return;
     // The usual message is one line, and many of those are parsed together.
     if (text.starts_with('{') && !text.contains('\n') && text.size() <= format::kRecordBytesMax) {
@@ -48,7 +49,7 @@ class Decoder {
   }
 
   void read_alone(std::string_view payload) {
-    const std::string_view text = format::trim(payload);
+    const std::string_view text = format::trim(format::without_byte_order_marks(payload));
     try {
       if (!text.starts_with('{') && !text.starts_with('['))
         throw Error(sqlstate::kInvalidText, "the message is not a JSON object or array");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/readers/byte_order_mark.h"
 #include "format/readers/decompressor.h"
 #include "format/readers/held_records.h"
 #include "format/readers/splitter.h"
@@ -11,7 +12,6 @@ namespace {
 
 constexpr size_t kLittleBytes = size_t{32} << 10;
 constexpr size_t kSampleRecords = 32;  // Enough to tell how many the rest of the text holds.
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Nothing if that takes more of the input.
 std::optional<Syntax> detect_syntax(std::string_view start, bool last) {
@@ -115,7 +115,7 @@ class RecordReader::Impl {
   }
 
   bool start() {
-    while (rest().starts_with(kByteOrderMark)) taken_ += kByteOrderMark.size();
+    taken_ += rest().size() - without_byte_order_marks(rest()).size();
     if (rest().size() < 4 && !last_) return false;
     refuse_other_encodings(rest());
     if (!skip_preamble()) return false;
