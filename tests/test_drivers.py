@@ -215,11 +215,14 @@ def test_a_table_that_is_named_like_a_system_relation_keeps_its_rows(cluster: Cl
     assert cluster[0].sql("SELECT * FROM public.pg_type ORDER BY 1") == [(3,), (4,)]
 
 
-@pytest.mark.xfail(reason="later-6: a stored view looks among its own relations first", raises=AssertionError)
 def test_a_view_tells_a_system_relation_from_a_table_of_its_name(cluster: Cluster) -> None:
     query = "SELECT (SELECT count(*) FROM pg_type) AS a, (SELECT count(*) FROM public.pg_type) AS b"
-    cluster[0].sql(f"CREATE TABLE pg_type (a int); CREATE VIEW v AS {query}")
-    assert cluster[0].sql("SELECT * FROM v") == cluster[0].sql(query)
+    cluster[0].sql("CREATE TABLE pg_type (a int); CREATE VIEW types AS SELECT * FROM pg_type")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pg_catalog.pg_type"):
+        cluster[0].sql(f"CREATE VIEW v AS {query}")
+    for system in "pg_catalog.pg_type", "types":
+        cluster[0].sql(f"CREATE OR REPLACE VIEW v AS {query.replace('FROM pg_type', f'FROM {system}')}")
+        assert cluster[0].sql("SELECT * FROM v") == cluster[0].sql(query)
 
 
 @pytest.mark.xfail(reason="drivers-54: the cast is reworded as a subquery", raises=pytest.fail.Exception)

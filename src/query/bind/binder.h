@@ -33,6 +33,8 @@ struct Environment {
   ArrayParameters array_parameters;
   // The relations that require() has let the user read or administer.
   mutable catalog::Relations relations_used;
+  // The system's relations that have been named without their schema.
+  mutable std::set<std::string> bare_system_names;
   // All that it was asked about.
   mutable std::set<std::pair<uint32_t, Right>> rights_used;
 

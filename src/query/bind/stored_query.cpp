@@ -96,8 +96,12 @@ PlainView define_plain_view(Binder& binder, const Statement& create) {
                  .columns = query.columns(),
                  .zone = environment.context.zone,
                  .date_style = environment.settings.show("DateStyle")};
-  for (const auto& [id, name] : environment.relations_used)
+  for (const auto& [id, name] : environment.relations_used) {
+    // Once stored, it would take the bare name for this source.
+    refuse_if(environment.bare_system_names.contains(name),
+              fmt::format("a view of public.{0} that names pg_catalog.{0} without its schema", name));
     view.sources.push_back({id, name, width_of(*environment.catalog, id)});
+  }
   return view;
 }
 

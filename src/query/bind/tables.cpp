@@ -88,6 +88,7 @@ std::optional<Relation> find_virtual(const Environment& environment, std::string
                                      const std::string& name, const PgQuery__Alias* alias) {
   for (const VirtualTable& table : *environment.virtual_tables) {
     if (table.name != name || table.schema != (schema.empty() ? "pg_catalog" : schema)) continue;
+    if (schema.empty()) environment.bare_system_names.insert(name);
     const auto open = [rows = table.rows, viewer = Viewer{environment.user, environment.whole_catalog()}](
                           Run&) { return open_rows([rows, viewer] { return rows(viewer); }); };
     return named(Plan(Opaque{table.schema + "." + name, open}, table.columns), name, alias);
