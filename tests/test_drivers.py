@@ -225,10 +225,20 @@ def test_a_view_tells_a_system_relation_from_a_table_of_its_name(cluster: Cluste
         assert cluster[0].sql("SELECT * FROM v") == cluster[0].sql(query)
 
 
-@pytest.mark.xfail(reason="drivers-54: the cast is reworded as a subquery", raises=pytest.fail.Exception)
 def test_regclass_of_a_missing_table_is_an_error(node: Node) -> None:
     with pytest.raises(psycopg.errors.UndefinedTable):
         node.sql("SELECT attname FROM pg_attribute WHERE attrelid = 'missing'::regclass")
+
+
+@pytest.mark.parametrize("query", [
+    'SELECT t.typname as "name", t.oid FROM pg_catalog.pg_type t',
+    "SELECT pg_catalog.pg_type.typname AS name, 1 FROM pg_catalog.pg_type",
+    "SELECT i.relname as relname, ix.indisunique, 1 FROM pg_class i JOIN pg_index ix ON indexrelid = i.oid",
+    "SELECT pg_catalog.pg_index.indrelid, 1 FROM pg_catalog.pg_index",
+    "SELECT cons.conname as name, 1 FROM pg_catalog.pg_constraint cons WHERE cons.contype = 'p'"])
+def test_a_query_that_only_begins_like_sqlalchemys_has_its_rows(node: Node, query: str) -> None:
+    Meters(node)
+    assert node.sql(query)
 
 
 def test_a_plain_view_may_have_a_negated_class_as_before(node: Node) -> None:

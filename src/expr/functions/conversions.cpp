@@ -246,6 +246,11 @@ Kernel prepare_cast(const Expr& call) {
 }  // namespace
 
 void add_conversions(Registry& registry) {
+  // For ::regclass of a name that is not listed. Drivers name tables of PostgreSQL's that are not kept here.
+  define(registry, "missing relation", [](std::string_view name) -> std::optional<int64_t> {
+    if (name.starts_with("pg_")) return std::nullopt;
+    throw Error(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
+  });
   registry.add_generic("fail with", [](const Expr& call) -> Kernel {
     return [code = *call.args[0].value, message = *call.args[1].value](Operands, size_t) -> Column {
       throw Error(code, "{}", message);

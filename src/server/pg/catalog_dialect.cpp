@@ -45,11 +45,20 @@ constexpr Phrase kPhrases[] = {
      "0 AS delete_rule, '' AS fk_name, '' AS pk_name, 0 AS deferrability WHERE false"},
 
     // SQLAlchemy. It takes a jsonb array for any other.
-    {"SELECT t.typname as \"name\", ___", "SELECT 1 WHERE false"},                 // Domains and enums.
-    {"SELECT pg_catalog.pg_type.typname AS name, ___", "SELECT 1 WHERE false"},    // Likewise.
-    {"SELECT i.relname as relname, ix.indisunique, ___", "SELECT 1 WHERE false"},  // Other indexes.
-    {"SELECT pg_catalog.pg_index.indrelid, ___", "SELECT 1 WHERE false"},          // Likewise.
-    {"SELECT cons.conname as name, ___", "SELECT 1 WHERE false"},                  // Other constraints.
+    // First its queries for domains, enums, other indexes and other constraints, by what makes each empty.
+    {"SELECT t.typname as \"name\", pg_catalog.format_type(__) ___ WHERE t.typtype = 'd'",
+     "SELECT 1 WHERE false"},
+    {"SELECT t.typname as \"name\", ___ WHERE t.typtype = 'e' ___ \"name\", e.oid", "SELECT 1 WHERE false"},
+    {"SELECT pg_catalog.pg_type.typname AS name, ___ pg_catalog.pg_constraint.contypid ___",
+     "SELECT 1 WHERE false"},
+    {"SELECT pg_catalog.pg_type.typname AS name, ___ pg_catalog.pg_enum.enumtypid ___",
+     "SELECT 1 WHERE false"},
+    {"SELECT i.relname as relname, ix.indisunique, ___ and ix.indisprimary = 'f' ORDER BY ___",
+     "SELECT 1 WHERE false"},
+    {"SELECT pg_catalog.pg_index.indrelid, ___ NOT pg_catalog.pg_index.indisprimary ___",
+     "SELECT 1 WHERE false"},
+    {"SELECT cons.conname as name, ___ cons.conrelid = _1 AND cons.contype = 'u'", "SELECT 1 WHERE false"},
+    {"SELECT cons.conname as name, ___ cons.conrelid = _1 AND cons.contype = 'c'", "SELECT 1 WHERE false"},
     {"(SELECT json_build_object __)", "NULL::jsonb"},
     {"(SELECT pg_catalog.pg_get_expr __)", "NULL::text"},
     {"(SELECT pg_catalog.pg_collation.collname __)", "NULL::text"},
@@ -109,10 +118,11 @@ constexpr Phrase kPhrases[] = {
 
     // JDBC
     {"_1::regclass",
-     "(SELECT named.oid FROM pg_catalog.pg_class named "
+     "coalesce((SELECT named.oid FROM pg_catalog.pg_class named "
      "JOIN pg_catalog.pg_namespace home ON home.oid = named.relnamespace "
      "WHERE CASE WHEN strpos(_1, '\"') > 0 THEN replace(_1, '\"', '') ELSE lower(_1) END "
-     "IN (home.nspname || '.' || named.relname, CASE WHEN named.relvisible THEN named.relname END) LIMIT 1)"},
+     "IN (home.nspname || '.' || named.relname, CASE WHEN named.relvisible THEN named.relname END) LIMIT 1), "
+     "\"missing relation\"(_1))"},
     {"pg_catalog.pg_get_expr(___)", "NULL::text"},
     {"(pg_catalog.current_schemas(true))[1]", "'pg_catalog'"},
     {"= ANY(current_schemas(true))", "IN ('pg_catalog', 'public')"},
