@@ -360,7 +360,6 @@ def test_an_insert_into_a_wide_table(small: Cluster) -> None:
     assert within_memory(small.nodes, write_and_read) == [(30,)]
 
 
-@pytest.mark.xfail(reason="after-3: a request of any width is let in, and unpacked whole", strict=False)
 def test_uploads_to_a_wide_table(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(arguments=["--memory", "128MiB", "--threads", "1"])
     cluster.form()

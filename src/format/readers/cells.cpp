@@ -490,6 +490,16 @@ void Cells::convert_block() {
   kept_earlier_.clear();
 }
 
+// A NULL takes no text, but its column's width in a batch.
+void Cells::begin_step(size_t text_bytes) {
+  size_t row_bytes = 0;
+  for (const Field& field : options_.schema) row_bytes += field.type.width();
+  step_rows_max_ = (kStepCellsMax - 1) / std::max<size_t>(width_, 1) + 1;
+  if (row_bytes <= kNarrowRowBytes) return;
+  step_rows_max_ =
+      std::min(step_rows_max_, std::max(text_bytes / (row_bytes - kNarrowRowBytes), kWideStepRowsMin));
+}
+
 Records Cells::take() {
   convert_block();
   step_growth_ = 0;

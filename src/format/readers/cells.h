@@ -46,9 +46,11 @@ class Cells {
   bool is_null_word(std::string_view text) const;
   Error undeclared_field(std::string_view name) const;
 
+  // Call before a step that is meant for so much text.
+  void begin_step(size_t text_bytes);
   // Bounds the memory of a step, however short the records and however wide the table.
   bool full() const {
-    return size() * width_ >= kStepCellsMax || records_.invalid.size() >= kStepInvalidMax ||
+    return size() >= step_rows_max_ || records_.invalid.size() >= kStepInvalidMax ||
            step_growth_ >= kGrowthBytesMax;
   }
 
@@ -115,7 +117,7 @@ class Cells {
   // Records since the last take().
   size_t size() const { return converted_rows_ + rows_; }
   // Makes room for that many more records.
-  void reserve(size_t records) { builder_.reserve(std::min(size() + records, kStepCellsMax / width_ + 1)); }
+  void reserve(size_t records) { builder_.reserve(std::min(size() + records, step_rows_max_)); }
   // The records since the last call. This and end_record() throw at an invalid one, unless those are kept and
   // it is surely only one.
   Records take();
@@ -123,6 +125,9 @@ class Cells {
  private:
   static constexpr size_t kStepCellsMax = 200'000;
   static constexpr size_t kStepInvalidMax = 2000;
+  static constexpr size_t kNarrowRowBytes = 256;
+  // Fewer would be outweighed by what a batch takes for each column.
+  static constexpr size_t kWideStepRowsMin = 16;
   // Records are parsed this many at a time, while they are still in the nearest cache.
   static constexpr size_t kBlockRowsMax = CellColumn::kRowsMax;
   static constexpr size_t kBlockCellsMax = 2048;
@@ -180,6 +185,7 @@ class Cells {
   // Of the step.
   Records records_;
   BatchBuilder builder_;
+  size_t step_rows_max_ = 0;
   size_t converted_rows_ = 0;
   size_t step_growth_ = 0;  // See kGrowthBytesMax.
 

@@ -66,6 +66,7 @@ class RecordReader::Impl {
       cells_.local_times()->settle();
       return release();
     }
+    cells_.begin_step(text_bytes);
     if (splitter_ || start()) split();
     Records records = cells_.take();
     if (!held_) return records;
