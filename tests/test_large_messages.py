@@ -5,7 +5,7 @@ from collections.abc import Callable
 import psycopg
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, eventually
 
 TABLE = "CREATE TABLE t (ts timestamptz PRIMARY KEY, {}) WITH (event_time = 'ts', partitions = 1)"
 
@@ -62,3 +62,15 @@ def test_an_entry_that_takes_seconds_on_a_link_deposes_nobody(make_cluster: Call
     before = peers_lost()
     cluster[0].http("/v1/sql", "INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 50000) i")
     assert peers_lost() == before
+
+
+def test_a_node_joins_though_the_catalog_takes_seconds_to_reach_it(cluster: Cluster) -> None:
+    cluster[0].sql("CREATE TABLE tariffs (id int PRIMARY KEY, name text)")
+    cluster[0].sql("INSERT INTO tariffs SELECT i, md5(i::text) FROM generate_series(1, 500000) i")
+    for node in cluster.nodes:
+        assert node.sql("SELECT count(*) FROM tariffs") == [(500000,)]
+        node.environment = {"LD_PRELOAD": str(cluster.compile_library("slow_line.c")),
+                            "SLOW_LINE_BYTES": "4000000"}
+    cluster.restart()
+    newcomer = cluster.add_node()
+    eventually(lambda: newcomer.http("/v1/sql", "SELECT count(*) FROM tariffs").status == 200)

@@ -1,6 +1,8 @@
 """A field of the open column that has become a column is read as its load would have read it."""
 
+from collections.abc import Callable
 from decimal import Decimal
+from pathlib import Path
 
 import pytest
 
@@ -126,3 +128,24 @@ def test_a_field_is_not_read_by_the_only_convention_that_fits(shared_cluster: Cl
     meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN f int")
     reply = meters.post(f"meter,ts,f\n1,{NINE},1250\n", "text/csv", on_error="aside").json()
     assert [aside["reason"] for aside in reply["aside"]] == ["conflict"]
+
+
+@pytest.mark.parametrize("added_before", [True, False])
+def test_a_late_record_keeps_its_meaning_through_a_restore(
+        make_cluster: Callable[..., Cluster], cluster: Cluster, tmp_path: Path, added_before: bool) -> None:
+    meters = Meters(cluster[0], ", open_column = 'extra'", view=False)
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    assert outcomes(meters, row(1)) == ["late"]
+    if added_before:
+        add_columns(meters)
+    cluster.run("backup", tmp_path / "backup")
+    restored = make_cluster()
+    restored.form()
+    restored.run("restore", tmp_path / "backup")
+    meters.node = restored[0]
+    if not added_before:
+        add_columns(meters)
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    # A backup lacks the load's conventions, without which the value is unclear.
+    saved = meters.node.sql(f"SELECT kwh, extra ->> 'kwh' FROM {meters.table}")
+    assert saved == [(Decimal(1250), None) if added_before else (None, "1.250")]

@@ -25,7 +25,9 @@ class Source::Reading {
     lsm::ScanSpec spec{.time = {.begin = header_.cutoff}, .columns = std::vector<uint32_t>(columns)};
     std::iota(spec.columns.begin(), spec.columns.end(), 0);
     cursors_ = view.records.scan(spec);
-    cursors_.push_back(std::make_unique<partition::AsideReader>(table, view, bytes_max));
+    // A backup does not hold how each was read, so no restatement could move its fields later.
+    cursors_.push_back(std::make_unique<partition::AsideReader>(table, view, bytes_max,
+                                                                partition::AsideReader::OpenFields::kMoved));
   }
 
   ReadChunk::Reply next_chunk() {

@@ -6,6 +6,8 @@ namespace millrace::catalog {
 namespace {
 
 constexpr Duration kSyncPatience = 2s;
+// It comes in one reply. A call to a node that has gone silent fails sooner.
+constexpr Duration kWholeCatalogPatience = 2min;
 // Once the catalog is known to be down, each query should not wait to find that out again.
 constexpr Duration kSyncPatienceWhileDown = 200ms;
 constexpr Duration kChangePatience = 8s;
@@ -302,8 +304,9 @@ Task<Result<>> ReplicatedService::consult(std::optional<Proposal> proposal, Dura
     // Machines' clocks run at slightly different rates.
     if (proposal)
       proposal->expiry = {leader_time_.run, leader_time_.at + (deadline - leader_time_heard_at_) * 9 / 10};
-    const Result<Consult::Reply> reply = co_await rpc_.call(
-        asked, Consult{rpc_.self(), copy_.newest()->version, proposal, left_behind_in_}, patience);
+    const Result<Consult::Reply> reply =
+        co_await rpc_.call(asked, Consult{rpc_.self(), copy_.newest()->version, proposal, left_behind_in_},
+                           was_empty ? kWholeCatalogPatience : patience);
     if (reply && reply->time) {
       leader_time_ = *reply->time;
       leader_time_heard_at_ = runtime_.now();

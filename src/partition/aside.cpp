@@ -162,8 +162,9 @@ void AsideWriter::add_heading(Outcome reason, std::string_view feed, const Buffe
   }
 }
 
-AsideReader::AsideReader(const TableDef& table, const View& view, size_t bytes_max)
+AsideReader::AsideReader(const TableDef& table, const View& view, size_t bytes_max, OpenFields open_fields)
     : event_time_(table.event_time),
+      open_fields_(open_fields),
       view_(view),
       spec_(all_columns_from(view.header.aside_cutoff(), table)),
       repeats_(bytes_max) {
@@ -215,6 +216,8 @@ std::optional<Batch> AsideReader::next() {
       shown.push_back(row);
   }
   Batch arranged = records_in(*stored);
+  if (moved_fields_ && open_fields_ == OpenFields::kMoved)
+    arranged = move_fields(*moved_fields_, arranged, stored->columns[kRaw]).records;
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
   arranged.columns.push_back(raw_texts_in(*stored));
   return arranged.take(shown);

@@ -39,8 +39,12 @@ class AsideWriter {
 // often, the more they exceed its memory.
 class AsideReader : public lsm::Cursor {
  public:
+  // Whether a field of the open column is given in the column that has since been added for it.
+  enum class OpenFields : uint8_t { kAsSent, kMoved };
+
   // Batches have the columns of aside_schema(table).
-  AsideReader(const TableDef& table, const View& view, size_t bytes_max = size_t{16} << 20);
+  AsideReader(const TableDef& table, const View& view, size_t bytes_max = size_t{16} << 20,
+              OpenFields open_fields = OpenFields::kAsSent);
 
   TimeRange extent() const override { return {}; }
   std::optional<Batch> next() override;
@@ -52,6 +56,7 @@ class AsideReader : public lsm::Cursor {
   void note_repeats(const Batch& stored);
 
   uint32_t event_time_;
+  OpenFields open_fields_;
   std::optional<format::MovedFields> moved_fields_;
   View view_;
   lsm::ScanSpec spec_;
