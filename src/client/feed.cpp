@@ -57,6 +57,7 @@ class Feed::Impl {
   }
 
   Counts flush() {
+    rows_.end_load();
     if (!rows_.empty()) start(send(rows_.take()));
     await_down_to(0);
     const feed::Tally tally = std::exchange(tally_, {});
