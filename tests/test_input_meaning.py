@@ -342,6 +342,10 @@ def test_a_start_is_placed_by_an_inclusive_end(shared_cluster: Cluster) -> None:
     ("UTC", "2026-01-05 10:15:00 GMT+01:00", "2026-01-05 10:15:00 GMT+00:00", "10:15"),
     ("UTC", "2026-01-05 10:15:00UTC-5", "2026-01-05 10:15:00 Etc/GMT+5", "15:15"),
     ("Asia/Kolkata", "2026-01-05 10:15:00 IST", "2026-01-05 10:15:00 CET", "09:15"),
+    ("Asia/Riyadh", "Mon Jan 05 10:15:00 AST 2026", "Mon Jan 05 10:15:00 UTC 2026", "10:15"),
+    ("Asia/Dhaka", "2026-01-05 10:15:00 BST", "2026-01-05 10:15:00 BDT", "04:15"),
+    ("+05:30", "2026-01-05 10:15:00 IST", "2026-01-05 10:15:00 CET", "09:15"),
+    ("Europe/Dublin", "2026-03-29 02:15:00 IST", "2026-01-05 10:15:00 GMT", "10:15"),
     ("Asia/Shanghai", "Mon Jan 05 10:15:00 CST 2026", "Mon Jan 05 10:15:00 2026", "02:15")])
 def test_a_load_stores_no_time_that_its_writer_probably_meant_otherwise(
         shared_cluster: Cluster, zone: str, unclear: str, clear: str, meant: str) -> None:
@@ -350,6 +354,21 @@ def test_a_load_stores_no_time_that_its_writer_probably_meant_otherwise(
     assert reply.status == 400 and "is unclear" in str(reply.json())
     assert meters.post(f"meter,ts\n1,{clear}\n", "text/csv", zone=zone, date_order="dmy").status == 200
     assert meters.node.sql(f"SELECT ts::text FROM {meters.table}") == [(f"2026-01-05 {meant}:00+00",)]
+
+
+@pytest.mark.parametrize("zone, text, cause", [
+    ("IST", "10:15:00", "is unclear"), ("PST", "10:15:00", "is unclear"), ("est", "10:15:00", "is unclear"),
+    ("UTC", "10:00-10:14:59", "span of time"), ("UTC", "10:00:00-10:15", "span of time"),
+    ("UTC", "12:45:00-13:00", "span of time")])
+def test_a_load_guesses_at_no_abbreviated_zone_or_uneven_span(
+        shared_cluster: Cluster, zone: str, text: str, cause: str) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    reply = meters.post(f"meter,ts\n1,2026-01-05 {text}\n", "text/csv", zone=zone)
+    assert reply.status == 400 and cause in str(reply.json())
+    clear = "10:00:00-00:00", "05:00:00-05:00", "00:30:00-09:30", "11:00:00"
+    rows = "".join(f"{meter},2026-01-05 {time}\n" for meter, time in enumerate(clear))
+    assert meters.post("meter,ts\n" + rows, "text/csv", zone="CET").status == 200
+    assert meters.node.sql(f"SELECT ts::text FROM {meters.table}") == [("2026-01-05 10:00:00+00",)] * 4
 
 
 def test_a_repeated_midnight_without_colons_is_placed(shared_cluster: Cluster) -> None:

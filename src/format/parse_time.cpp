@@ -81,10 +81,18 @@ class DateTimeText {
     if (has_posix_zone_ && zone_->At(instant).offset != 0)
       doubt("an offset after a word counts westwards in PostgreSQL, and eastwards elsewhere");
     if (abbreviation_.empty()) return;
-    const absl::TimeZone::CivilInfo own = load_zone.At(instant);
-    if (lower(own.zone_abbr) == abbreviation_ &&
-        own.offset != (offset_ ? *offset_ : zone_->At(instant).offset))
-      doubt("its abbreviation stands for both the load's zone and another");
+    // The zone may have the abbreviation in its other season, where a misread time can fall.
+    for (const int days : {0, -120, 120}) {
+      const absl::Time then = instant + absl::Hours(24 * days);
+      const absl::TimeZone::CivilInfo own = load_zone.At(then);
+      if (own.offset == (offset_ ? *offset_ : zone_->At(then).offset)) continue;
+      if (lower(own.zone_abbr) == abbreviation_)
+        doubt("its abbreviation stands for both the load's zone and another");
+      // The time zone database has only a number for many zones that other programs abbreviate.
+      if (days == 0 && !is_letter(own.zone_abbr[0]) &&
+          !is_among(abbreviation_, " utc uct ut gmt z zulu wet cet cest mez mesz eet eest "))
+        doubt("its abbreviation may stand for the load's zone, and has another offset in PostgreSQL");
+    }
   }
 
  private:

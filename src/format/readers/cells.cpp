@@ -100,14 +100,16 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
     if (!in.take(':')) return first / 100 * 60 + first % 100;
     return first % 100 * 60 + digits_value(in.take_digits()) % 100;
   };
-  const bool are_alike = std::ranges::count(from, ':') == std::ranges::count(to, ':');
+  const bool are_alike = std::ranges::count(from, ':') <= std::ranges::count(to, ':');
   const bool is_a_zones =
       (minutes(to) >= 60 || (is_iso && minutes(to) == 0)) && minutes(to) <= 12 * 60 && minutes(to) % 30 == 0;
   // With the load's own offset, the start of a span is the same time.
   const auto may_be_span = [&] {
     return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);
   };
-  if (is_space(text[dash + 1]) || (are_alike && (!is_a_zones || (!is_iso && may_be_span())))) {
+  // After seconds it is an offset, unless it is a later time and no zone's.
+  if (is_space(text[dash + 1]) || (are_alike ? !is_a_zones || (!is_iso && may_be_span())
+                                             : !is_iso && !is_a_zones && minutes(to) > minutes(from))) {
     throw Error(kInvalidDatetime,
                 "\"{}\" looks like a span of time; give its start or its end, or write an offset as in "
                 "2027-01-05T10:00:00-05:00",

@@ -24,6 +24,14 @@ void set_zone(Text value, Options& values, Conventions& conventions) {
     return;
   }
   if (!value.contains('/') && std::ranges::any_of(value, is_digit)) refuse("the zone", kExpected, value);
+  // "IST" is three zones, and "PST" is meant with summer time or without. These few leave no doubt.
+  constexpr Text kClear[] = {"utc", "uct", "ut", "gmt", "z", "zulu", "wet", "cet", "met", "eet"};
+  if (find_abbreviation(value) != nullptr && std::ranges::count(kClear, lower(value)) == 0) {
+    throw Error(sqlstate::kInvalidParameter,
+                "the zone \"{}\" is unclear, since an abbreviation may stand for several zones, or for one "
+                "season; give {}",
+                value, kExpected);
+  }
   values.zone = find_zone(value);
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/simd.h"
 #include "format/parse.h"
+#include "format/zone.h"
 
 namespace millrace::format {
 namespace {
@@ -164,6 +165,9 @@ class Day {
     if (zone_bytes == 0 && zone != absl::UTCTimeZone()) return std::nullopt;
     const std::optional<int64_t> micros = parse_iso_timestamp(text, zone);
     if (!micros) return std::nullopt;
+    // After a dash, what is no zone's offset may be the end of a span.
+    const int offset = parse_utc_offset(text.substr(text.size() - zone_bytes)).value_or(0);
+    if (offset < 0 && (offset % 1800 != 0 || offset < -12 * 3600)) return std::nullopt;
     Day day(zone_bytes);
     const Texts<kWords> texts = day.texts_of({&text, 0, 1});
     day.date_ = {texts.words[kDateHead][0], texts.words[kDateTail][0]};
