@@ -4,8 +4,9 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import BinaryIO
 
 import psycopg
 import pytest
@@ -368,3 +369,28 @@ def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, 
         meters.node.sql(f"ALTER TABLE {meters.table} SET (idle_advance = '4 seconds')")
         cluster[0].kill()
     assert (load.returncode, meters.count()) == (0, 3000)
+
+
+def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    path = tmp_path / "export"
+
+    def start_load(stack: ExitStack) -> tuple[subprocess.Popen[bytes], BinaryIO]:
+        """A named pipe stands for a file that takes as long to load as the test needs."""
+        path.unlink(missing_ok=True)
+        os.mkfifo(path)
+        load = stack.enter_context(start_feed(shared_cluster, meters, path, "--hold"))
+        return load, stack.enter_context(path.open("wb", buffering=0))
+
+    with ExitStack() as stack:
+        first, first_rows = start_load(stack)
+        second, second_rows = start_load(stack)
+        first_rows.write(readings(0) + readings(3600))
+        first_rows.close()
+        assert first.wait(60) == 0
+        assert sorted(str(state) for _, state in feeds(meters))[1:] in (["open"], ["writing"])
+        second_rows.write(readings(0, range(5, 10)))
+        second_rows.close()
+        assert second.wait(60) == 0
+    assert (meters.count(), meters.aside()) == (15, [])
+    assert [state for _, state in feeds(meters)] == ["closed"] * 2

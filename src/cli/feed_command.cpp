@@ -11,6 +11,7 @@
 #include "catalog/remote_table.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/name_claim.h"
 #include "cli/tell.h"
 #include "cli/temporary_file.h"
 #include "partition/clock/client.h"
@@ -329,7 +330,12 @@ class Feeder {
 int run_feed(Options options) {
   if (options.files.empty()) options.files = {"-"};
   options.may_restart = !options.name.empty() && is_live(options);
-  if (options.name.empty()) options.name = default_feed_name(options.files);
+  std::optional<NameClaim> claim;
+  if (options.name.empty()) {
+    options.name = default_feed_name(options.files);
+    // Two loads that shared a feed would move its progress, and close it, under each other.
+    if (!options.resend) options.name = claim.emplace(options.table, options.name).name();
+  }
   Client client(options.client);
   Feeder feeder(options, client);
   return client.runtime.run(feeder.run());
