@@ -156,6 +156,19 @@ def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster:
     assert topic.readers("state") == []
 
 
+def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(shared_cluster[0], broker, partitions=1)
+    others = [f"{topic.table}/{rest}" for rest in ("gateway1", "gateway/1", f"{topic.table}/gateway")]
+    for feed in others:
+        topic.save(reading(99, 0), feed=feed)
+    topic.subscribe(", readers = 1")
+    topic.produce(0, [0])
+    eventually(lambda: topic.committed() == 5)
+    topic.node.sql(f"DROP SUBSCRIPTION {topic.table}")
+    eventually(lambda: topic.feeds()[f"{topic.table}/{topic.table}/0"] == "closed")
+    assert "closed" not in [topic.feeds()[feed] for feed in others]
+
+
 def test_messages_that_kafka_deleted_unread_are_logged(shared_cluster: Cluster, broker: Broker) -> None:
     def complaints() -> list[str]:
         return [line for node in shared_cluster.nodes for line in node.log.read_text().splitlines()

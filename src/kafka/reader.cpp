@@ -181,7 +181,7 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
   const Offsets ends = co_await blocking(
       runtime_, [consumer = consumer_, partitions] { return consumer->end_offsets(partitions); });
   for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_)) {
-    if (feed.feed.starts_with(feed_prefix(subscription_) + topic + '/')) co_return;
+    if (is_feed_of(feed.feed, subscription_, topic)) co_return;
   }
   Bookmarks starts;
   for (const auto& [partition, end] : ends) starts[partition] = {end};
@@ -215,15 +215,16 @@ Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates sta
 
 // A topic that is made anew may have fewer partitions, and the others' feeds would hold the watermark.
 Task<> Reader::close_lost_feeds(std::vector<TopicPartition> found, FeedStates states) {
-  std::set<std::string> prefixes;
+  std::set<std::string> topics;
   for (const TopicPartition& partition : found) {
-    prefixes.insert(feed_prefix(subscription_) + partition.topic + '/');
+    topics.insert(partition.topic);
     states.erase(feed_of(partition));
   }
   for (const TopicPartition& partition : discovered_) states.erase(feed_of(partition));
   std::vector<std::string> lost;
   for (const auto& [feed, state] : states) {
-    if (state != "closed" && prefixes.contains(feed.substr(0, feed.rfind('/') + 1))) lost.push_back(feed);
+    const auto is_of = [&](const std::string& topic) { return is_feed_of(feed, subscription_, topic); };
+    if (state != "closed" && std::ranges::any_of(topics, is_of)) lost.push_back(feed);
   }
   if (!lost.empty()) co_await partition::retire_feeds(router_, table_, std::move(lost));
 }

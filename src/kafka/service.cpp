@@ -97,17 +97,18 @@ Task<> Service::keep_closing_feeds(std::shared_ptr<const catalog::SourceDef> dro
 }
 
 Task<> Service::close_feeds(std::shared_ptr<const catalog::SourceDef> dropped) {
-  const std::string prefix = feed_prefix(dropped->name);
   const auto feeds = co_await partition::list_feeds(feeds_.router(), dropped->table);
   or_throw(co_await catalog_.sync());  // Or it could close those of a successor that it has not heard of.
+  if (!catalog::find(catalog_.state()->tables, dropped->table)) co_return;
+  const std::vector<std::string> own = settings_of(*dropped, *catalog_.state()).topics;
   const auto successor = catalog::find(catalog_.state()->sources, dropped->name);
   const std::vector<std::string> wanted = successor && successor->table == dropped->table
                                               ? settings_of(*successor, *catalog_.state()).topics
                                               : std::vector<std::string>();
   std::vector<std::string> unwanted;
   for (const partition::FeedStatus& feed : feeds) {
-    const auto is_of = [&](const std::string& topic) { return feed.feed.starts_with(prefix + topic + '/'); };
-    if (feed.feed.starts_with(prefix) && std::ranges::none_of(wanted, is_of)) unwanted.push_back(feed.feed);
+    const auto is_of = [&](const std::string& topic) { return is_feed_of(feed.feed, dropped->name, topic); };
+    if (std::ranges::any_of(own, is_of) && std::ranges::none_of(wanted, is_of)) unwanted.push_back(feed.feed);
   }
   co_await partition::retire_feeds(feeds_.router(), dropped->table, std::move(unwanted));
 }

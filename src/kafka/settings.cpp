@@ -55,6 +55,12 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
   store_connection(std::move(properties), vault, source);
 }
 
+bool is_feed_of(std::string_view feed, std::string_view subscription, const std::string& topic) {
+  const std::string prefix = feed_prefix(subscription) + topic + '/';
+  return feed.size() > prefix.size() && feed.starts_with(prefix) &&
+         std::ranges::all_of(feed.substr(prefix.size()), absl::ascii_isdigit);
+}
+
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {
   Settings settings;
   for (const auto& [name, value] : source.options) {

@@ -24,5 +24,7 @@ Settings settings_of(const catalog::SourceDef& source, const catalog::State& sta
 
 // All of a subscription's feeds have names that start with this.
 inline std::string feed_prefix(std::string_view subscription) { return std::string(subscription) + '/'; }
+// Whether it is the feed of one of the topic's partitions. Other senders' names may start in the same way.
+bool is_feed_of(std::string_view feed, std::string_view subscription, const std::string& topic);
 
 }  // namespace millrace::kafka
