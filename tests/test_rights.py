@@ -1,15 +1,17 @@
 """Rights that are taken away are gone on every port, and a login belongs to the user who made it."""
 
+import http.client
 import json
 import os
 import subprocess
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import closing, suppress
 
 import psycopg
 import pytest
 
 from cluster import PROGRAM, Cluster, Node, eventually
-from meters import Meters, at, next_with, stream
+from meters import Meters, at, ndjson, next_with, reading, stream
 from test_logins import basic
 
 BOSS = {"user": "boss", "password": "b0ss"}
@@ -173,3 +175,19 @@ def test_a_failed_window_quotes_no_record_to_a_reader_of_the_view_alone(meters: 
         node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(11)}', 'secret'); "
                  f"CALL seal('{meters.table}', '{at(20)}')", **BOSS)
         assert "secret" not in str(next_with(messages, status="failed"))
+
+
+def test_an_open_upload_ends_with_its_token(cluster: Cluster, meters: Meters) -> None:
+    node = cluster[0]
+    headers = token(node, BOSS, seconds=3)
+
+    def body() -> Iterator[bytes]:
+        yield ndjson([reading(1, 0)]).encode()
+        eventually(lambda: node.http("/v1/views", headers=headers).status == 401)
+        yield ndjson([reading(2, 0)]).encode()
+
+    with closing(http.client.HTTPConnection(node.http_address, timeout=60)) as connection:
+        with suppress(ConnectionError):
+            connection.request("POST", meters.path(), body(), headers)
+        assert connection.getresponse().status == 401
+    assert node.sql(f"SELECT meter FROM {meters.table} WHERE meter = 2", **BOSS) == []

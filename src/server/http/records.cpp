@@ -204,6 +204,8 @@ class RecordsCall {
     for (Duration waited = std::min(call_.services.runtime.now() - call_.arrived_at, kPatience - kMoment);;
          waited = 0s) {
       std::optional<format::Records> records = co_await stream_.next();
+      // A token's expiry changes no epoch, so no partition would have the terms met again.
+      call_.login.check(*call_.services.catalog.state(), call_.services.runtime.wall_time());
       if (!records) co_return co_await upload_.drain();
       reply_due_ = call_.services.runtime.now() + kReplyTime - waited;
       unsaved_.expect(*records);
