@@ -238,7 +238,7 @@ void Removals::note(const State& before, const State& after) {
   removals_.push_back(std::move(removal));
 }
 
-Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State> state) {
+Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State> state, Lease& lease) {
   const Instant now = router_.runtime().now();
   std::erase_if(removals_, [&](const Removal& removal) { return removal.forgotten_at < now; });
   std::set<uint64_t> versions;
@@ -257,7 +257,9 @@ Task<Result<>> Removals::await(std::set<Name> names, std::shared_ptr<const State
       fences.push_back(await_epoch(router_, table, table));
   }
   const Result<> outcome = co_await await_all(router_.runtime(), std::move(fences));
-  if (outcome) std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
+  if (!outcome || versions.empty()) co_return outcome;
+  if (std::ranges::any_of(names, &Name::is_user)) co_await lease.outlast_others(state);
+  std::erase_if(removals_, [&](const Removal& each) { return versions.contains(each.version); });
   co_return outcome;
 }
 

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "catalog/lease.h"
 #include "catalog/service.h"
 #include "partition/router.h"
 
@@ -46,8 +47,9 @@ class Removals {
 
   // Call it with each state that the node passes to.
   void note(const State& before, const State& after);
-  // As await_fences(), for all that took away one of these names.
-  Task<Result<>> await(std::set<Name> names, std::shared_ptr<const State> state);
+  // As await_fences(), for all that took away one of these names. If one is a user's, it outlasts the leases
+  // too.
+  Task<Result<>> await(std::set<Name> names, std::shared_ptr<const State> state, Lease& lease);
   bool remembers(const Name& name) const;
   // Only once the node has come as far.
   void forget(const Removed& removed);

@@ -237,12 +237,15 @@ Task<Result<>> ReplicatedService::change(Change change) {
   Result<> fenced = co_await await_fences(router_, before, after);
   if (!fenced) co_return fenced;
   const Removed removed = removed_between(*before, *after);
+  // A repeat that finds the user gone waits only while the removal is remembered.
+  const bool removes_user = std::ranges::any_of(removed.names, &Name::is_user);
+  if (removes_user) co_await lease_.outlast_others(after);
   removals_.forget(removed);
   // What it has dropped may have been made by a try that dropped another of that name.
-  fenced = co_await removals_.await(removed.names, after);
+  fenced = co_await removals_.await(removed.names, after, lease_);
   if (!fenced) co_return fenced;
   // Until then a partition could still renew a lease.
-  if (may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
+  if (!removes_user && may_take_a_right(*before, *after)) co_await lease_.outlast_others(after);
   if (removed.names.empty()) co_return {};
   for (const NodeDef& node : after->nodes) rpc_.send(node.address, removed);
   co_return {};
@@ -255,9 +258,7 @@ Task<> ReplicatedService::forget_in_turn(Removed removed) {
 
 Task<Result<>> ReplicatedService::await_removal_of(Name name) {
   if (!removals_.remembers(name)) co_return {};
-  const Result<> fenced = co_await removals_.await({name}, state_);
-  if (fenced && name.is_user) co_await lease_.outlast_others(state_);
-  co_return fenced;
+  co_return co_await removals_.await({name}, state_, lease_);
 }
 
 Task<Result<>> ReplicatedService::sync() {
