@@ -255,8 +255,6 @@ def test_a_change_of_idle_advance_waits_for_the_clock(make_cluster: Callable[...
     eventually(lambda: meters.node.http("/v1/sql", reset).status == 200)
 
 
-@pytest.mark.xfail(reason="paused-14: nodes that were given up still count",
-                   raises=psycopg.errors.CannotConnectNow)
 def test_a_change_of_lateness_does_not_wait_for_nodes_that_were_given_up(cluster: Cluster) -> None:
     meters = Meters(cluster[2], view=False, partitions=1)
     cluster.restart()   # So that the survivor surely has the table.
@@ -266,7 +264,16 @@ def test_a_change_of_lateness_does_not_wait_for_nodes_that_were_given_up(cluster
     meters.node.sql(f"ALTER TABLE {meters.table} SET (lateness = '1 hour')")
 
 
-@pytest.mark.xfail(reason="paused-13: the removal is forgotten before the lease is out", strict=False)
+def test_a_drop_does_not_wait_for_nodes_that_were_given_up(cluster: Cluster) -> None:
+    cluster[2].sql(CLOSED)
+    cluster.restart()   # So that the survivor surely has the table.
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    cluster[2].sql("DROP TABLE t")
+    cluster[2].sql("DROP TABLE IF EXISTS t")
+
+
 def test_a_repeated_drop_of_a_user_waits_as_long_as_the_first(cluster: Cluster) -> None:
     root = {"user": "root", "password": "pw"}
     cluster[0].sql("CREATE USER root PASSWORD 'pw'; CREATE USER ann PASSWORD 'pw'")

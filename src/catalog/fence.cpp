@@ -86,7 +86,8 @@ Task<> await_epoch(partition::Router& router, partition::TablePtr old, partition
     co_await partition::forget_dropped_views(router, table->id);
 }
 
-// Until at most one replica of each group that is `left` has yet to hear of `state`.
+// Until at most one replica of each group that is `left` has yet to hear of `state`, or none but those
+// that `recover` has given up.
 Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionId> left,
                      std::shared_ptr<const State> state) {
   std::set<Address> unaware;
@@ -95,13 +96,18 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
   }
   const Future<bool> ended(rpc.runtime());
   const Timer timer = rpc.runtime().after(kPatience, [ended] { ended.set(false); });
+  const auto is_given_up = [&](const Address& node) {
+    const NodeDef* known = state->find_node(node);
+    return known && known->lineage == consensus::kGivenUp;
+  };
   const auto ask = [&](Address node) -> Task<> {
     while (state->find_node(node) && !co_await rpc.call(node, AwaitVersion{state->version}, kPatience))
       co_await sleep(rpc.runtime(), 200ms);
     unaware.erase(node);
     std::erase_if(left, [&](PartitionId partition) {
-      return std::ranges::count_if(table->holders(partition),
-                                   [&](const Address& holder) { return unaware.contains(holder); }) <= 1;
+      partition::Replicas behind = table->holders(partition);
+      std::erase_if(behind, [&](const Address& holder) { return !unaware.contains(holder); });
+      return behind.size() <= 1 || std::ranges::all_of(behind, is_given_up);
     });
     if (left.empty()) ended.set(true);
   };
