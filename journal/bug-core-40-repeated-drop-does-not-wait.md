@@ -13,4 +13,8 @@
   If the nodes of an unfinished drop are gone for good, the repeat fails until they are removed.
 - **What is left.** The memory is not stored. A node that has restarted since the drop, or that is first asked over an hour or 256 removals later, does not wait. Storing unfinished
   fences in the catalog would end that, and needs a new kind of change. A `CREATE` of the name does not wait for a drop that nobody repeated.
+- **An attempt at the rest, not merged.** Each change that takes names away was recorded in the catalog's state, and a new kind of change forgot it once a statement, or else the catalog's
+  leader, had seen it through. A `CREATE` of the name waited too. The stored archives of layout 5 lack that field, so it took a layout 6. The tests of this bug and of paused-11 passed,
+  but the work was not finished in time for a change of format. A test that removes the dead nodes to free the name hung in `drain --remove`, with three replicas to move, for a cause that
+  was not found. A drop also took two versions of the catalog, where `OthersSeeATransactionWholeOrNotAtAll` expects one. The archives, the simulation and `recover` were not run with it.
 - **Test.** test_a_removal_that_is_repeated_waits_again, which failed before. test_a_drop_that_is_repeated_after_a_restart_waits_again is expected to fail.
