@@ -89,6 +89,10 @@ def test_a_restatement_is_refused_until_there_is_room(make_cluster: Callable[...
 
     set_shims(cluster.nodes, "free_bytes", 200 << 20)
     eventually(lambda: is_refused("to_timestamp(1)"))
+    with cluster[0].connect(autocommit=False) as connection:
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            connection.execute(f"CALL restate('{meters.table}', to_timestamp(0), to_timestamp(1))".encode())
+        connection.rollback()
     assert cluster[0].sql(f"SELECT window_status FROM {meters.view}") == [("final",)]
     set_shims(cluster.nodes, "free_bytes", 100 << 30)
     eventually(lambda: not is_refused("now()"))

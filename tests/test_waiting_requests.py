@@ -220,39 +220,62 @@ def test_an_upload_that_waits_for_memory_is_not_taken_for_stalled(
         assert waiting.result().json().get("saved") == 20_000
 
 
-def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(arguments=["--memory", "128MiB"])
-    cluster.form()
-    node = cluster[0]
-    meters, other = Meters(node, ", feed_timeout = '1 second'"), Meters(node, view=False)
+def long_records(node: Node, metric: str) -> int:
+    return node.metric(f'millrace_client_input_{metric}{{of="long_records"}}')
 
-    def metric(name: str) -> int:
-        return node.metric(f'millrace_client_input_{name}{{of="long_records"}}')
 
-    def copy_a_long_row() -> None:
-        with node.connect() as connection:
-            connection.execute("SET millrace.feed = 'f'")
-            statement = f"COPY {meters.table} (meter, ts, note) FROM STDIN".encode()
-            with connection.cursor().copy(statement) as copy:
-                copy.write(f"1\t{at(1)}\t")
-                for _ in range(110):
-                    copy.write("y" * 8192)
-                copy.write("\n")
-
-    meters.save(feed="f", progress=at(0))
-    with ThreadPoolExecutor(1) as pool, connect(node.http_port) as first, connect(node.http_port) as second:
-        for slow in first, second:
-            slow.sendall(post(other.path(), '{"note": "' + "x" * 999_999)[:-400_000])
-        eventually(lambda: metric("bytes") == (128 << 20) // 16)
-        waiting = pool.submit(copy_a_long_row)
-        eventually(lambda: metric("refusals_total") or waiting.done())
-        for _ in range(12):
+@contextmanager
+def no_room_for_long_records(node: Node) -> Iterator[Callable[[], None]]:
+    """Two slow uploads take that of 128 MiB. They keep it for as long as the result is called."""
+    path = Meters(node, view=False).path()
+    with connect(node.http_port) as first, connect(node.http_port) as second:
+        def keep() -> None:
             time.sleep(0.25)
             for slow in first, second:
                 slow.sendall(b"x" * 16_384)
+
+        for slow in first, second:
+            slow.sendall(post(path, '{"note": "' + "x" * 999_999)[:-400_000])
+        eventually(lambda: long_records(node, "bytes") == (128 << 20) // 16)
+        yield keep
+
+
+def copy_a_long_row(meters: Meters, setting: str) -> None:
+    with meters.node.connect() as connection:
+        connection.execute(f"SET {setting}".encode())
+        with connection.cursor().copy(f"COPY {meters.table} (meter, ts, note) FROM STDIN".encode()) as copy:
+            copy.write(f"1\t{at(1)}\t")
+            for _ in range(110):
+                copy.write("y" * 8192)
+            copy.write("\n")
+
+
+def test_a_copy_that_waits_for_memory_is_not_taken_for_stalled(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    cluster.form()
+    meters = Meters(cluster[0], ", feed_timeout = '1 second'")
+    meters.save(feed="f", progress=at(0))
+    with ThreadPoolExecutor(1) as pool, no_room_for_long_records(meters.node) as keep:
+        waiting = pool.submit(copy_a_long_row, meters, "millrace.feed = 'f'")
+        eventually(lambda: long_records(meters.node, "refusals_total") or waiting.done())
+        for _ in range(12):
+            keep()
             meters.save(feed="g", progress=at(30))
     waiting.result()
     assert meters.count() == 1
+
+
+@pytest.mark.xfail(reason="undone-4: nothing ends its wait but room, or 30 s", raises=AssertionError,
+                   strict=False)
+def test_a_copy_that_waits_for_memory_obeys_its_timeout(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--memory", "128MiB"])
+    cluster.form()
+    meters = Meters(cluster[0])
+    with ThreadPoolExecutor(1) as pool, no_room_for_long_records(meters.node) as keep:
+        waiting = pool.submit(copy_a_long_row, meters, "statement_timeout = '1s'")
+        for _ in range(16):
+            keep()
+        assert waiting.done()
 
 
 def test_a_request_on_an_older_connection_opens_a_closed_feed(cluster: Cluster, meters: Meters) -> None:

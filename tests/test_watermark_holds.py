@@ -166,6 +166,17 @@ def test_a_load_that_is_left_after_an_undone_failure_can_be_sent_again(shared_cl
     assert takes_an_early_row(meters)
 
 
+@pytest.mark.xfail(reason="undone-2: progress is not kept apart by savepoint", raises=AssertionError)
+def test_undoing_a_duplicate_costs_no_earlier_progress(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0])
+    with meters.node.connect(autocommit=False) as connection:
+        connection.execute(insert_five(meters, 55))
+        connection.execute("SAVEPOINT a")
+        connection.execute(insert_five(meters, 55))
+        connection.execute("ROLLBACK TO a")
+    eventually(meters.watermark, 3)
+
+
 @pytest.mark.xfail(reason="last-3: it looks like a sender that skips its bad rows", raises=AssertionError)
 def test_a_load_that_commits_in_spite_of_an_error_can_be_sent_again(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0])

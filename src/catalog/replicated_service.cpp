@@ -212,11 +212,16 @@ Task<> ReplicatedService::announce_self() {
   if (const NodeDef* known = state_->find_node(self.address)) {
     was_member_ = true;
     self.state = known->state;
+    is_introduced_ |= self.lineage == known->lineage;
     if (self == *known) co_return;
   } else if (was_member_) {
     co_return;
   }
-  std::ignore = co_await change(PutNode{self});
+  if (co_await change(PutNode{self})) is_introduced_ = true;
+}
+
+Task<> ReplicatedService::introduce_self() {
+  if (!is_introduced_ && co_await sync()) co_await announce_self();
 }
 
 // Records here have values in lost columns, which a later one must not be given, or need a lost retention.

@@ -47,7 +47,11 @@ class ReplicatedService final : public Service {
   // Call about once a minute, with the partitions that this node leads.
   void report_sizes(GroupBytes bytes);
 
-  bool has_synced() const override { return has_synced_; }
+  Task<> introduce_self() override;
+  // Whether that has succeeded. A group that is founded before then may not recognise this node.
+  bool is_introduced() const { return is_introduced_; }
+  // Whether state() has been confirmed by the catalog's leader at some time since this process began.
+  bool has_synced() const { return has_synced_; }
   // Whether answers may count that this node has given, or would after a restart, without the catalog's
   // floors.
   bool is_doubted() const { return !has_synced_ || copy_.is_unsaved() || runtime_.now() < doubted_until_; }
@@ -111,6 +115,7 @@ class ReplicatedService final : public Service {
   uint64_t first_version_ = 0;  // That this process began with.
   Instant doubted_until_;
   bool has_synced_ = false;
+  bool is_introduced_ = false;
   bool is_down_ = false;
   bool was_member_ = false;
   consensus::Term left_behind_in_ = 0;

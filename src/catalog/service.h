@@ -35,8 +35,8 @@ class Service {
   virtual Task<Result<>> sync() = 0;
   // Tries that only if the node has missed its regular one, as after a pause or a restart.
   virtual Task<> sync_if_out_of_touch() { co_return; }
-  // Whether state() has been confirmed by the catalog's leader at some time since this process began.
-  virtual bool has_synced() const { return true; }
+  // Tries to have state() confirmed and this node's lineage in it, unless that has been so since its start.
+  virtual Task<> introduce_self() { co_return; }
   // Returns once state() gives no right on these relations that a finished change has taken away. That is
   // usually known already; see lease.h. Fails with kUnavailable.
   virtual Task<Result<>> confirm_rights(std::span<const uint32_t> /*relations*/) { co_return {}; }

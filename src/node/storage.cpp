@@ -95,8 +95,8 @@ void Storage::follow(const catalog::State& state) {
     if (!shelved.contains(id)) partitions.follow_views(id, views);
   }
 
-  // Those that were placed here while the node was down are known only from the first current catalog.
-  if (ready() && (!first_groups_ || !strays_dropped_)) first_groups_ = groups.groups();
+  // Those that were placed here while the node was down are known only from a current catalog.
+  if (ready() && (!first_groups_ || !catalog.is_introduced())) first_groups_ = groups.groups();
   if (first_groups_)
     std::erase_if(*first_groups_, [&](consensus::GroupId id) { return groups.find(id) == nullptr; });
 

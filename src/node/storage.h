@@ -51,7 +51,7 @@ class Storage {
   catalog::Gate gate_;
   feed::Relay relay_{router};
   std::map<partition::TableId, partition::TablePtr> tables_;
-  // Those that the process had when its catalog was first confirmed, in order.
+  // Those that the process had by the time that the catalog knew it, in order.
   std::optional<std::vector<consensus::GroupId>> first_groups_;
   std::set<std::string> reported_;  // What has been logged of leftovers.
   bool strays_dropped_ = false;

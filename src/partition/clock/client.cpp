@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/spill_space.h"
 #include "partition/clock/protocol.h"
 #include "partition/protocol.h"
 
@@ -82,14 +81,7 @@ Task<> note_outlived(Router& router, TableId saved_in, Timestamp before) {
 Task<> restate(Router& router, TableId table, TimeRange period) {
   if (period.begin >= period.end) throw Error(sqlstate::kInvalidParameter, "the period to restate is empty");
   const ClockCommand::Restate restate{period, router.runtime().random()};
-  ClockReading reading;
-  try {
-    reading = (co_await command(router, table, restate)).reading;
-  } catch (const Error& error) {
-    // A retry can help. Had the clock said so itself, it would have been taken for one without a majority.
-    if (error.is(SpillSpace::kDiskFull)) throw Error(sqlstate::kUnavailable, "{}", error.message());
-    throw;
-  }
+  ClockReading reading = (co_await command(router, table, restate)).reading;
   const uint32_t number = reading.marks.restatements_issued();
   for (Instant whole_at = router.runtime().now(); reading.marks.restatements_done() < number;) {
     if (reading.unavailable.empty()) whole_at = router.runtime().now();

@@ -190,7 +190,6 @@ void Timekeeper::open(const std::string& name) {
   if (!record_.feeds.contains(name) && record_.feeds.size() >= kFeedsMax) {
     std::erase_if(record_.feeds, [](const auto& feed) { return feed.second.state == FeedState::kClosed; });
     closed_at_.clear();
-    retired_.clear();
     if (record_.feeds.size() >= kFeedsMax) {
       throw Error(sqlstate::kLimitExceeded, "a table may have {} feeds that are not closed", kFeedsMax);
     }
@@ -255,7 +254,7 @@ void Timekeeper::end_absences(const std::function<bool(const Absence&)>& is_back
 
 // Unless the feed was retired, one that has its end already is of a stalled request, and stays.
 void Timekeeper::end_absences_of(const std::string& name) {
-  const bool was_retired = retired_.erase(name) > 0;
+  const bool was_retired = std::exchange(record_.feeds.at(name).is_retired, false);
   end_absences([&](const Absence& absence) {
     return absence.feed == name && (was_retired || absence.through == kEndOfTime);
   });
@@ -310,10 +309,10 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& m
     const auto known = record_.feeds.find(name);
     if (known == record_.feeds.end() || known->second.state == FeedState::kClosed) continue;
     close(name, moment.now);
+    known->second.is_retired = true;
     retired.insert(name);
   }
   if (retired.empty()) return;
-  retired_.insert(retired.begin(), retired.end());
   end_absences([&](const Absence& absence) { return retired.contains(absence.feed); });
   // Other feeds may now take the watermark over records that these had yet to send.
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));

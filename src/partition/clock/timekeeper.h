@@ -17,6 +17,8 @@ struct ClockRecord {
   struct Feed {
     FeedState state = FeedState::kOpen;
     std::optional<Timestamp> progress;
+    Since<5> since_5;
+    bool is_retired = false;  // It was closed by RetireFeeds.
 
     bool operator==(const Feed&) const = default;
   };
@@ -186,7 +188,6 @@ class Timekeeper {
   std::map<std::string, Activity> activity_;
   std::set<std::string> with_new_times_;
   std::map<std::string, Instant> closed_at_;
-  std::set<std::string> retired_;  // The next leader does not know, and names these feeds for longer.
   Holds holds_;
   bool was_held_ = false;  // When the watermark last tried to move.
   bool waits_for_writes_ = false;

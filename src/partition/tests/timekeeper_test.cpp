@@ -259,6 +259,7 @@ TEST_F(TimekeeperTest, RetiringFeedsReleasesNoTimeThatOneHadNotReached) {
   EXPECT_EQ(marks().watermark, at(100));
 
   state("other", 500);
+  fail_over();
   perform(ClockCommand::OpenFeed{"slow"});
   state("other", 600);
   state("slow", 600);

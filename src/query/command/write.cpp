@@ -187,6 +187,8 @@ Task<ExecutionPtr> call_procedure(SessionState& session, partition::TablePtr tab
     co_await procedure.run(session.engine.router(), table->id, std::span(args).subspan(1));
   } catch (const Error& error) {
     is_refused = !error.is(sqlstate::kUnavailable);
+    // A retry can help. Between nodes that code would have meant a clock without a majority.
+    if (error.is(code::kDiskFull)) throw Error(sqlstate::kUnavailable, "{}", error.message());
     throw;
   }
   co_return completed("CALL");

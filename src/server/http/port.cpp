@@ -147,7 +147,7 @@ Task<> Port::answer(Connection& connection, const Request& request) {
   refuse_other_sites(request, services_.catalog.state()->requires_login() || !channel.from_loopback);
   require_ready(services_);
   if (request.path == "/health") {
-    if (!services_.catalog.has_synced()) co_await services_.catalog.sync_if_out_of_touch();
+    co_await services_.catalog.introduce_self();
     if (const size_t count = services_.replicas_unable_to_vote(); count > 0)
       throw Error(sqlstate::kUnavailable, "{} of this node's replicas cannot vote yet", count);
     co_return co_await connection.respond({}, "{\"status\":\"ok\"}\n");
