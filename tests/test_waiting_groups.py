@@ -9,7 +9,7 @@ import pytest
 
 from cluster import Cluster, Node, eventually
 from faults.victims import SHIM_SETTINGS, build_shim
-from meters import Meters, reading
+from meters import Meters, at, reading
 
 PATIENCE = 10
 
@@ -180,3 +180,17 @@ def test_a_given_up_node_keeps_a_saved_record_that_its_disk_does_not_know_for_on
     leader.start()
     eventually(lambda: f"partition 0 of {meters.table} has gone on without"
                in cluster.run("recover", check=False).stdout, 30)
+
+
+def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster: Cluster) -> None:
+    meters, scratch = Meters(cluster[0], view=False), Meters(cluster[0], view=False)
+    scratch.save(*(reading(meter, 1) for meter in range(60)))
+    cluster.await_health()
+    cluster[0].sql(f"DROP TABLE {scratch.table}")
+    cluster.await_health()
+    cluster[2].kill()
+    meters.save(reading(1, 1))
+    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    meters.save(progress=at(10))
+    finals = f"SELECT meter FROM {meters.view} WHERE window_status = 'final'"
+    eventually(lambda: cluster[0].http("/v1/sql", finals).json().get("rows") == [[1]], 30)

@@ -300,6 +300,8 @@ void Host::close(GroupId id) { impl_->close(id); }
 
 void Host::drop(GroupId id) { impl_->drop(id); }
 
+void Host::note_new(GroupId id) { impl_->log.note_new(id); }
+
 void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
   std::vector<GroupId> gone;
   for (const auto& [id, log] : impl_->log.groups()) {

@@ -65,6 +65,9 @@ class Host {
   // As close(), and forgets its entries. The group need not be open. If it has a floor that covers them, that
   // stays, with its term and vote.
   void drop(GroupId id);
+  // Before opening a group that was founded later than its table, while this process knew that table. It
+  // cannot be among those that were dropped here, and so is not distrusted for them.
+  void note_new(GroupId id);
   // Forgets all of the groups that are not open and no longer exist.
   void forget_if(const std::function<bool(GroupId)>& is_gone);
 

@@ -59,6 +59,7 @@ class HostedTable {
   Replicas replicas_;
   std::shared_ptr<ClockReplica> clock_replica_;
   std::vector<std::shared_ptr<ShardGroup>> shard_groups_;
+  bool has_been_updated_ = false;
   TaskScope tasks_;
 };
 

@@ -20,6 +20,8 @@ class SharedLog {
 
   // Made blank if it is new. The reference lasts until forget().
   GroupLog& group(GroupId id);
+  // Likewise, for one that is known never to have been forgotten.
+  void note_new(GroupId id) { groups_.try_emplace(id); }
   const std::map<GroupId, GroupLog>& groups() const { return groups_; }
   // Forgets a group's entries, and keeps its ballot.
   void clear(GroupId id);
