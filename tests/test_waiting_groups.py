@@ -3,6 +3,7 @@
 import shutil
 import struct
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -194,3 +195,17 @@ def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster
     meters.save(progress=at(10))
     finals = f"SELECT meter FROM {meters.view} WHERE window_status = 'final'"
     eventually(lambda: cluster[0].http("/v1/sql", finals).json().get("rows") == [[1]], 30)
+
+
+@pytest.mark.xfail(reason="core-60: a query keeps its turn while it waits for a leader", raises=AssertionError)
+def test_many_reads_without_a_majority_are_all_refused_in_time(cluster: Cluster) -> None:
+    meters = Meters(cluster[0], view=False)
+    meters.save(reading(1, 1))
+    for node in cluster.nodes[1:]:
+        node.kill()
+    with ThreadPoolExecutor(48) as pool:
+        reads = [pool.submit(cluster[0].http, "/v1/sql", f"SELECT count(*) FROM {meters.table}")
+                 for _ in range(48)]
+        refused, _ = wait(reads, PATIENCE)
+        cluster[0].kill()
+    assert [read.result().status for read in refused] == [503] * 48
