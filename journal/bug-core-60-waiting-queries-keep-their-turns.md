@@ -6,4 +6,4 @@
 - **Fix.** None was built. Two were weighed. Giving the turn up while waiting would let up to 1,000 queries start at once when the partition returns, and turns bound memory.
   Counting the time in the queue would fail the queries of a merely busy node at every failover.
 - **Cost.** None.
-- **Test.** `test_many_reads_without_a_majority_are_all_refused_in_time` is expected to fail.
+- **Test.** `test_many_reads_without_a_majority_are_refused_in_time` is expected to fail.

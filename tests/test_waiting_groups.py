@@ -197,11 +197,14 @@ def test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped(cluster
     eventually(lambda: cluster[0].http("/v1/sql", finals).json().get("rows") == [[1]], 30)
 
 
-@pytest.mark.xfail(reason="core-60: a query keeps its turn while it waits for a leader", raises=AssertionError)
-def test_many_reads_without_a_majority_are_all_refused_in_time(cluster: Cluster) -> None:
-    meters = Meters(cluster[0], view=False)
-    meters.save(reading(1, 1))
-    for node in cluster.nodes[1:]:
+@pytest.mark.xfail(reason="core-60: a query keeps its turn while it seeks a leader", raises=AssertionError)
+def test_many_reads_without_a_majority_are_refused_in_time(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    meters = Meters(cluster[0], view=False, partitions=10)
+    cluster.await_health()
+    holders = cluster[0].sql("SELECT node FROM millrace.replicas WHERE partition_id = 0")
+    for node in [node for node in cluster.nodes if (node.address,) in holders][1:]:
         node.kill()
     with ThreadPoolExecutor(48) as pool:
         reads = [pool.submit(cluster[0].http, "/v1/sql", f"SELECT count(*) FROM {meters.table}")
