@@ -263,7 +263,7 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
     (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
     (True, "others write meanwhile"),
     pytest.param(True, "others write and still move meanwhile", marks=pytest.mark.xfail(
-        reason="tools-37: amid moves, `recover` may not name three copies of each partition", strict=False))])
+        reason="tools-37: with no floor, `recover` may not name each copy of a partition", strict=False))])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
@@ -282,6 +282,8 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
         eventually(lambda: cluster.run("drain", node.address, "--remove", check=False).returncode == 0)
     if twist == "survivor removed":
         eventually(lambda: cluster.run("drain", survivor.address, "--remove", check=False).returncode == 0)
+    if twist and twist.endswith("meanwhile"):   # After the reboot, a group would wait for the survivor.
+        cluster.await_health()
     meters.save(*(reading(meter, 2) for meter in range(60)))
     for node in cluster.nodes:
         node.wipe() if node in wiped else node.kill()
@@ -290,8 +292,13 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
     meters.node = survivor
     cluster.run("recover", "--accept-loss")
     meters.save(*(reading(meter, 3) for meter in range(60)))
+    recovered = [survivor]
+    if twist == "others write meanwhile":   # A replica that no leader calls learns of the loss from a floor.
+        recovered += [cluster.add_node() for _ in wiped]
+        cluster.await_health()
     if twist and twist.endswith("meanwhile"):
-        survivor.kill()
+        for node in recovered:
+            node.kill()
         for node in newcomers:
             node.forget_witness()
     for node in newcomers:
@@ -306,7 +313,8 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
         eventually(lambda: newcomers[0].http("/v1/sql", placed).json().get("rows"))
         if twist == "others write meanwhile":
             cluster.await_health()
-        survivor.start()
+        for node in recovered:
+            node.start()
         eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
         eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
     if twist and twist.startswith("others write"):   # Every partition has records that the survivor lacks.
