@@ -2,11 +2,14 @@
 
 import json
 import shutil
+import time
 from collections.abc import Callable
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import pytest
 
 from cluster import Cluster, Node, eventually
@@ -559,3 +562,69 @@ def test_a_table_and_roll_up_made_on_a_lone_survivor_run_and_regain_their_replic
     cluster.await_health()
     assert meters.count() == METERS
     eventually(lambda: finals() == [[METERS]])
+
+
+def try_to_create(node: Node, table: str, timeout_ms: int = 0) -> bool:
+    with suppress(psycopg.OperationalError):
+        node.sql(f"""CREATE TABLE IF NOT EXISTS {table} (id bigint, ts timestamptz, PRIMARY KEY (id, ts))
+                     WITH (event_time = 'ts', partitions = 1)""",
+                 options=f"-c statement_timeout={timeout_ms}")
+        return True
+    return False
+
+
+def assert_takes_a_write(node: Node, table: str) -> None:
+    path, headers = f"/v1/tables/{table}/records", {"Content-Type": "text/csv"}
+    eventually(lambda: node.http(path, f"id,ts\n1,{at(1)}\n", headers).status == 200, 10)
+
+
+@pytest.mark.xfail(reason="lone-1: the catalog takes changes before it hears who is given up",
+                   raises=AssertionError, strict=False)
+def test_a_table_whose_creation_is_being_retried_during_recover_runs(cluster: Cluster) -> None:
+    *given_up, survivor = cluster.nodes
+    for node in given_up:
+        node.wipe()
+    with ThreadPoolExecutor() as pool:
+        created = pool.submit(lambda: eventually(lambda: try_to_create(survivor, "retried", timeout_ms=100)))
+        cluster.run("recover", "--accept-loss")
+        created.result()
+    assert_takes_a_write(survivor, "retried")
+
+
+@pytest.mark.xfail(reason="lone-2: the group names the lineage from before the reboot",
+                   raises=AssertionError, strict=False)
+def test_a_table_whose_creation_a_lone_survivors_reboot_interrupts_runs(cluster: Cluster) -> None:
+    *given_up, survivor = cluster.nodes
+    for node in given_up:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    for delay_ms in range(2, 22, 2):
+        table = f"after_{delay_ms}"
+        with ThreadPoolExecutor() as pool:
+            pool.submit(try_to_create, survivor, table)
+            time.sleep(delay_ms / 1000)
+            survivor.kill()
+        survivor.forget_witness()
+        survivor.start()
+        eventually(lambda: try_to_create(survivor, table))
+        assert_takes_a_write(survivor, table)
+
+
+@pytest.mark.xfail(reason="lone-3: recover returns before its loss is done",
+                   raises=AssertionError, strict=False)
+def test_a_first_view_made_right_after_recover_sends_each_final_once(cluster: Cluster) -> None:
+    meters = Meters(cluster[2], view=False, partitions=16)
+    meters.save(reading(1, 1), reading(1, 11), feed="north", progress=at(30))
+    cluster.restart()   # So that the survivor surely has the records.
+    for node in cluster.nodes[:2]:
+        node.wipe()
+    cluster.run("recover", "--accept-loss")
+    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+
+    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+        windows = [next_with(messages, type="window")]
+        meters.save(reading(1, 41), feed="north")
+        meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+        while windows[-1]["window_end"] != at(50):
+            windows.append(next_with(messages, type="window"))
+    assert [window["window_end"] for window in windows] == [at(10), at(20), at(50)]
