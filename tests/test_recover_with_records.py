@@ -578,8 +578,6 @@ def assert_takes_a_write(node: Node, table: str) -> None:
     eventually(lambda: node.http(path, f"id,ts\n1,{at(1)}\n", headers).status == 200, 10)
 
 
-@pytest.mark.xfail(reason="lone-1: the catalog takes changes before it hears who is given up",
-                   raises=AssertionError, strict=False)
 def test_a_table_whose_creation_is_being_retried_during_recover_runs(cluster: Cluster) -> None:
     *given_up, survivor = cluster.nodes
     for node in given_up:
@@ -610,21 +608,26 @@ def test_a_table_whose_creation_a_lone_survivors_reboot_interrupts_runs(cluster:
         assert_takes_a_write(survivor, table)
 
 
-@pytest.mark.xfail(reason="lone-3: recover returns before its loss is done",
-                   raises=AssertionError, strict=False)
-def test_a_first_view_made_right_after_recover_sends_each_final_once(cluster: Cluster) -> None:
+@pytest.mark.parametrize("when", ["after", pytest.param("during", marks=pytest.mark.xfail(
+    reason="lone-3: the view is made while the loss runs", raises=AssertionError, strict=False))])
+def test_a_first_view_made_around_recover_sends_each_final_once(cluster: Cluster, when: str) -> None:
     meters = Meters(cluster[2], view=False, partitions=16)
     meters.save(reading(1, 1), reading(1, 11), feed="north", progress=at(30))
     cluster.restart()   # So that the survivor surely has the records.
     for node in cluster.nodes[:2]:
         node.wipe()
-    cluster.run("recover", "--accept-loss")
-    meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
+    with ThreadPoolExecutor() as pool:
+        recovered = pool.submit(cluster.run, "recover", "--accept-loss")
+        if when == "after":
+            recovered.result()
+        else:
+            eventually(lambda: meters.node.http("/v1/sql", f"SELECT 1 FROM {meters.table}").status == 200)
+        meters.create_view(meters.view, "TUMBLE({table}, ts, INTERVAL '10 seconds')")
 
-    with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
-        windows = [next_with(messages, type="window")]
-        meters.save(reading(1, 41), feed="north")
-        meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
-        while windows[-1]["window_end"] != at(50):
-            windows.append(next_with(messages, type="window"))
+        with subscribe(meters.node, view=meters.view, emit="final", since=at(0)) as messages:
+            windows = [next_with(messages, type="window")]
+            meters.save(reading(1, 41), feed="north")
+            meters.node.sql(f"CALL seal('{meters.table}', '{at(50)}')")
+            while windows[-1]["window_end"] != at(50):
+                windows.append(next_with(messages, type="window"))
     assert [window["window_end"] for window in windows] == [at(10), at(20), at(50)]

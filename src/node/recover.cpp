@@ -38,6 +38,7 @@ struct Stuck {
   std::vector<Address> survivors;  // Empty unless the group cannot elect a leader.
   std::vector<Address> gone;       // Neither this command nor any survivor can reach them.
   bool has_trusted_survivor = false;
+  bool may_have_begun = false;  // A survivor has seen a term, or would not remember one.
   std::vector<Address> damaged;
   // If there are any, a survivor awaits a snapshot that none can give. The best then goes on alone.
   std::optional<std::vector<Address>> yielding;
@@ -84,6 +85,8 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
     if (status == nullptr) continue;
     (status->standing == GroupStatus::Standing::kDiverged ? stuck.diverged : stuck.survivors).push_back(node);
     stuck.has_trusted_survivor |= status->role != GroupStatus::Role::kRecovering && !status->behind_floor;
+    stuck.may_have_begun |=
+        status->term != 0 || status->behind_floor || status->standing != GroupStatus::Standing::kRecognised;
     all_behind_floor &= status->behind_floor;
     for (const auto* others : {&status->members.voters, &group.holders}) {
       for (const Address& other : *others) {
@@ -111,6 +114,8 @@ struct Findings {
   std::vector<std::string> unreachable;  // The groups of which no replica answers.
   catalog::State state;
   std::map<Address, std::vector<std::string>> lost_tables;  // By the node that keeps them.
+
+  bool all_run() const { return stuck.empty() && unreachable.empty(); }
 };
 
 // What is still so after `patience`. A survivor that is slow to answer one survey is found by a later one.
@@ -127,8 +132,7 @@ Task<Findings> investigate(Client& client, Duration patience) {
       const auto answers = [&](const Address& node) { return survey.status_on(node, group.id) != nullptr; };
       if (std::ranges::none_of(group.holders, answers)) found.unreachable.push_back(group.name);
     }
-    if ((found.stuck.empty() && found.unreachable.empty()) || client.runtime.now() >= deadline)
-      co_return found;
+    if (found.all_run() || client.runtime.now() >= deadline) co_return found;
   }
 }
 
@@ -274,20 +278,58 @@ Task<catalog::State> resume_catalog(Client& client, std::span<const Stuck> stuck
   co_return co_await await_newest_catalog(client, survivors, state.losses.size() + 1);
 }
 
+std::set<Address> nodes_given_up(std::span<const Stuck> stuck) {
+  std::set<Address> nodes;
+  for (const Stuck& group : stuck) {
+    if (!group.survivors.empty() && !has_no_sound_copy(group))
+      nodes.insert(group.gone.begin(), group.gone.end());
+  }
+  return nodes;
+}
+
 // So that the groups of new tables and views do not wait for those nodes. The catalog may be among the groups
 // that cannot carry on, which must not hold up the others.
 Task<> record_given_up(Client& client, std::span<const Stuck> stuck) {
-  catalog::GiveUpNodes given_up;
-  for (const Stuck& group : stuck) {
-    if (!group.survivors.empty() && !has_no_sound_copy(group))
-      given_up.nodes.insert(group.gone.begin(), group.gone.end());
-  }
+  const catalog::GiveUpNodes given_up{nodes_given_up(stuck)};
   if (given_up.nodes.empty()) co_return;
   try {
     co_await catalog::administer(client.rpc, client.seeds, {given_up});
   } catch (const Error& error) {
     fmt::print(client.out, "If a new table or view waits for {}, run this command again: {}.\n",
                fmt::join(given_up.nodes, " and "), error.message());
+  }
+}
+
+// Those that were founded since `before`, and ahead of record_given_up(). They have nothing to lose.
+Task<> start_new_groups(Client& client, std::span<const Stuck> waiting, const catalog::State& before,
+                        std::set<Address> given_up) {
+  for (const Stuck& group : waiting) {
+    if (is_catalog(group) || group.may_have_begun || group.yielding || group.gone.empty()) continue;
+    const partition::TablePtr table = catalog::find(before.tables, group.group.table);
+    const bool is_new = !table || std::ranges::count(table->group_ids(), group.group.index) == 0;
+    if (is_new && std::ranges::includes(given_up, group.gone)) co_await let_carry_on(client, group);
+  }
+}
+
+// A subscriber to a table's first view would take a loss that is still running for one of its own finals.
+Task<> await_losses(Client& client, const catalog::State& state, std::span<const Stuck> stuck) {
+  partition::Router router(client.rpc,
+                           [&](partition::TableId id) { return catalog::find(state.tables, id); });
+  const auto is_running = [](const partition::Restatement& one) {
+    return one.cause == partition::Restatement::Cause::kLoss && !one.done;
+  };
+  const Instant deadline = client.runtime.now() + kResumeWait;
+  for (const partition::TablePtr& table : std::views::values(state.tables)) {
+    if (std::ranges::none_of(stuck, [&](const Stuck& group) { return group.group.table == table->id; }))
+      continue;
+    try {
+      for (; client.runtime.now() < deadline; co_await sleep(client.runtime, kPollInterval)) {
+        const partition::ClockReading reading = co_await partition::read_clock(router, table->id);
+        if (std::ranges::none_of(reading.marks.recent_restatements, is_running)) break;
+      }
+    } catch (const Error&) {
+      continue;  // It was dropped, or its clock is out of reach. The loss needs nothing more from here.
+    }
   }
 }
 
@@ -342,7 +384,12 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
     if (must_be_announced(group, state)) co_await let_carry_on(client, group);
   }
   co_await rebuild_yielding(client, stuck);
-  const Findings after = co_await investigate(client, kResumeWait);
+  Findings after = co_await investigate(client, kElectionWait);
+  if (!after.all_run()) {
+    co_await start_new_groups(client, after.stuck, first_state, nodes_given_up(stuck));
+    after = co_await investigate(client, kResumeWait);
+  }
+  if (after.all_run()) co_await await_losses(client, after.state, stuck);
   const std::vector<Stuck>& left = after.stuck;
   for (const Stuck& group : left) fmt::print(out, "{} is still waiting.\n", group.name);
   if (!lost_tables.empty()) fmt::print(out, "The records of the lost tables have been deleted.\n");
@@ -350,7 +397,7 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
   if (!after.unreachable.empty())
     fmt::print(out, "{} other groups still have no replica that answers.\n", after.unreachable.size());
   name_retentions_in_doubt(state, out);
-  co_return left.empty() && after.unreachable.empty() && all_told ? 0 : 1;
+  co_return after.all_run() && all_told ? 0 : 1;
 }
 
 }  // namespace millrace::node
