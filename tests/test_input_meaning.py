@@ -359,7 +359,8 @@ def test_a_load_stores_no_time_that_its_writer_probably_meant_otherwise(
 @pytest.mark.parametrize("zone, text, cause", [
     ("IST", "10:15:00", "is unclear"), ("PST", "10:15:00", "is unclear"), ("est", "10:15:00", "is unclear"),
     ("UTC", "10:00-10:14:59", "span of time"), ("UTC", "10:00:00-10:15", "span of time"),
-    ("UTC", "12:45:00-13:00", "span of time")])
+    ("UTC", "12:45:00-13:00", "span of time"), ("UTC", "00:15:00-00:30", "span of time"),
+    ("UTC", "23:45:00-00:15", "span of time"), ("UTC", "12:45:00-01:15", "span of time")])
 def test_a_load_guesses_at_no_abbreviated_zone_or_uneven_span(
         shared_cluster: Cluster, zone: str, text: str, cause: str) -> None:
     meters = Meters(shared_cluster[0], view=False)

@@ -382,20 +382,35 @@ def test_a_load_on_a_slow_line_outlasts_the_node_of_its_clock(cluster: Cluster, 
     assert (load.returncode, meters.count()) == (0, 3000)
 
 
+def start_load(stack: ExitStack, cluster: Cluster, meters: Meters,
+               path: Path) -> tuple[subprocess.Popen[bytes], BinaryIO]:
+    """A named pipe stands for a file that takes as long to load as the test needs."""
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+    load = stack.enter_context(start_feed(cluster, meters, path, "--hold"))
+    return load, stack.enter_context(path.open("wb", buffering=0))
+
+
+@pytest.mark.xfail(reason="named-1: a load takes the first name that is free", raises=AssertionError)
+def test_a_load_that_failed_beside_another_is_taken_over(shared_cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(shared_cluster[0])
+    with ExitStack() as stack:
+        _, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second_rows.write(readings(0))
+        eventually(meters.count)
+        second.kill()
+        first_rows.write(readings(0))
+    with ExitStack() as stack:
+        start_load(stack, shared_cluster, meters, tmp_path / "export")[1].write(readings(0))
+    assert {state for _, state in feeds(meters)} == {"closed"}
+
+
 def test_overlapping_loads_of_one_path_have_a_feed_each(shared_cluster: Cluster, tmp_path: Path) -> None:
     meters = Meters(shared_cluster[0])
-    path = tmp_path / "export"
-
-    def start_load(stack: ExitStack) -> tuple[subprocess.Popen[bytes], BinaryIO]:
-        """A named pipe stands for a file that takes as long to load as the test needs."""
-        path.unlink(missing_ok=True)
-        os.mkfifo(path)
-        load = stack.enter_context(start_feed(shared_cluster, meters, path, "--hold"))
-        return load, stack.enter_context(path.open("wb", buffering=0))
-
     with ExitStack() as stack:
-        first, first_rows = start_load(stack)
-        second, second_rows = start_load(stack)
+        first, first_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
+        second, second_rows = start_load(stack, shared_cluster, meters, tmp_path / "export")
         first_rows.write(readings(0) + readings(3600))
         first_rows.close()
         assert first.wait(60) == 0

@@ -107,9 +107,9 @@ void refuse_span_of_time(std::string_view text, const Options& values) {
   const auto may_be_span = [&] {
     return values.zone.At(absl::FromUnixMicros(parse_timestamp(text, values))).offset != -60 * minutes(to);
   };
-  // After seconds it is an offset, unless it is a later time and no zone's.
-  if (is_space(text[dash + 1]) || (are_alike ? !is_a_zones || (!is_iso && may_be_span())
-                                             : !is_iso && !is_a_zones && minutes(to) > minutes(from))) {
+  // After seconds it is an offset, unless it is no zone's.
+  if (is_space(text[dash + 1]) ||
+      (are_alike ? !is_a_zones || (!is_iso && may_be_span()) : !is_iso && !is_a_zones && minutes(to) > 0)) {
     throw Error(kInvalidDatetime,
                 "\"{}\" looks like a span of time; give its start or its end, or write an offset as in "
                 "2027-01-05T10:00:00-05:00",

@@ -167,7 +167,7 @@ class Day {
     if (!micros) return std::nullopt;
     // After a dash, what is no zone's offset may be the end of a span.
     const int offset = parse_utc_offset(text.substr(text.size() - zone_bytes)).value_or(0);
-    if (offset < 0 && (offset % 1800 != 0 || offset < -12 * 3600)) return std::nullopt;
+    if (offset < 0 && (offset % 1800 != 0 || offset < -12 * 3600 || offset > -3600)) return std::nullopt;
     Day day(zone_bytes);
     const Texts<kWords> texts = day.texts_of({&text, 0, 1});
     day.date_ = {texts.words[kDateHead][0], texts.words[kDateTail][0]};
