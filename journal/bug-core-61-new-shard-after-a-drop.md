@@ -8,4 +8,4 @@
   a dropped table can come back, and its shards with it.
 - **Cost.** None.
 - **What is left.** A node that restarts between learning of a shard and first logging anything for it still distrusts it.
-- **Test.** `test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped`, seen to fail.
+- **Test.** `test_a_first_view_runs_on_two_nodes_though_a_later_table_was_dropped`, seen to fail. The tester's script for a growing cluster passes too; that case has no test of its own.
