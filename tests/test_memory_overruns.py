@@ -7,7 +7,7 @@ import time
 from base64 import b64encode
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import islice
 from pathlib import Path
 from random import Random
@@ -16,6 +16,7 @@ from typing import TypeVar
 import psycopg
 import pytest
 
+from broker import Broker
 from cluster import PROGRAM, Cluster, Node, eventually
 from meters import next_with, subscribe
 
@@ -373,6 +374,46 @@ def test_uploads_to_a_wide_table(make_cluster: MakeCluster) -> None:
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(upload, range(4)))
     assert max(map(peak_mib, cluster.nodes)) <= 128
+
+
+def wide_columns(count: int) -> str:
+    return ", ".join(f"c{number} numeric(30, 2)" for number in range(count))
+
+
+def test_a_copy_of_a_few_columns_into_a_wide_table(small: Cluster) -> None:
+    create_table(small[0], wide_columns(900), partitions=2)
+
+    def copy_rows() -> None:
+        with small[0].connect() as connection, connection.cursor().copy("COPY t (id, ts) FROM STDIN") as copy:
+            copy.write("".join(f"{row}\t2020-01-01T00:00Z\n" for row in range(20_000)))
+
+    within_memory(small.nodes, copy_rows)
+    assert small[0].sql("SELECT count(*), sum(id) FROM t") == [(20_000, sum(range(20_000)))]
+
+
+@pytest.mark.xfail(reason="begun-3: a fetch becomes one batch", raises=AssertionError, strict=False)
+def test_a_kafka_backlog_into_a_wide_table(small: Cluster) -> None:
+    create_table(small[0], wide_columns(900), partitions=2)
+    with closing(Broker()) as broker:
+        broker.create_topic("t", 1)
+        broker.produce("t", 0, (json.dumps({"id": row, "ts": "2020-01-01T00:00Z"}) for row in range(50_000)))
+        small[0].sql(f"""CREATE SUBSCRIPTION s CONNECTION 'bootstrap.servers={broker.address} group.id=g'
+                         PUBLICATION t WITH (table = 't', readers = 1)""")
+        eventually(lambda: max(map(peak_mib, small.nodes)) > LIMIT_MIB
+                   or small[0].sql("SELECT count(*) FROM t") == [(50_000,)])
+    assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
+
+
+@pytest.mark.xfail(reason="begun-4: they are read with every column", raises=AssertionError, strict=False)
+def test_a_backup_of_what_a_wide_table_has_set_aside(small: Cluster, tmp_path: Path) -> None:
+    create_table(small[0], "extra jsonb", partitions=8)
+    small[0].sql("ALTER TABLE t SET (open_column = 'extra')")
+    small[0].sql("CALL seal('t', now())")
+    rows = "".join(f"{row},2020-01-01T00:00Z,{row}\n" for row in range(100_000))
+    small[0].http("/v1/tables/t/records?on_error=aside", "id,ts,c0\n" + rows)
+    small[0].sql("ALTER TABLE t ADD COLUMN " + wide_columns(900).replace(", c", ", ADD COLUMN c"))
+    small.run("backup", tmp_path / "backup")
+    assert max(map(peak_mib, small.nodes)) <= LIMIT_MIB
 
 
 def test_a_restore_of_a_wide_table(small: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:

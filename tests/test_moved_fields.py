@@ -149,3 +149,16 @@ def test_a_late_record_keeps_its_meaning_through_a_restore(
     # A backup lacks the load's conventions, without which the value is unclear.
     saved = meters.node.sql(f"SELECT kwh, extra ->> 'kwh' FROM {meters.table}")
     assert saved == [(Decimal(1250), None) if added_before else (None, "1.250")]
+
+
+@pytest.mark.parametrize("first_option", ["", ", open_column = 'extra'"])
+def test_a_late_record_is_not_taken_apart_by_a_later_open_column(shared_cluster: Cluster,
+                                                                 first_option: str) -> None:
+    meters = Meters(shared_cluster[0], first_option, view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN doc jsonb")
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    meters.send({"meter": 1, "ts": NINE, "extra": {"a": 1}, "doc": {"kw": 4, "w": 5}})
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (open_column = 'doc')")
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN w int")
+    meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    assert meters.node.sql(f"SELECT kw, w, doc FROM {meters.table}") == [(None, None, {"kw": 4, "w": 5})]

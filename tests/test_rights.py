@@ -132,6 +132,16 @@ def test_a_syntax_error_quotes_no_password(shared_cluster: Cluster) -> None:
         shared_cluster[0].sql("SELEC 1")
 
 
+@pytest.mark.xfail(reason="heard-1: an error does not say whose expression failed", raises=AssertionError)
+def test_a_plain_view_quotes_no_hidden_record_in_its_error(meters: Meters) -> None:
+    meters.node.sql(f"""CREATE VIEW plain AS SELECT meter FROM {meters.table} WHERE note::int > 0;
+                        GRANT SELECT ON plain TO ana""", **BOSS)
+    meters.node.sql(f"INSERT INTO {meters.table} (meter, ts, note) VALUES (1, '{at(1)}', 'secret')", **BOSS)
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation) as failure:
+        meters.node.sql("SELECT * FROM plain", **ANA)
+    assert "secret" not in str(failure.value)
+
+
 def test_a_failed_window_quotes_no_record_to_a_reader_of_the_view_alone(meters: Meters) -> None:
     node = meters.node
     node.sql(f"""CREATE MATERIALIZED VIEW sums AS SELECT window_end, sum(note::int)

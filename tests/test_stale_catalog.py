@@ -1,6 +1,7 @@
 """A node that has missed a change to the catalog saves nothing by what it knew before."""
 
 import json
+import re
 import subprocess
 import threading
 import time
@@ -272,6 +273,20 @@ def test_a_drop_does_not_wait_for_nodes_that_were_given_up(cluster: Cluster) -> 
     cluster.run("recover", "--accept-loss")
     cluster[2].sql("DROP TABLE t")
     cluster[2].sql("DROP TABLE IF EXISTS t")
+
+
+def test_nor_does_the_drop_of_a_table_that_was_wholly_on_those(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5)
+    cluster.form()
+    status = cluster.run("status", "--wait", 120).stdout
+    survivors = [node for node in cluster.nodes if re.search(rf"{node.address} +- +up +1 ", status)][:2]
+    tables = [Meters(cluster[0], view=False, partitions=1).table for _ in range(15)]
+    cluster.restart()   # So that the survivors, which keep the catalog, surely have the tables.
+    for node in set(cluster.nodes) - set(survivors):
+        node.kill()
+    cluster.run("recover", "--accept-loss", check=False)   # Some groups have no replica left.
+    for table in tables:
+        survivors[0].sql(f"DROP TABLE {table}")
 
 
 def test_a_repeated_drop_of_a_user_waits_as_long_as_the_first(cluster: Cluster) -> None:

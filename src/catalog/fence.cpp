@@ -100,10 +100,7 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
     const NodeDef* known = state->find_node(node);
     return known && known->lineage == consensus::kGivenUp;
   };
-  const auto ask = [&](Address node) -> Task<> {
-    while (state->find_node(node) && !co_await rpc.call(node, AwaitVersion{state->version}, kPatience))
-      co_await sleep(rpc.runtime(), 200ms);
-    unaware.erase(node);
+  const auto end_if_heard = [&] {
     std::erase_if(left, [&](PartitionId partition) {
       partition::Replicas behind = table->holders(partition);
       std::erase_if(behind, [&](const Address& holder) { return !unaware.contains(holder); });
@@ -111,6 +108,13 @@ Task<> await_hearing(Rpc& rpc, partition::TablePtr table, std::vector<PartitionI
     });
     if (left.empty()) ended.set(true);
   };
+  const auto ask = [&](Address node) -> Task<> {
+    while (state->find_node(node) && !co_await rpc.call(node, AwaitVersion{state->version}, kPatience))
+      co_await sleep(rpc.runtime(), 200ms);
+    unaware.erase(node);
+    end_if_heard();
+  };
+  end_if_heard();
   TaskScope asking;
   for (const Address& node : std::set(unaware)) asking.spawn(ask(node));
   if (!co_await ended) throw unfinished(*table, left);

@@ -66,23 +66,29 @@ Batch records_in(const Batch& stored) {
 }
 
 // A record has no raw text. In its place, one with open fields has how its fields were matched to columns:
-// this in Base64, and then the lines of its spellings.
+// this in Base64, and then the lines of its spellings. Any other has an empty text, and before 0.4.0 NULL.
 struct StoredMatching {
   uint32_t columns = 0;
   Bytes reading;
+  Since<5> since_5;
+  std::optional<uint32_t> open_column;
 };
 
 format::MovedFields::Moved move_fields(const format::MovedFields& fields, const Batch& records,
                                        const Column& matchings) {
+  // What was sent as a column's own value stays so, though that has become the open column since.
+  const format::Matching nothing_to_move{.columns = SIZE_MAX};
   std::map<std::string_view, format::Matching> known;
   return fields.move(records, [&](size_t row) {
     if (matchings.is_null(row)) return format::Matching();
     const std::string_view whole = matchings.string(row);
     const std::string_view text = whole.substr(0, whole.find('\n'));
-    const auto [entry, is_new] = known.try_emplace(text);
-    if (std::string bytes; is_new && absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+    const auto [entry, is_new] = known.try_emplace(text, nothing_to_move);
+    if (std::string bytes;
+        is_new && !text.empty() && absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
       const auto stored = from_stored<StoredMatching>(Bytes::copy_of(bytes));
-      entry->second = {stored.columns, format::FieldReading::unpack(stored.reading.view())};
+      if (stored.open_column.value_or(fields.open_column()) == fields.open_column())
+        entry->second = {stored.columns, format::FieldReading::unpack(stored.reading.view())};
     }
     entry->second.spellings = whole.substr(text.size());
     return entry->second;
@@ -134,10 +140,10 @@ void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason,
            : rows_[kFirstOfTable + i].add_null();
   if (open_column_ && has(*open_column_)) {
     const auto columns = static_cast<uint32_t>(records.columns.size());
-    const Bytes matching = to_stored(StoredMatching{columns, reading});
+    const Bytes matching = to_stored(StoredMatching{columns, reading, {}, open_column_});
     rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}).append(spellings));
   } else {
-    rows_[kRaw].add_null();
+    rows_[kRaw].add_string("");
   }
   add_heading(reason, feed, content_of(records, row));
 }

@@ -21,6 +21,8 @@ class MovedFields {
   MovedFields(Schema schema, size_t open_column) : schema_(std::move(schema)), open_column_(open_column) {}
   MovedFields(const MovedFields&) = delete;
 
+  size_t open_column() const { return open_column_; }
+
   // Whether two rows are equal but for fields that one has in the open column and the other in their own. A
   // column that a batch lacks is NULL there. `reading` is packed, and is of the load that sent one of them.
   bool same_record(const Batch& a, size_t a_row, const Batch& b, size_t b_row,

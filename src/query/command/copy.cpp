@@ -80,7 +80,19 @@ class CopyIn : public Execution {
 
   void watch_unzoned(const std::set<int64_t>& times) override { unzoned_.times = times; }
 
+  // The columns that are not listed take their width as NULLs, so a wide table gets the rows in parts.
   Task<> write(Batch rows) override {
+    constexpr size_t kNullBytesMax = 1 << 20;
+    size_t null_bytes = 1;
+    for (const Field& field : table_) null_bytes += field.type.width();
+    for (const Field& field : columns_) null_bytes -= field.type.width();
+    const size_t part_rows = std::max<size_t>(kNullBytesMax / null_bytes, 16);
+    if (rows.rows <= part_rows) co_return co_await write_part(std::move(rows));
+    for (size_t first = 0; first < rows.rows; first += part_rows)
+      co_await write_part(rows.slice(first, std::min(first + part_rows, rows.rows)));
+  }
+
+  Task<> write_part(Batch rows) {
     Batch whole{.rows = rows.rows};
     for (uint32_t column = 0; column < table_.size(); ++column) {
       const auto given = std::ranges::find(listed_, column);
