@@ -115,5 +115,16 @@ TEST_F(Floors, AGroupThatAnEarlierReleaseMayHaveMovedElectsOnlyWithAllItsHolders
   for (const size_t node : {0, 1, 2, 3}) cluster.machine(node).kill();
 }
 
+// A node whose catalog is old may think that it has been left, when the group has come back to it.
+TEST_F(Floors, AReplicaIsKeptOnceItHasLoggedPastItsFloor) {
+  const Group& leader = cluster.group(cluster.leader().value());
+  const EntryId floor{.term = leader.term(), .index = leader.next_index() - 1};
+  EXPECT_FALSE(cluster.host(0).must_keep({1, 0}, {.floor = floor}));
+
+  ASSERT_TRUE(cluster.write("after"));
+  ASSERT_TRUE(cluster.converge());
+  EXPECT_TRUE(cluster.host(0).must_keep({1, 0}, {.floor = floor}));
+}
+
 }  // namespace
 }  // namespace millrace::consensus
