@@ -44,7 +44,7 @@ class Host::Impl {
   Group& open(GroupId id, const GroupOptions& options, StateMachine& machine) {
     invariant(find(id) == nullptr, "a group is opened once");
     invariant(!options.first_members.empty(), "a group has members");
-    log.group(id).raise_floor(options.floor);
+    log.group(id).raise_floor(floor_in(id, options));
     auto replica = std::make_unique<Replica>(services_, id, options, machine);
     return *replicas_.emplace(id, std::move(replica)).first->second;
   }
@@ -64,6 +64,12 @@ class Host::Impl {
     if (stored == nullptr) return;
     const EntryId floor = stored->ballot().floor;
     floor != EntryId{} && stored->last() <= floor ? log.clear(id) : log.forget(id);
+  }
+
+  // One that lacks a loss is either older than that, or from replicas that were given up in it.
+  EntryId floor_in(GroupId id, const GroupOptions& options) const {
+    const GroupLog* stored = find_log(id);
+    return stored != nullptr && stored->last_loss() > options.last_loss ? EntryId{} : options.floor;
   }
 
   void raise_floor(GroupId id, EntryId floor) {
@@ -313,7 +319,7 @@ void Host::forget_if(const std::function<bool(GroupId)>& is_gone) {
 void Host::raise_floor(GroupId id, EntryId floor) { impl_->raise_floor(id, floor); }
 
 void Host::follow_options(GroupId id, const GroupOptions& options) {
-  raise_floor(id, options.floor);
+  raise_floor(id, impl_->floor_in(id, options));
   if (Replica* replica = impl_->find(id)) replica->follow_options(options);
 }
 

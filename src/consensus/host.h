@@ -74,7 +74,7 @@ class Host {
   // Notes an entry that was committed after the group's last removal. The node will neither stand with a log
   // behind it nor vote for one. Does nothing unless the node holds the group, or has.
   void raise_floor(GroupId id, EntryId floor);
-  // Raises the floor and, if the group is open, replaces its `holders` and `last_loss`.
+  // Raises the floor, unless the log has a later loss, and gives an open group `holders` and `last_loss`.
   void follow_options(GroupId id, const GroupOptions& options);
   // Whether the replica must stay even if the catalog has let it go: it has entries past the floor, and so
   // may have been made a voter again, or it has diverged, or a loss lies between it and the floor.

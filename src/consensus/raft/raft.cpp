@@ -68,6 +68,7 @@ void Raft::on_message(const Address& from, Message message) {
   }
   if (is<Append, Rebase>(message)) leader_loss_ = message.last_loss;
   std::visit([&](auto& body) { handle(from, body); }, message.body);
+  if (diverged_) superseded_in_ = std::max(superseded_in_, leader_loss_);
 }
 
 void Raft::on_peer_lost(const Address& peer) {

@@ -133,6 +133,7 @@ class Raft {
   std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
   Instant forced_at_;
   bool diverged_ = false;
+  Term superseded_in_ = 0;  // The last loss of any leader that has found it diverged.
 
   std::optional<Address> leader_;
   Instant leader_heard_at_;

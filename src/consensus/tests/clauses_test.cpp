@@ -136,6 +136,24 @@ TEST_F(Clauses, ALeaderThatKnowsNothingOfALossIsTurnedAwayWhateverItsTerm) {
   EXPECT_EQ(world.sent_to<Hello>("c").back().superseded_in, 100);
 }
 
+// The survivor may call on no other replica of that side, which has a majority without this one.
+TEST_F(Clauses, AFollowerThatASurvivorHasStoppedTellsItsOldLeader) {
+  receive("b", 5, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
+  const Membership after{.voters = {"d"}, .learners = {"a"}, .last_loss = 100};
+  receive("d", 100, Rebase{.base = {{100, 10}, 10, after}}, 100);
+  ASSERT_TRUE(raft.diverged());
+
+  for (const Term term : {5, 101}) {
+    receive("b", term, Append{.previous = {5, 20}});
+    EXPECT_EQ(world.sent_to<Hello>("b").back().superseded_in, 100);
+    EXPECT_EQ(raft.leader(), "d");
+  }
+
+  ASSERT_TRUE(raft.discard_if_diverged());
+  receive("b", 102, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
+  EXPECT_EQ(log.last_index(), 0);
+}
+
 TEST_F(Clauses, ALeaderYieldsToOneOfItsOwnTermThatWentOnAfterALoss) {
   win_election();
   raft.on_message("d", {1, Append{}, 1});
