@@ -53,10 +53,12 @@ void Raft::on_message(const Address& from, Message message) {
   if (is<Append, Rebase>(message) && turns_away(from, message.last_loss)) return;
   if (const auto* hello = std::get_if<Hello>(&message.body); hello && yields_to(from, hello->superseded_in))
     return;
+  if (is<Append, Rebase>(message) && leadership_ && message.term >= term())
+    yields_to(from, message.last_loss);
   // The two sides of a loss count their terms apart, so one term may have a leader on each.
   if (is<Append, Rebase>(message) && message.term == term() && leader_ && leader_ != from) {
     if (message.last_loss < last_logged_loss()) return;
-    if (message.last_loss > last_logged_loss() && !yields_to(from, message.last_loss)) adopt_term(term() + 1);
+    if (message.last_loss > last_logged_loss()) adopt_term(term() + 1);
   }
   // A replica that was removed, and does not know it, must not depose the leader.
   const bool from_stranger = is<Hello, VoteRequest>(message) && leader_ && !members().includes(from);

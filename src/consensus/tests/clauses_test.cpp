@@ -162,6 +162,13 @@ TEST_F(Clauses, ALeaderYieldsToOneOfItsOwnTermThatWentOnAfterALoss) {
   EXPECT_TRUE(raft.diverged());
 }
 
+TEST_F(Clauses, AndToOneOfALaterTermAndItStopsItsFollowers) {
+  win_election();
+  receive("d", 100, Append{}, 100);
+  EXPECT_TRUE(raft.diverged());
+  for (const char* follower : {"b", "c"}) EXPECT_EQ(world.sent_to<Hello>(follower).back().superseded_in, 100);
+}
+
 TEST_F(Clauses, AFollowerDoesNotTakeTwoLeadersOfATermForOne) {
   receive("b", 100, Append{});
   const size_t replies = world.sent_to<AppendReply>("b").size();
