@@ -45,25 +45,52 @@ void Keeper::erase(consensus::Host& groups) {
   groups.drop(kGroup);
 }
 
-Task<Result<std::optional<Error>>> Keeper::propose(Proposal proposal) {
-  pending_.emplace(proposal.id, proposal.expiry.at);
-  const Result<Bytes> outcome =
-      co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
-  if (const auto own = pending_.find(proposal.id); own != pending_.end()) pending_.erase(own);
-  if (outcome) co_return from_bytes<std::optional<Error>>(*outcome);
-  if (outcome.error().is(sqlstate::kUnavailable)) co_return std::unexpected(outcome.error());
-  co_return outcome.error();
+Keeper::Pending::~Pending() {
+  answer(fail(sqlstate::kUnavailable, "leadership changed before the outcome was known"));
+}
+
+void Keeper::Pending::answer(const Verdict& verdict) const {
+  for (const Future<Verdict>& waiter : waiters) waiter.set(verdict);
+}
+
+// A sender asks again whenever its link breaks. Even a full log would have to take each of those.
+Task<Keeper::Verdict> Keeper::propose(Proposal proposal) {
+  if (const auto* outcome = outcome_of(proposal.id)) co_return *outcome;
+  const auto [pending, is_first] = pending_.try_emplace(proposal.id, proposal.expiry.at);
+  const Future<Verdict> verdict = pending->second.waiters.emplace_back(rpc_.runtime());
+  if (is_first) {
+    const Result<Bytes> logged =
+        co_await group_.propose(to_stored(Command(std::pair(proposal.id, to_stored(proposal.change)))));
+    // With a verdict, this keeper may be gone. Without one, the log has refused the proposal at once.
+    if (!logged && !verdict.ready()) {
+      pending_.erase(proposal.id);
+      if (logged.error().is(sqlstate::kUnavailable)) co_return std::unexpected(logged.error());
+      co_return logged.error();
+    }
+  }
+  co_return co_await verdict;
 }
 
 bool Keeper::has_overdue_proposal() const {
-  return std::ranges::any_of(pending_, [&](const auto& each) { return each.second <= rpc_.runtime().now(); });
+  return std::ranges::any_of(pending_,
+                             [&](const auto& each) { return each.second.expiry <= rpc_.runtime().now(); });
+}
+
+const std::optional<Error>* Keeper::outcome_of(uint64_t id) const {
+  for (const auto& [earlier, outcome] : stored_.outcomes) {
+    if (earlier == id) return &outcome;
+  }
+  return nullptr;
 }
 
 Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
   // What is decoded shares these bytes for as long as the state lives.
   const auto decoded = from_stored<Command>(Bytes::copy_of(command.view()));
-  if (const auto* proposal = std::get_if<1>(&decoded))
-    return to_bytes(apply_once(proposal->first, proposal->second));
+  if (const auto* proposal = std::get_if<1>(&decoded)) {
+    const std::optional<Error> outcome = apply_once(proposal->first, proposal->second);
+    if (const auto pending = pending_.extract(proposal->first)) pending.mapped().answer(outcome);
+    return {};
+  }
   const auto after = [&](const auto& leap) {
     return std::make_shared<const State>(resumed(*stored_.state, leap));
   };
@@ -77,10 +104,7 @@ Bytes Keeper::apply(consensus::LogIndex /*index*/, Bytes command) {
 }
 
 std::optional<Error> Keeper::apply_once(uint64_t id, const Bytes& change) {
-  pending_.erase(id);
-  for (const auto& [earlier, outcome] : stored_.outcomes) {
-    if (earlier == id) return outcome;
-  }
+  if (const auto* outcome = outcome_of(id)) return *outcome;
   Result<State> next = replayed(*stored_.state, change);
   if (next) {
     stored_.state = std::make_shared<State>(std::move(*next));

@@ -11,6 +11,7 @@ namespace millrace::catalog {
 class Keeper : private consensus::SmallMachine {
  public:
   static constexpr consensus::GroupId kGroup{kKeepers, 0};
+  using Verdict = Result<std::optional<Error>>;
 
   Keeper(Rpc& rpc, consensus::Host& groups, Copy& copy, Announcer& announcer, const State& state);
 
@@ -23,7 +24,7 @@ class Keeper : private consensus::SmallMachine {
   bool leading() const { return group().leading() && is_current() && has_resumed(); }
 
   // Returns the refusal of the change, if there is one. Fails if this replica does not lead.
-  Task<Result<std::optional<Error>>> propose(Proposal proposal);
+  Task<Verdict> propose(Proposal proposal);
   // Whether the log may yet commit a proposal whose sender has been told that it is in doubt.
   bool has_overdue_proposal() const;
   // A node has had changes that the catalog went on without, in `term`.
@@ -35,11 +36,24 @@ class Keeper : private consensus::SmallMachine {
     std::deque<std::pair<uint64_t, std::optional<Error>>> outcomes;  // Of the latest proposals, by id.
   };
 
+  // A proposal that this leader has logged and not yet applied.
+  struct Pending {
+    explicit Pending(Instant expires_at) : expiry(expires_at) {}
+    Pending(const Pending&) = delete;
+    ~Pending();  // Fails those who still wait.
+
+    void answer(const Verdict& verdict) const;
+
+    Instant expiry;
+    std::vector<Future<Verdict>> waiters;
+  };
+
   // The first state is logged too, so that the log alone can rebuild a replica.
   using Command = std::variant<StatePtr, std::pair<uint64_t, Bytes>, Resumption, Precaution>;
 
   Bytes apply(consensus::LogIndex index, Bytes command) override;
   std::optional<Error> apply_once(uint64_t id, const Bytes& change);
+  const std::optional<Error>* outcome_of(uint64_t id) const;
   Bytes save() const override { return to_stored(stored_); }
   void load(Bytes saved) override;
   void on_leading(bool leading) override;
@@ -63,7 +77,7 @@ class Keeper : private consensus::SmallMachine {
   Announcer& announcer_;
   Stored stored_;
   consensus::Term proven_loss_ = 0;
-  std::multimap<uint64_t, Instant> pending_;  // The expiries of this leader's proposals, by id.
+  std::map<uint64_t, Pending> pending_;  // By id.
   consensus::SmallGroup group_;
   TaskScope leading_;
 };

@@ -75,6 +75,26 @@ TEST(CatalogTest, EachChangeIsMadeOnceThoughLinksBreakAndKeepersCrash) {
   }
 }
 
+TEST(CatalogTest, AChangeIsLoggedOnceHoweverOftenItsSendersLinkBreaks) {
+  SimulatedCluster cluster(4);
+  ASSERT_TRUE(cluster.found());
+  ASSERT_TRUE(cluster.settle());
+  const consensus::Group& keepers = *cluster[0].groups.find(catalog::Keeper::kGroup);
+  for (const size_t keeper : {0, 1, 2}) cluster.machine(keeper).disk_faults.latency = 500ms;
+  for (const bool is_refused : {false, true}) {
+    const consensus::LogIndex before = keepers.applied();
+    for (Duration delay = 50ms; delay < 3s; delay += 50ms) {
+      cluster.world.schedule(delay, [&] {
+        for (const char* keeper : {"n0:1", "n1:1", "n2:1"}) cluster.world.break_link("n3:1", keeper);
+      });
+    }
+    const Result<> made = cluster.change(3, catalog::CreateReferenceTable{{.name = "r"}});
+    EXPECT_EQ(made ? "" : made.error().code(), is_refused ? sqlstate::kDuplicateTable : "");
+    cluster.world.run_for(10s);
+    EXPECT_EQ(keepers.applied(), before + 1);
+  }
+}
+
 TEST(CatalogTest, WritesGoOnAndNodesRestartWhileTheCatalogHasNoMajority) {
   SimulatedCluster cluster(6);
   ASSERT_EQ(cluster.found().value().keepers, (partition::Replicas{"n0:1", "n1:1", "n2:1"}));
