@@ -188,7 +188,9 @@ class Host::Impl {
       const uint64_t free_bytes = free_disk_bytes();
       short_of_room_ = free_bytes < std::max(log.bytes(), options.log_bytes_max / 4);
       log.trim_spares(short_of_room_);
-      log.end_segment_older_than(options.file_age_max / 2);
+      // It costs a checkpoint, and frees nothing while an older segment has to stay.
+      if (services_.room != Room::kNone || log.oldest_segment() == nullptr)
+        log.end_segment_older_than(options.file_age_max / 2);
       // Only whole segments are freed, so a larger one would use up the reserve.
       if (services_.room == Room::kReserve) log.end_segment_larger_than(free_bytes / 4);
       if (may_release_oldest_segment()) tasks_.spawn(release_segments());

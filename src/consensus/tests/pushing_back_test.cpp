@@ -44,6 +44,23 @@ TEST(PushingBack, AFullLogDoesNotGrowWithEachMoveOfItsLeadersBase) {
   EXPECT_TRUE(cluster.converge()) << cluster.describe();
 }
 
+TEST(PushingBack, AFullLogDoesNotGrowWithAge) {
+  HostOptions options = kSmall;
+  options.file_age_max = 3s;
+  Cluster cluster({.host = options});
+  ASSERT_TRUE(cluster.converge());
+  for (size_t node = 0; node < 3; ++node) cluster.ledger(node).jammed = true;
+  ASSERT_LT(write_steadily(cluster, 200), 60);
+  cluster.world.run_for(10s);
+  const int64_t full_bytes = cluster.metric(2, "log_bytes");
+  cluster.world.run_for(2min);
+  EXPECT_EQ(cluster.metric(2, "log_bytes"), full_bytes);
+  for (size_t node = 0; node < 3; ++node) cluster.ledger(node).jammed = false;
+  ASSERT_TRUE(cluster.converge()) << cluster.describe();
+  cluster.world.run_for(10s);
+  EXPECT_LT(cluster.metric(2, "log_bytes"), kSmall.segment_bytes);
+}
+
 TEST(PushingBack, WhenNoneCanPersistWritesStopAndReadsGoOnAcrossAnElection) {
   Cluster cluster({.host = kSmall});
   ASSERT_TRUE(cluster.converge());
