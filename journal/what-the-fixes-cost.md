@@ -1,15 +1,17 @@
 # What the fixes of 0.4.0 cost
 
 [The benchmark's page](../docs/benchmark.md#results) has the release's figures. The fixes were timed only together, so no share of the cost is known for any one.
-Nearly all of it is in the views, most likely by the fix of [load-4](bug-load-4-long-view-among-short.md).
+Most of it is in the views, most likely by the fix of [load-4](bug-load-4-long-view-among-short.md). The last comparison gave 26%, and the two before it 12% and 15%.
+About half of that step is 0.3.0 running faster on that day. The few fixes after 03bd152 were not timed.
 
-Earlier comparisons, each of three alternating runs of `millrace bench grid --seconds 60 --seed 1`, in millions of records per server CPU-second:
+The comparisons, each of three alternating runs of `millrace bench grid --seconds 60 --seed 1`, in millions of records per server CPU-second:
 
 | commit | options | that commit | 0.3.0 |
 |---|---|---|---|
 | 04fc8ccb | | 1.06, 1.06, 1.03 | 1.02 (the first run of all), 1.35, 1.21 |
 | b5f3ebb0 | `--via csv` | 0.78, 0.76, 0.78 | 0.90, 0.91, 0.85 |
 | 075595e | after one warm-up each, of 0.98 and 0.97 | 1.04, 1.06, 1.06 | 1.24, 1.25, 1.17 |
+| 03bd152 | after one warm-up each, of 1.02 and 1.03 | 1.07, 0.98, 0.99 | 1.33, 1.37, 1.29 |
 
 ## 0.3.0 against 0.2.0
 
