@@ -15,12 +15,9 @@
   was down from before its removal until after a loss, or restarted while it was fetching entries from before one and was then moved away. Its group is not held up.
 - **What is left.** Both sides answer for a second or two after they meet, and by the code they never meet if the survivor is in neither the others' catalog nor their `--join`.
   A floor from 0.3.0 names no loss.
-  `recover` can also name only two of three copies, which made the test flake. A replica stops when the two sides' leaders meet, when the recovered leader calls it, or under a floor
-  that names the loss. If the recovered leader calls only followers, the third is not told. No floor comes either, since the move waits for the replicas that have stopped. By the
-  code that copy is unreported, not deleted: `Host::must_keep` holds it until there is such a floor, and then it stops. The failed run's replica counts agree, but its files were not seen.
-  A follower could pass the loss on to its old leader, which would stop them all. That was not tried: it is one more way to stop a working majority, and came too late to be tested.
+  `recover` could also name only two of three copies, if the recovered leader called only followers. That had lost records behind it, and is mended with [core-67](bug-core-67-other-side-takes-a-partition-back.md).
 - **Test.** test_a_node_that_was_given_up_and_replaced_keeps_its_records and the case "others write meanwhile" of
   test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back, which now wants all three copies of each partition named. Both failed before. Clauses has three more.
-  In the case "others write and still move meanwhile" the survivor returns before the moves have ended, and has no floor. It is marked, since it can meet what is left.
+  In the case "others write and still move meanwhile" the survivor returns before the moves have ended, and has no floor. It allows a fourth copy, which a partition has while it moves.
   In "others write meanwhile" the survivor first moves its groups to two new nodes, so that its catalog has floors. All "meanwhile" cases let the moves away from the dead survivor
   end before the reboot, or a partition would rightly wait for it.

@@ -261,9 +261,7 @@ def test_keepers_whose_disks_are_old_do_not_split_the_catalog(make_cluster: Call
 
 @pytest.mark.parametrize("founders_left, twist", [
     (False, None), (True, None), (True, "survivor removed"), (True, "others reboot meanwhile"),
-    (True, "others write meanwhile"),
-    pytest.param(True, "others write and still move meanwhile", marks=pytest.mark.xfail(
-        reason="tools-37: with no floor, `recover` may not name each copy of a partition", strict=False))])
+    (True, "others write meanwhile"), (True, "others write and still move meanwhile")])
 def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups_back(
         make_cluster: Callable[..., Cluster], founders_left: bool, twist: str | None) -> None:
     cluster = make_cluster(3, ["--replace-after", 4] if founders_left else [])
@@ -317,8 +315,10 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
             node.start()
         eventually(lambda: any(node.metric("millrace_replicas_diverged") for node in newcomers))
         eventually(lambda: survivor.http("/v1/sql", "CREATE TABLE IF NOT EXISTS b (n int)").status == 200)
-    if twist and twist.startswith("others write"):   # Every partition has records that the survivor lacks.
+    if twist == "others write meanwhile":   # Every partition has records that the survivor lacks.
         eventually(lambda: stopped_copies(cluster) == [3] * 6)
+    if twist == "others write and still move meanwhile":   # One that was moving has a fourth copy.
+        eventually(lambda: [copies in (3, 4) for copies in stopped_copies(cluster)] == [True] * 6)
 
     def has_settled() -> bool:
         cluster.run("recover", "--accept-loss", check=False)

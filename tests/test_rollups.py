@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -164,6 +164,34 @@ def test_a_restored_rollup_has_as_many_partitions_as_before(
     target.run("restore", tmp_path / "backup")
     counts = "SELECT table_name, partitions FROM millrace.tables ORDER BY 1"
     assert target[0].sql(counts) == cluster[0].sql(counts)
+
+
+def test_a_window_that_was_never_saved_refuses_no_record_after_a_restore(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    today = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0)
+    end = today - timedelta(days=1)
+    node.sql("CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts)) WITH (event_time = 'ts')")
+    resend = f"INSERT INTO t VALUES (2, '{end - timedelta(hours=1)}')"
+    node.sql(f"INSERT INTO t VALUES (1, now() - interval '7 days 1 second'); {resend}")
+    node.sql("ALTER TABLE t SET (retention = '7 days')")
+    eventually(lambda: node.sql("SELECT retained_from FROM millrace.tables")[0][0])
+    offset = int(end.timestamp()) // 86400 % 10
+    node.sql(f"""CREATE MATERIALIZED VIEW v WITH (retention = '5 years') AS SELECT window_end, count(*)
+                 FROM TUMBLE(t, ts, '10 days', "offset" => interval '{offset} days') GROUP BY 1""")
+    node.sql("CALL seal('t', now())")
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    eventually(lambda: target[0].sql(f"SELECT 1 FROM millrace.views WHERE saved_through >= '{end}'"))
+
+    with pytest.raises(psycopg.DataError):
+        target[0].sql(f"INSERT INTO t VALUES (3, '{end - timedelta(hours=2)}')")
+    target[0].sql(f"CALL restate('t', '{end - timedelta(days=1)}', '{end}')")
+    target[0].sql(resend)
+    assert target[0].sql("SELECT id FROM t ORDER BY id") == [(2,), (3,)]
+    assert target[0].sql("SELECT * FROM v") == []
 
 
 def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:

@@ -108,7 +108,11 @@ class TableRestorer {
                                const SavedTable& records) {
     const window::Windows windows(window::window_of(view.plan));
     kept_.end = window::first_whole_end(windows, records.cutoff);
-    const partition::Rollup rollup{view.id, original_.rollup->retention, true};
+    partition::Rollup rollup{view.id, original_.rollup->retention};
+    co_await each_batch(false, [&](const Batch& batch) -> Task<> {
+      rollup.is_restored |= !kept_rows(batch).empty();
+      co_return;
+    });
     TableDef saved_in = window::define_saved_windows(source, view.name, rollup, view.id);
     saved_in.options.retention_in_doubt = original_.options.retention_in_doubt;
     // The cluster places them anew.
@@ -150,8 +154,12 @@ class TableRestorer {
     return timestamp(batch.columns[original_.event_time].as<int64_t>()[row]);
   }
 
+  Rows kept_rows(const Batch& batch) const {
+    return rows_where(batch.rows, [&](size_t row) { return kept_.contains(time_of(batch, row)); });
+  }
+
   Task<> send_records(feed::Request& request, const Batch& batch) {
-    const Rows kept = rows_where(batch.rows, [&](size_t row) { return kept_.contains(time_of(batch, row)); });
+    const Rows kept = kept_rows(batch);
     if (kept.empty()) co_return;
     for (const Outcome outcome : co_await request.write(batch.take(kept), kWritePatience)) {
       if (outcome == Outcome::kSaved || outcome == Outcome::kDuplicate) continue;
