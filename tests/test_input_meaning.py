@@ -138,7 +138,7 @@ def test_a_column_added_during_a_load_is_read_by_its_conventions(shared_cluster:
 
 
 @pytest.mark.parametrize("way", ["literal", "long", "cast", "query", "execute", "text", "datetime", "many",
-                                 "template", "fields"])
+                                 "template", "fields", "selected", "execute selected"])
 def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: Cluster, way: str) -> None:
     meters = Meters(shared_cluster[0], view=False)
     into = f"INSERT INTO {meters.table} (meter, ts)"
@@ -147,6 +147,7 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
         cursor = connection.cursor()
         cursor.execute("SET TIME ZONE 'Europe/Berlin'")
         cursor.execute(f"PREPARE p AS {into} VALUES (1, $1)")
+        cursor.execute(f"PREPARE q AS {into} SELECT 1, $1 WHERE now() > $2")
 
         def insert(time: str) -> None:
             statements = {"literal": f"{into} VALUES (1, '{time}')",
@@ -155,9 +156,12 @@ def test_insert_refuses_a_local_time_that_comes_twice_or_never(shared_cluster: C
                           "query": f"{into} SELECT 1, t FROM (VALUES (timestamp '{time}')) AS times(t)",
                           "template": f"{into} VALUES (1, to_timestamp('{time}', 'YYYY-MM-DD HH24:MI'))",
                           "fields": f"{into} VALUES (1, make_timestamptz({re.sub('[- :]', ',', time)}, 0))",
-                          "execute": f"EXECUTE p('{time}')"}
+                          "execute": f"EXECUTE p('{time}')",
+                          "execute selected": f"EXECUTE q('{time}', '2025-10-26 02:30')"}
             if way in statements:
                 cursor.execute(statements[way])
+            elif way == "selected":   # A time that is only compared is not refused.
+                cursor.execute(f"{into} SELECT 1, %s WHERE now() > %s", [time, "2025-10-26 02:30"])
             else:
                 value = time if way == "text" else datetime.fromisoformat(time)
                 cursor.executemany(f"{into} VALUES (1, %s)", [(value,)] * (3 if way == "many" else 1))
@@ -245,11 +249,15 @@ def test_unzoned_times_that_are_no_literals_do_not_lose_a_pass(shared_cluster: C
     assert meters.count() == 1
 
 
-def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("source", [
+    "VALUES (%s, %s)", "SELECT %s, %s", "VALUES (%s, to_timestamp(%s, 'YYYY-MM-DD HH24:MITZH'))"])
+def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster, source: str) -> None:
     meters = Meters(shared_cluster[0], view=False)
-    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (%s, %s)".encode()
-    with meters.node.connect() as connection, pytest.raises(psycopg.DataError, match="comes twice"):
-        connection.cursor().executemany(insert, [(1, "2025-10-26 02:30")] * 2)
+    insert = f"INSERT INTO {meters.table} (meter, ts) {source}"
+    with meters.node.connect() as connection:
+        with pytest.raises(psycopg.DataError, match="comes twice"):
+            connection.cursor().executemany(insert.replace("TZH", ""), [(1, "2025-10-26 02:30")] * 2)
+        connection.cursor().executemany(insert, [(2, "2025-10-26 02:30+00")] * 2)
 
 
 @pytest.mark.parametrize("way", ["text", "datetime", "expression", "pipeline", "block", "pages"])

@@ -158,7 +158,8 @@ def test_dropping_closes_the_feeds_and_creating_again_carries_on(shared_cluster:
 
 def test_a_subscription_closes_no_other_senders_feed(shared_cluster: Cluster, broker: Broker) -> None:
     topic = Topic(shared_cluster[0], broker, partitions=1)
-    others = [f"{topic.table}/{rest}" for rest in ("gateway1", "gateway/1", f"{topic.table}/gateway")]
+    others = [f"{topic.table}/{rest}" for rest in ("gateway1", "gateway/1")]
+    others += [f"{topic.table}/{topic.table}/{rest}" for rest in ("gateway", "01", "20270108")]
     for feed in others:
         topic.save(reading(99, 0), feed=feed)
     topic.subscribe(", readers = 1")

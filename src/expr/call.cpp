@@ -210,6 +210,9 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
     args[i] = convert_to(std::move(args[i]), overload.parameters[i], context);
   if (context.refuses_unclear_times && overload.zoned) {
     if (name == "make_timestamptz") return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
+    if (name == "to_timestamp" && context.unzoned) {
+      return noting_unzoned(context, [&](const Context& plain) { return call(name, args, plain); });
+    }
     if (name == "to_timestamp") name = "clear to_timestamp";
   }
   if (overload.zoned) args.push_back(text(context.zone));

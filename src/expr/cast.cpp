@@ -49,6 +49,16 @@ Type common_numeric_type(std::span<const Expr> values) {
 
 }  // namespace
 
+Expr noting_unzoned(Context context, const std::function<Expr(const Context&)>& read) {
+  const std::shared_ptr<Unzoned> noted = std::move(context.unzoned);
+  Expr time = read(context);
+  if (!time.is_constant() || time.is_null() || !format::UnzonedTimes::is_watched(time.as<int64_t>()))
+    return time;
+  context.zone = "<+01>-01";
+  if (read(context) != time) noted->times.insert(time.as<int64_t>());
+  return time;
+}
+
 bool converts_implicitly(Type from, Type to) { return allowed(from, to) == Allowed::kImplicitly; }
 
 bool widens(Type from, Type to) {
@@ -59,24 +69,10 @@ bool widens(Type from, Type to) {
   return to == kNumeric || (is_fixed(to) && from.scale <= to.scale && whole_digits(from) <= whole_digits(to));
 }
 
-Expr convert(Expr value, Type to, const Context& context);
-
-// `value` is a constant text or local timestamp.
-Expr convert_noting_unzoned(const Expr& value, Context context) {
-  const std::shared_ptr<Unzoned> noted = std::move(context.unzoned);
-  Expr time = convert(value, kTimestamp, context);
-  if (!time.is_constant() || time.is_null() || !format::UnzonedTimes::is_watched(time.as<int64_t>()))
-    return time;
-  const bool is_date = value.type == kText && !value.value->contains(':');
-  context.zone = "<+01>-01";
-  if (!is_date && convert(value, kTimestamp, context) != time) noted->times.insert(time.as<int64_t>());
-  return time;
-}
-
 Expr convert(Expr value, Type to, const Context& context) {
   if (context.unzoned && to == kTimestamp && value.is_constant() && !value.is_null() &&
-      (value.type == kText || value.type.id == TypeId::kLocalTimestamp))
-    return convert_noting_unzoned(value, context);
+      ((value.type == kText && value.value->contains(':')) || value.type.id == TypeId::kLocalTimestamp))
+    return noting_unzoned(context, [&](const Context& plain) { return convert(value, to, plain); });
   if (context.unzoned && to == kTimestamp && value.type.id == TypeId::kLocalTimestamp && !value.is_constant())
     context.unzoned->may_be_any = true;
   const bool untyped = std::exchange(value.untyped, false);

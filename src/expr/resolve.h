@@ -15,6 +15,10 @@ Expr fold(Expr call);
 // Converts to exactly `to`, without asking whether SQL allows that here.
 Expr convert(Expr value, Type to, const Context& context = {});
 
+// The time that `read` gives, which is added to `context.unzoned` if it is a constant that depends on the
+// zone.
+Expr noting_unzoned(Context context, const std::function<Expr(const Context&)>& read);
+
 // Converts to the type with this id. A numeric keeps a fixed scale if it can.
 Expr convert_to(Expr value, TypeId to, const Context& context = {});
 

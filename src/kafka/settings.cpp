@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "format/parse.h"
 #include "kafka/consumer.h"
@@ -57,8 +58,11 @@ void prepare(catalog::SourceDef& source, const catalog::State& state, const std:
 
 bool is_feed_of(std::string_view feed, std::string_view subscription, const std::string& topic) {
   const std::string prefix = feed_prefix(subscription) + topic + '/';
-  return feed.size() > prefix.size() && feed.starts_with(prefix) &&
-         std::ranges::all_of(feed.substr(prefix.size()), absl::ascii_isdigit);
+  constexpr uint32_t kPartitionsMax = 100'000;  // librdkafka takes no topic with more.
+  uint32_t number = 0;
+  if (feed.starts_with(prefix))
+    std::from_chars(feed.data() + prefix.size(), feed.data() + feed.size(), number);
+  return number < kPartitionsMax && feed == prefix + std::to_string(number);
 }
 
 Settings settings_of(const catalog::SourceDef& source, const catalog::State& state) {

@@ -164,7 +164,11 @@ Task<Prepared> describe(SessionState& session, Statement statement, ParameterTyp
       bound = co_await bind_by_copy(session, environment, statement);
     prepared.columns = std::move(bound->command.columns);
     prepared.rows_per_execution = bound->command.rows_per_execution;
-    prepared.refuses_unclear_times = bound->binder.environment.context.refuses_unclear_times;
+    prepared.inserts_records = bound->command.inserts_records;
+    prepared.stored_parameters = bound->command.stored_parameters;
+    if (bound->binder.environment.context.refuses_unclear_times) {
+      for (size_t i = 0; i < prepared.parameter_types.size(); ++i) prepared.stored_parameters.insert(i);
+    }
   }
   co_return prepared;
 }
@@ -195,18 +199,19 @@ Task<ExecutionPtr> run_execute(SessionState& session, Statement statement) {
     throw Error(code::kSyntax, "wrong number of parameters for prepared statement \"{}\"", execute.name);
   }
   if (prepared.statement.text().empty()) co_return completed("EXECUTE");
-  environment.context.refuses_unclear_times = prepared.refuses_unclear_times;
-  if (prepared.refuses_unclear_times && environment.context.zone == "UTC")
-    environment.context.unzoned = std::make_shared<expr::Unzoned>();
   const auto unzoned = std::make_shared<UnzonedParameters>();
-  const auto evaluate = [environment, statement, unzoned, types = prepared.parameter_types] {
+  const auto evaluate = [environment, statement, unzoned, types = prepared.parameter_types,
+                         stored = prepared.stored_parameters] {
     Binder binder{environment};
+    expr::Context& context = binder.environment.context;
     std::vector<Column> values;
     for (const Node* node : MILLRACE_LIST(*statement.tree().execute_stmt, params)) {
+      context.refuses_unclear_times = stored.contains(values.size());
+      const bool is_watched = context.refuses_unclear_times && context.zone == "UTC";
+      context.unzoned = is_watched ? std::make_shared<expr::Unzoned>() : nullptr;
       values.push_back(expr::repeat(*binder.constant(*node, types[values.size()], "EXECUTE")));
-      if (!environment.context.unzoned) continue;
-      for (const int64_t time : std::exchange(environment.context.unzoned->times, {}))
-        unzoned->emplace(values.size() - 1, time);
+      if (!is_watched) continue;
+      for (const int64_t time : context.unzoned->times) unzoned->emplace(values.size() - 1, time);
     }
     return values;
   };

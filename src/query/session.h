@@ -34,8 +34,9 @@ struct Prepared {
   // Only for an INSERT of VALUES that reads no table, which Session::execute_batch() can run.
   std::optional<size_t> rows_per_execution;
   ArrayParameters array_parameters;
-  std::vector<uint32_t> declared_oids;   // For the wire protocol's own use.
-  bool refuses_unclear_times = false;    // Among its parameters. See expr::Context.
+  std::vector<uint32_t> declared_oids;  // For the wire protocol's own use.
+  bool inserts_records = false;
+  std::set<size_t> stored_parameters;    // From 0. An unclear time in these is refused: see expr::Context.
   UnzonedParameters unzoned_parameters;  // Among the values that this copy is to run with.
 };
 

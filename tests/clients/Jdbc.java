@@ -94,12 +94,16 @@ public class Jdbc {
     expect("22007", outcome);
 
     plain.execute("CALL seal('" + table + "', '2025-11-01')");
-    for (int row = 0; row < 1200; ++row) {
-      insert.setInt(1, row / 100);
-      insert.setObject(2, start.plusSeconds(row % 100 * 10));
-      insert.addBatch();
+    for (String source : List.of("VALUES (?, ?)", "SELECT ?, ?", "VALUES (?, ?); -- a comment")) {
+      insert = connection.prepareStatement("INSERT INTO " + table + " " + source);
+      for (int row = 0; row < 1200; ++row) {
+        insert.setInt(1, row / 100);
+        insert.setObject(2, start.plusSeconds(row % 100 * 10));
+        insert.addBatch();
+      }
+      insert.executeBatch();  // It fails if a row is late.
+      start = start.plusSeconds(1000);
     }
-    insert.executeBatch();  // It fails if a row is late.
   }
 
   public static void main(String[] arguments) throws SQLException {

@@ -128,7 +128,10 @@ struct Command {
   std::optional<Schema> columns;
   // Called at most once, while the statement's tree and the Binder live.
   std::move_only_function<Task<ExecutionPtr>(SessionState&)> run;
-  std::optional<size_t> rows_per_execution;  // See Prepared.
+  // See Prepared for these.
+  std::optional<size_t> rows_per_execution;
+  bool inserts_records = false;
+  std::set<size_t> stored_parameters;
 };
 
 // A command that has ended.

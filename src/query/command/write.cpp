@@ -95,6 +95,24 @@ std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, cons
   return rows;
 }
 
+// Those that an INSERT's SELECT lists as they are. The event time's is added to `storing.unzoned`.
+std::set<size_t> note_listed_parameters(const Binder& binder, const PgQuery__InsertStmt& insert,
+                                        const expr::Context& storing) {
+  std::set<size_t> listed;
+  const Nodes targets = MILLRACE_LIST(*insert.select_stmt->select_stmt, target_list);
+  for (size_t place = 0; storing.refuses_unclear_times && place < targets.size(); ++place) {
+    const Node* value = targets[place]->res_target->val;
+    if (!is(value, PG_QUERY__NODE__NODE_PARAM_REF)) continue;
+    const size_t parameter = value->param_ref->number - 1;
+    listed.insert(parameter);
+    for (const auto& [index, time] : binder.environment.unzoned_parameters) {
+      if (storing.unzoned && index == parameter && place == binder.event_time_place)
+        storing.unzoned->times.insert(time);
+    }
+  }
+  return listed;
+}
+
 Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environment, Target target,
                                Plan plan, PlanTraits traits, bool deletes) {
   session.check_may_change();
@@ -238,7 +256,8 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
             [target, batch = std::move(*batch), unzoned](SessionState& session) {
               return insert_batch(session, target, batch, *unzoned);
             },
-            rows};
+            rows,
+            target.stream != nullptr};
   }
   for (size_t set = 1; set < binder.environment.parameter_sets.size(); ++set) {
     binder.environment.set_parameters(binder.environment.parameter_sets[set]);
@@ -252,7 +271,9 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
       [target, plan = std::move(plan), traits = PlanTraits(binder), unzoned](SessionState& session) mutable {
         return insert_rows(session, target, std::move(plan), traits, *unzoned);
       },
-      rows};
+      rows,
+      target.stream != nullptr,
+      note_listed_parameters(binder, insert, storing)};
 }
 
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {

@@ -33,8 +33,9 @@ constexpr size_t kFirstPartOfBatch = 255;
 constexpr size_t kLaterPartOfBatch = 256;
 constexpr Duration kWaitForNextPart = 5s;
 
-bool inserts_records(const query::Prepared& prepared) {
-  return prepared.rows_per_execution && prepared.refuses_unclear_times;
+// A comment after the semicolon is sent, and counted, as a statement of its own.
+bool may_be_of_batch(const query::Prepared& prepared) {
+  return prepared.inserts_records || prepared.statement.text().empty();
 }
 
 template <class T>
@@ -232,7 +233,7 @@ Task<> Conversation::parse(Message message) {
 Task<> Conversation::bind(Message message) {
   const std::string name(message.text());
   Portal bound{.prepared = statement(std::string(message.text()))};
-  if (std::exchange(parts_.awaits_next, false) && !inserts_records(bound.prepared)) co_await end_batch();
+  if (std::exchange(parts_.awaits_next, false) && !may_be_of_batch(bound.prepared)) co_await end_batch();
   bound.bound_bytes = message.rest().size() + bound.prepared.statement.memory_bytes();
   const std::vector<Type>& types = bound.prepared.parameter_types;
   session_.check_not_aborted(bound.prepared);
@@ -254,7 +255,7 @@ Task<> Conversation::bind(Message message) {
       const std::string_view value = message.bytes(size);
       bound.parameters.push_back(parse_parameter(value, formats.binary(index), types[index],
                                                  declared_oid(bound.prepared, index), options));
-      if (bound.prepared.refuses_unclear_times && types[index].id == TypeId::kTimestamp &&
+      if (bound.prepared.stored_parameters.contains(index) && types[index].id == TypeId::kTimestamp &&
           !formats.binary(index)) {
         format::refuse_unclear_time(value, options);
         const int64_t time = bound.parameters.back().as<int64_t>()[0];
@@ -307,7 +308,7 @@ Task<> Conversation::execute(Message message) {
   if (!inserts_.empty() && !(portals_.has(name) && inserts_.accepts(*portals_.at(name))))
     co_await inserts_.run();
   ++parts_.inserts;
-  parts_.has_others |= !portals_.has(name) || !inserts_records(portals_.at(name)->prepared);
+  parts_.has_others |= !portals_.has(name) || !may_be_of_batch(portals_.at(name)->prepared);
   if (session_.cursor_columns(name)) co_return co_await execute_cursor(name, rows_max);
 
   const std::shared_ptr<Portal> running = portals_.at(name);
