@@ -146,9 +146,32 @@ def test_a_late_record_keeps_its_meaning_through_a_restore(
     if not added_before:
         add_columns(meters)
     meters.node.sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
-    # A backup lacks the load's conventions, without which the value is unclear.
-    saved = meters.node.sql(f"SELECT kwh, extra ->> 'kwh' FROM {meters.table}")
-    assert saved == [(Decimal(1250), None) if added_before else (None, "1.250")]
+    assert meters.node.sql(f"SELECT kwh, extra ->> 'kwh' FROM {meters.table}") == [(Decimal(1250), None)]
+
+
+def test_a_restore_keeps_which_column_was_open_for_a_late_record(
+        make_cluster: Callable[..., Cluster], cluster: Cluster, tmp_path: Path) -> None:
+    meters = Meters(cluster[0], ", open_column = 'extra'", view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN doc jsonb")
+    meters.node.sql(f"CALL seal('{meters.table}', '2026-02-03')")
+    meters.send({"meter": 1, "ts": NINE, "doc": {"w": 5}}, {"meter": 2, "ts": NINE, "doc": {"w": 5}, "a": 1})
+    meters.node.sql(f"ALTER TABLE {meters.table} SET (open_column = 'doc')")
+    cluster.run("backup", tmp_path / "backup")
+    restored = make_cluster()
+    restored.form()
+    restored.run("restore", tmp_path / "backup")
+    restored[0].sql(f"ALTER TABLE {meters.table} ADD COLUMN w int")
+    restored[0].sql(f"CALL restate('{meters.table}', '2026-02-02', '2026-02-03')")
+    assert restored[0].sql(f"SELECT w, doc FROM {meters.table}") == [(None, {"w": 5})] * 2
+
+
+@pytest.mark.xfail(reason="final-3: only the column that is open now has fields", raises=AssertionError)
+def test_a_resend_is_a_duplicate_after_the_open_column_is_reset(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], ", open_column = 'extra'", view=False)
+    meters.save({"meter": 1, "ts": NINE, "x": 1})
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN x int")
+    meters.node.sql(f"ALTER TABLE {meters.table} RESET (open_column)")
+    assert meters.send({"meter": 1, "ts": NINE, "x": 1}).json()["duplicate"] == 1
 
 
 @pytest.mark.parametrize("first_option", ["", ", open_column = 'extra'"])

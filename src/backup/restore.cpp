@@ -180,8 +180,9 @@ class TableRestorer {
         for (size_t row = 0; row < rows.rows; ++row) raw[row] = rows.columns.back().string(row);
         co_await request.write_invalid(std::move(raw), kWritePatience);
       } else {
+        Column matchings = rows.columns.back();
         rows.columns.resize(columns);
-        co_await request.write_aside(std::move(rows), reason, kWritePatience);
+        co_await request.write_aside(std::move(rows), reason, kWritePatience, std::move(matchings));
       }
     }
     if (request.tally()[Outcome::kUnacknowledged] > 0)

@@ -25,7 +25,7 @@ class Source::Reading {
     lsm::ScanSpec spec{.time = {.begin = header_.cutoff}, .columns = std::vector<uint32_t>(columns)};
     std::iota(spec.columns.begin(), spec.columns.end(), 0);
     cursors_ = view.records.scan(spec);
-    // A backup does not hold how each was read, so no restatement could move its fields later.
+    // One from before 0.4.0 does not say which columns it was sent with, and a restore takes it for all.
     cursors_.push_back(std::make_unique<partition::AsideReader>(table, view, bytes_max,
                                                                 partition::AsideReader::OpenFields::kMoved));
   }

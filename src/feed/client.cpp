@@ -81,9 +81,14 @@ Task<std::vector<Outcome>> Request::write_invalid(std::vector<std::string> raw_r
                           {.has_unknown_fields = has_unknown_fields});
 }
 
-Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, Duration patience) {
+Task<std::vector<Outcome>> Request::write_aside(Batch records, Outcome reason, Duration patience,
+                                                Column matchings) {
   check_records(*table_, records);
-  co_return co_await send(std::move(records), reason, patience);
+  format::Spellings spellings;
+  for (uint32_t row = 0; row < records.rows; ++row) {
+    if (!matchings.is_null(row)) spellings.of_row[row] = fmt::format("\n{}", matchings.string(row));
+  }
+  co_return co_await send(std::move(records), reason, patience, {}, std::move(spellings));
 }
 
 Task<std::vector<Outcome>> Request::send(Batch rows, std::optional<Outcome> aside_as, Duration patience,

@@ -93,8 +93,9 @@ class Request {
   Task<std::vector<Outcome>> write_invalid(std::vector<std::string> raw_rows, Duration patience,
                                            bool has_unknown_fields = false);
 
-  // Sets records aside without judging them, as a restore does. It needs an administrator.
-  Task<std::vector<Outcome>> write_aside(Batch records, Outcome reason, Duration patience);
+  // Sets records aside without judging them, as a restore does. It needs an administrator. `matchings` are
+  // as a backup has them, and travel in place of spellings.
+  Task<std::vector<Outcome>> write_aside(Batch records, Outcome reason, Duration patience, Column matchings);
 
   // For a request that is to hold the watermark without writing: returns once it does. It must be no resend.
   Task<> hold();

@@ -133,12 +133,15 @@ AsideWriter::AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_a
       rows_(aside_shape(table).types) {}
 
 void AsideWriter::add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
-                             const Bytes& reading, std::string_view spellings) {
+                             const Bytes& reading, std::string_view spellings,
+                             std::optional<std::string_view> restored_matching) {
   const auto has = [&](size_t i) { return i < records.columns.size() && !records.columns[i].is_null(row); };
   for (uint32_t i = 0; i < table_columns_; ++i)
     has(i) ? rows_[kFirstOfTable + i].append(records.columns[i], row, row + 1)
            : rows_[kFirstOfTable + i].add_null();
-  if (open_column_ && has(*open_column_)) {
+  if (restored_matching) {
+    rows_[kRaw].add_string(*restored_matching);
+  } else if (open_column_ && has(*open_column_)) {
     const auto columns = static_cast<uint32_t>(records.columns.size());
     const Bytes matching = to_stored(StoredMatching{columns, reading, {}, open_column_});
     rows_[kRaw].add_string(absl::Base64Escape({matching.data(), matching.size()}).append(spellings));
@@ -225,7 +228,8 @@ std::optional<Batch> AsideReader::next() {
   if (moved_fields_ && open_fields_ == OpenFields::kMoved)
     arranged = move_fields(*moved_fields_, arranged, stored->columns[kRaw]).records;
   for (const Stored column : {kReason, kFeed, kAt}) arranged.columns.push_back(stored->columns[column]);
-  arranged.columns.push_back(raw_texts_in(*stored));
+  arranged.columns.push_back(open_fields_ == OpenFields::kMoved ? stored->columns[kRaw]
+                                                                : raw_texts_in(*stored));
   return arranged.take(shown);
 }
 

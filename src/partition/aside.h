@@ -21,7 +21,8 @@ class AsideWriter {
   AsideWriter(const TableDef& table, Timestamp now, Timestamp& last_aside_at);
 
   void add_record(const Batch& records, uint32_t row, Outcome reason, std::string_view feed,
-                  const Bytes& reading, std::string_view spellings);
+                  const Bytes& reading, std::string_view spellings,
+                  std::optional<std::string_view> restored_matching = {});
   void add_unparsed(std::string_view raw, std::string_view feed);
   Batch finish() const { return rows_.view(); }
 
@@ -39,7 +40,8 @@ class AsideWriter {
 // often, the more they exceed its memory.
 class AsideReader : public lsm::Cursor {
  public:
-  // Whether a field of the open column is given in the column that has since been added for it.
+  // Whether a field of the open column is given in the column that has since been added for it. If so, a
+  // record has its matching in place of a raw text, for a restore to give back.
   enum class OpenFields : uint8_t { kAsSent, kMoved };
 
   // Batches have the columns of aside_schema(table).

@@ -32,8 +32,10 @@ void set_aside(const Part& part, AsideWriter& aside) {
     if (outcome == Outcome::kInvalid) {
       aside.add_unparsed(record.cells[0].text, write.feeds[row]);
     } else {
+      const std::string_view spellings = write.spellings[row];
+      const bool is_restored = write.aside_as && !spellings.empty();
       aside.add_record(record.as_batch(write.types), 0, outcome, write.feeds[row], write.rows.reading,
-                       write.spellings[row]);
+                       spellings, is_restored ? std::optional(spellings.substr(1)) : std::nullopt);
     }
   }
 }

@@ -37,8 +37,8 @@ struct WriteRows {
   std::optional<Timestamp> event_time;  // Typical of the batch's rows.
   Duration age{};                       // Since the first try.
   Bytes reading;  // A packed format::FieldReading, if the table has an open column and fields have names.
-  format::Spellings spellings;
-  bool is_restored = false;  // The values were stored before, and are taken whatever they are.
+  format::Spellings spellings;  // With `aside_as`: a line end, and then the record's stored matching.
+  bool is_restored = false;     // The values were stored before, and are taken whatever they are.
 
   bool unparsed() const { return aside_as == Outcome::kInvalid; }
   Permission permission() const {

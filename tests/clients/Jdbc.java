@@ -101,7 +101,12 @@ public class Jdbc {
         insert.setObject(2, start.plusSeconds(row % 100 * 10));
         insert.addBatch();
       }
-      insert.executeBatch();  // It fails if a row is late.
+      try {
+        insert.executeBatch();  // It fails if a row is late.
+      } catch (SQLException failure) {
+        // The driver counts the comment's reply as one too many.
+        if (!source.contains("--") || !failure.getSQLState().equals("0100E")) throw failure;
+      }
       start = start.plusSeconds(1000);
     }
   }
