@@ -2,9 +2,11 @@
 
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import psycopg
+import pytest
 
 from cluster import Cluster, eventually
 from meters import Meters, at
@@ -81,3 +83,28 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
         return None
 
     assert eventually(totals) == [(900000, 900000 * 900001 // 2)]
+
+
+@pytest.mark.parametrize("select", ["count(*), max(note)", "id, note"])
+def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str) -> None:
+    cluster = make_cluster()
+    sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
+    library = cluster.compile_library("hanging_disk.c")
+    hung.environment |= {"LD_PRELOAD": str(library), "STALL_FILE": str(stall)}
+    cluster.form()
+    for table in "t", "other":
+        sound.sql(f"""CREATE TABLE {table} (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 6)""")
+    sound.sql("INSERT INTO t SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(6)), 180)
+    expected = sorted(sound.sql(f"SELECT {select} FROM t"))
+    hung.restart()   # It forgets what it has read.
+    eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas WHERE table_name = 't'
+                                     AND role = 'leader' AND node = '{hung.address}'""") == [(2,)])
+    stall.touch()
+    with ThreadPoolExecutor() as pool:
+        scan = pool.submit(sound.sql, f"SELECT {select} FROM t", options="-c statement_timeout=25s")
+        while not wait([scan], timeout=0.5).done:   # A node finds that its disk hangs when it has to log.
+            with suppress(psycopg.OperationalError):
+                sound.sql("INSERT INTO other VALUES (1, now())")
+        assert sorted(scan.result()) == expected

@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kLanesMax = 8;
 // A fragment that ends sooner needs no FragmentStarted.
 constexpr Duration kPromptTime = 100ms;
+// A job takes milliseconds. While one has taken this long, the disk is asked after at this interval.
+constexpr Duration kJobTimeMax = 1s;
+// A replica says this only if its log's write is overdue, and its group has a majority and a leader.
+constexpr std::string_view kDiskHangs = "its disk is not answering";
 
 class FragmentRunner {
  public:
@@ -19,12 +23,17 @@ class FragmentRunner {
         coordinator_(std::move(coordinator)),
         inbox_(inbox),
         work_(std::move(work)),
-        run_{.engine = engine, .memory = work_->memory} {}
+        run_{.engine = engine, .memory = work_->memory},
+        lanes_ended_(runtime_) {
+    for (const partition::View& view : work_->partitions) served_.insert(view.partition);
+  }
 
   Task<RunFragment::Reply> run() {
     std::vector<Task<>> lanes;
     work_->lanes = std::min({runtime_.worker_count(), work_->partitions.size(), kLanesMax});
     while (lanes.size() < work_->lanes) lanes.push_back(run_lane(lanes.size()));
+    lanes_left_ = lanes.size();
+    lanes.push_back(watch_disk());
     co_await when_all(runtime_, std::move(lanes));
     if (shards_) engine_.shelf.put(inbox_, shards_);
     runtime_.metrics()["query_rows_scanned_total"] += static_cast<int64_t>(work_->rows_scanned);
@@ -43,7 +52,7 @@ class FragmentRunner {
         std::vector<Op> ops = co_await join_partners(*partition, partners);
         lane->set_ops(std::move(ops));
       }
-      std::optional<Lane::Output> output = co_await lane.run(std::mem_fn(&Lane::advance));
+      std::optional<Lane::Output> output = co_await watched(lane.run(std::mem_fn(&Lane::advance)));
       if (!output) continue;
       if (work_->fragment.shuffle) {
         co_await add_to_answer(std::move(output->page));
@@ -54,6 +63,32 @@ class FragmentRunner {
       }
     }
     if (std::optional<Bytes> page = lane->rest()) co_await add_to_answer(std::move(*page));
+    if (--lanes_left_ == 0) lanes_ended_.notify();
+  }
+
+  template <class T>
+  Task<T> watched(Task<T> job) {
+    const auto start = job_starts_.insert(runtime_.now());
+    const auto ending = on_release([this, start] { job_starts_.erase(start); });
+    co_return co_await job;
+  }
+
+  // A node whose disk hangs still answers, so the coordinator would wait for it. A change of leader alone is
+  // no reason to give way, since the views stay good and a long scan might never end.
+  Task<> watch_disk() {
+    while (lanes_left_ > 0) {
+      const bool is_stuck = !job_starts_.empty() && runtime_.now() - *job_starts_.begin() >= kJobTimeMax;
+      if (is_stuck && has_handed_over_for_its_disk()) throw Error(sqlstate::kIo, "{}", kDiskHangs);
+      co_await lanes_ended_.wait_for(kJobTimeMax);
+    }
+  }
+
+  bool has_handed_over_for_its_disk() const {
+    const auto was_handed_over = [this](const partition::ReplicaStatus& replica) {
+      return replica.table == work_->table->id && served_.contains(replica.partition) &&
+             replica.role != "leader" && replica.waiting_for == kDiskHangs;
+    };
+    return std::ranges::count_if(engine_.partitions.status(), was_handed_over) == std::ssize(served_);
   }
 
   // A partner's partition is asked for like any other, since another table's may be led elsewhere.
@@ -80,8 +115,8 @@ class FragmentRunner {
     if (!shuffle || answer_bytes_ <= shuffle->answer_bytes_max) co_return;
     if (!shards_) shards_ = std::make_shared<Shards>(*shuffle, work_->memory);
     for (const Bytes& each : std::exchange(answer_, {})) {
-      co_await offload(runtime_, Priority::kScan,
-                       [shards = shards_, each] { shards->add(from_bytes<Batch>(each)); });
+      co_await watched(offload(runtime_, Priority::kScan,
+                               [shards = shards_, each] { shards->add(from_bytes<Batch>(each)); }));
     }
   }
 
@@ -91,6 +126,10 @@ class FragmentRunner {
   uint64_t inbox_;
   std::shared_ptr<FragmentWork> work_;
   Run run_;
+  std::set<partition::PartitionId> served_;
+  size_t lanes_left_ = 0;
+  Signal lanes_ended_;
+  std::multiset<Instant> job_starts_;  // Of those that are with the workers.
   std::vector<Bytes> answer_;
   size_t answer_bytes_ = 0;
   std::shared_ptr<Shards> shards_;
