@@ -1,14 +1,17 @@
 """Backing a cluster up, and restoring it into another."""
 
+import signal
+import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from cluster import Cluster, Node, eventually
+from cluster import PROGRAM, Cluster, Node, eventually
 
 ANN = {"user": "ann", "password": "hers"}
 ROOT = {"user": "root", "password": "his"}
@@ -271,3 +274,46 @@ def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
     target.run("restore", tmp_path / "backup")
     assert target[0].sql("SELECT count(*) FROM a") == [(2000000,)]
     assert target[0].sql("SELECT note FROM t") == [("new" if started_over else "old",)]
+
+
+def test_a_backup_turns_from_a_damaged_replica(cluster: Cluster, tmp_path: Path) -> None:
+    damaged, node = cluster[0], cluster[1]
+    node.sql("""CREATE TABLE a (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 3)""")
+    node.sql("INSERT INTO a SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    eventually(lambda: all(list(damaged.data.glob(f"tables/*/{each}/*.component")) for each in range(3)), 180)
+    damaged.restart()   # It forgets what it has read.
+    eventually(lambda: node.sql(f"""SELECT 1 FROM millrace.replicas
+                                    WHERE role = 'leader' AND node = '{damaged.address}'"""))
+    for path in damaged.data.rglob("*.component"):
+        with suppress(FileNotFoundError), path.open("r+b") as file:   # It may have been merged just now.
+            file.seek(path.stat().st_size // 2)
+            file.write(b"\xff" * 16)
+    assert "200000 records" in cluster.run("backup", tmp_path / "backup").stdout
+
+
+def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tmp_path: Path) -> None:
+    for name, rows in ("a", 500_000), ("b", 10):
+        cluster[0].sql(f"""CREATE TABLE {name} (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                           WITH (event_time = 'ts', partitions = 1)""")
+        cluster[0].sql(f"INSERT INTO {name} SELECT generate_series(1, {rows}), '2020-01-01Z'")
+    founders = list(cluster.nodes)
+    cluster.await_health()
+    newcomers = [cluster.add_node() for _ in founders]
+    for node in newcomers:
+        node.kill()
+    with subprocess.Popen([PROGRAM, "backup", tmp_path / "backup", "--cluster", cluster.addresses], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as backup:
+        while backup.poll() is None and not any(tmp_path.glob("backup/*")):
+            pass
+        backup.send_signal(signal.SIGSTOP)   # It stands for a long one.
+        try:
+            for node in newcomers:
+                node.start()
+            for node in founders:
+                eventually(lambda: not cluster.run("drain", node.address, "--remove", check=False).returncode)
+                node.kill()
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        output = backup.communicate()[0]
+    assert backup.returncode == 0 and "a: 500000 records" in output and "b: 10 records" in output, output

@@ -85,8 +85,12 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
     assert eventually(totals) == [(900000, 900000 * 900001 // 2)]
 
 
-@pytest.mark.parametrize("select", ["count(*), max(note)", "id, note"])
-def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str) -> None:
+@pytest.mark.parametrize("select, writes", [
+    ("count(*), max(note)", True), ("id, note", True),
+    pytest.param("id, note", False, marks=pytest.mark.xfail(
+        reason="core-71: a node with nothing to log does not find that its disk hangs", strict=False))])
+def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
+                                               writes: bool) -> None:
     cluster = make_cluster()
     sound, hung, stall = cluster[0], cluster[1], cluster.directory / "stall"
     library = cluster.compile_library("hanging_disk.c")
@@ -104,7 +108,7 @@ def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Clust
     stall.touch()
     with ThreadPoolExecutor() as pool:
         scan = pool.submit(sound.sql, f"SELECT {select} FROM t", options="-c statement_timeout=25s")
-        while not wait([scan], timeout=0.5).done:   # A node finds that its disk hangs when it has to log.
+        while writes and not wait([scan], timeout=0.5).done:   # So that the node has to log.
             with suppress(psycopg.OperationalError):
                 sound.sql("INSERT INTO other VALUES (1, now())")
         assert sorted(scan.result()) == expected

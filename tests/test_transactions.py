@@ -7,7 +7,7 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from cluster import Cluster, Node
+from cluster import Cluster, Node, eventually
 
 BEFORE = [(1, "north"), (2, "south")]
 RELOAD = "DELETE FROM topo; INSERT INTO topo VALUES (3, 'east'), ({}, 'west')"
@@ -123,3 +123,14 @@ def test_concurrent_changes_all_count(node: Node, shared_cluster: Cluster) -> No
     with ThreadPoolExecutor() as pool:
         list(pool.map(change, range(3)))
     assert node.sql("SELECT count(*), max(length(district)) FROM topo") == [(32, 35)]
+
+
+@pytest.mark.xfail(reason="core-75: a move raises the table's version",
+                   raises=psycopg.errors.SerializationFailure)
+def test_a_move_does_not_fail_a_transaction_that_alters_the_table(cluster: Cluster) -> None:
+    cluster[0].sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 8)""")
+    with cluster[0].connect(autocommit=False) as connection:
+        connection.execute("ALTER TABLE t ADD COLUMN x int")
+        placed = f"SELECT 1 FROM millrace.replicas WHERE node = '{cluster.add_node().address}'"
+        eventually(lambda: cluster[0].sql(placed))

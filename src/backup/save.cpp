@@ -20,8 +20,9 @@ constexpr Duration kChunkTimeout = 60s;
 
 class TableSaver {
  public:
-  TableSaver(Rpc& rpc, partition::TablePtr table)
-      : runtime_(rpc.runtime()), table_(std::move(table)), router_(rpc, [this](auto) { return table_; }) {}
+  // `placed` is the same table, by a catalog that may be newer.
+  TableSaver(Rpc& rpc, partition::TablePtr table, const partition::TablePtr& placed)
+      : runtime_(rpc.runtime()), table_(std::move(table)), router_(rpc, [placed](auto) { return placed; }) {}
 
   Task<SavedTable> run(DroppedViews& dropped_views) {
     const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
@@ -93,8 +94,29 @@ class TableSaver {
   SavedTable saved_;
 };
 
+// Nodes tell of a move, but not once all that held a partition are gone.
+Task<SavedTable> save_table(Rpc& rpc, std::vector<Address> seeds, partition::TablePtr table,
+                            DroppedViews& dropped_views) {
+  for (partition::TablePtr placed = table;;) {
+    std::optional<Error> failure;
+    try {
+      TableSaver saver(rpc, table, placed);
+      co_return co_await saver.run(dropped_views);
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) throw;
+      failure = error;
+    }
+    const Result<catalog::State> present = co_await catalog::fetch_state(rpc, seeds);
+    const partition::TablePtr moved = present ? catalog::find(present->tables, table->id) : nullptr;
+    if (!moved || moved->version <= placed->version || moved->partitions == placed->partitions)
+      throw Error(*failure);
+    placed = moved;
+  }
+}
+
 // Returns the table that failed, and why.
-Task<std::optional<std::pair<partition::TablePtr, Error>>> save_tables(Rpc& rpc, Manifest& manifest,
+Task<std::optional<std::pair<partition::TablePtr, Error>>> save_tables(Rpc& rpc, std::vector<Address> seeds,
+                                                                       Manifest& manifest,
                                                                        const Report& report) {
   // A window is saved before any of its records expires, so those that the records lack are there by then.
   const auto all = std::views::values(manifest.catalog.tables);
@@ -102,8 +124,8 @@ Task<std::optional<std::pair<partition::TablePtr, Error>>> save_tables(Rpc& rpc,
   std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
   for (const partition::TablePtr& table : tables) {
     try {
-      TableSaver saver(rpc, table);
-      const SavedTable& saved = manifest.tables[table->id] = co_await saver.run(manifest.dropped_views);
+      const SavedTable& saved = manifest.tables[table->id] =
+          co_await save_table(rpc, seeds, table, manifest.dropped_views);
       report(fmt::format("Table {}: {} records, and {} set aside", table->name,
                          saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
     } catch (const Error& error) {
@@ -127,7 +149,7 @@ Task<> save(Rpc& rpc, std::vector<Address> seeds, Report report) {
   std::set<partition::TableId> begun;
   // Leaving a dropped table out would give a catalog that never was, without what may have taken its place.
   for (int starts = 1;; ++starts) {
-    const auto failure = co_await save_tables(rpc, manifest, report);
+    const auto failure = co_await save_tables(rpc, seeds, manifest, report);
     if (!failure) break;
     const auto& [table, error] = *failure;
     Result<catalog::State> present = co_await fetch_catalog();

@@ -10,6 +10,9 @@
 namespace millrace::consensus {
 
 struct GroupStatus {
+  // As `waiting`, only if the log's write is overdue, and the group has a majority and a leader.
+  static constexpr const char* kDiskHangs = "its disk is not answering";
+
   enum class Role : uint8_t { kLeader, kFollower, kRecovering };
   // What the group makes of this replica, as far as it knows.
   enum class Standing : uint8_t {

@@ -45,7 +45,7 @@ std::string Replica::why_waiting(const std::vector<Address>& missing) const {
   if (standing == Standing::kJoining) return "it is catching up before it joins";
   if (room() != Room::kEnough || machine_.cannot_persist())
     return "its disk is full, or cannot store what is in the log";
-  if (fitness() == Fitness::kUnfit) return "its disk is not answering";
+  if (fitness() == Fitness::kUnfit) return GroupStatus::kDiskHangs;
   if (fitness() == Fitness::kBehind) return "it is replaying its log";
   if (now() < doubted_until_) return "it has only just been recognised again";
   return {};

@@ -109,6 +109,7 @@ bool Index::may_match(size_t entry, std::span<const Bound> bounds) const {
   for (const Bound& bound : bounds) {
     if (bound.column >= zones.columns.size()) return false;  // Added since, so all NULL.
     const Column& zone = zones.columns[bound.column];
+    if (zone.type.id == TypeId::kJsonb) continue;  // As a key it is sorted by its bytes, not by value.
     const size_t low = 2 * entry;
     const size_t high = low + 1;
     if (bound.high && !zone.is_null(low) && compare_values(zone, low, *bound.high, 0) > 0) return false;

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "lsm/index.h"
 #include "lsm/packed_rows.h"
 #include "lsm/tests/harness.h"
 
@@ -263,6 +264,16 @@ TEST_F(TreeTest, ALookupReadsFewBlocks) {
   const Records found = scan(leader.tree->snapshot(), spec);
   EXPECT_EQ(std::ranges::count(found, "s00021", &Record::sensor), 60);
   EXPECT_LT(found.size(), 120);
+}
+
+// 0.1.0 took such a key. It is sorted by its bytes, so equal values may lie apart.
+TEST(Index, SkipsNoBlockByAJsonbKey) {
+  ColumnBuilder values({TypeId::kJsonb});
+  for (const char* text : {"1.0", "1.00", "1"}) values.add_string(text);
+  const Column one = values.view().take(Rows{2});
+  const Index index{.zones = {{values.view().take(Rows{0, 1})}, 2}};
+  const Bound is_one{0, one, one};
+  EXPECT_TRUE(index.may_match(0, {&is_one, 1}));
 }
 
 TEST_F(TreeTest, KeepsRepeatsWhenRecordsHaveNoIdentity) {

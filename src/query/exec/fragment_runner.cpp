@@ -12,8 +12,7 @@ constexpr size_t kLanesMax = 8;
 constexpr Duration kPromptTime = 100ms;
 // A job takes milliseconds. While one has taken this long, the disk is asked after at this interval.
 constexpr Duration kJobTimeMax = 1s;
-// A replica says this only if its log's write is overdue, and its group has a majority and a leader.
-constexpr std::string_view kDiskHangs = "its disk is not answering";
+constexpr std::string_view kDiskHangs = consensus::GroupStatus::kDiskHangs;
 
 class FragmentRunner {
  public:

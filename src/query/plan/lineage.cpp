@@ -4,6 +4,7 @@
 #include "expr/evaluator.h"
 #include "query/errors.h"
 #include "query/overloaded.h"
+#include "query/plan/scan_bounds.h"
 
 namespace millrace::query {
 namespace {
@@ -28,9 +29,7 @@ Lineage::Lineage(const TableScan& scan)
   if (scan.aside) {
     std::ranges::fill(origins_, kComputed);
   } else {
-    // Equal jsonb values that are spelt differently hash differently.
-    const auto is_jsonb = [&](uint32_t column) { return scan.table->schema[column].type == expr::kJsonb; };
-    if (std::ranges::none_of(scan.table->hash_key, is_jsonb)) hash_key_ = scan.table->hash_key;
+    if (keeps_equal_keys_together(*scan.table)) hash_key_ = scan.table->hash_key;
     never_null_.insert(scan.table->key.begin(), scan.table->key.end());
   }
 }

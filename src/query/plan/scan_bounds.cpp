@@ -70,6 +70,11 @@ TimeRange take_time_range(std::vector<Expr>& terms, uint32_t column) {
   return range;
 }
 
+bool keeps_equal_keys_together(const partition::TableDef& table) {
+  return std::ranges::none_of(
+      table.hash_key, [&](uint32_t column) { return table.schema[column].type.id == TypeId::kJsonb; });
+}
+
 lsm::Bound storage_bound(const expr::Bound& bound) {
   const Batch values{{column_of(bound.values)}, bound.values.size()};
   const Rows order = sorted_rows(values, std::array{SortKey{0}});
@@ -81,6 +86,7 @@ lsm::Bound storage_bound(const expr::Bound& bound) {
 
 std::vector<partition::PartitionId> partitions_with(const partition::TableDef& table,
                                                     std::span<const expr::Bound> bounds) {
+  if (!keeps_equal_keys_together(table)) return table.partition_ids();
   const std::optional<Batch> keys = possible_keys(table, bounds);
   if (!keys || keys->columns.empty()) return table.partition_ids();
   std::vector<uint64_t> hashes(keys->rows);

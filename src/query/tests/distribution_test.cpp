@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "query/exec/admission.h"
+#include "query/plan/scan_bounds.h"
 #include "query/tests/sql_cluster.h"
 
 namespace millrace::query {
@@ -18,6 +19,16 @@ void load(SqlCluster& cluster, int rows) {
       "10)");
   ASSERT_THAT(cluster.sql(fmt::format("INSERT INTO t SELECT i, now() FROM generate_series(1, {}) i", rows)),
               ElementsAre(fmt::format("INSERT 0 {}", rows)));
+}
+
+// 0.1.0 took such a key.
+TEST(Distribution, AJsonbKeyIsSoughtInEveryPartition) {
+  partition::TableDef table{.schema = {{"key", expr::kJsonb}}, .hash_key = {0}};
+  table.partitions.resize(8);
+  const expr::Bound is_one{.column = 0,
+                           .relation = expr::Bound::Relation::kEqual,
+                           .values = {expr::cast(expr::text("1"), expr::kJsonb)}};
+  EXPECT_EQ(partitions_with(table, {&is_one, 1}).size(), 8);
 }
 
 TEST(Distribution, EachPartitionCountsOnceWheneverANodeDies) {
