@@ -82,7 +82,6 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
   FrameWriter writer(write.rows);
   const Instant began = router.runtime().now();
   const std::optional<Timestamp> event_time = typical_time(table, write);
-  std::vector<bool> was_sent(table.partitions.size());
   // Puts the rows in the order of the request.
   const auto request_for = [&](std::span<const PartitionId> partitions, Rows& rows) {
     WriteRows request{.table = table.id,
@@ -92,6 +91,7 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
                       .gathered_for = write.gathered_for,
                       .epoch = write.epoch,
                       .event_time = event_time,
+                      .age = router.runtime().now() - began,
                       .reading = write.reading,
                       .is_restored = write.is_restored};
     Buffer frames;
@@ -100,9 +100,6 @@ Task<> deliver_piece(partition::Router& router, const partition::TableDef& table
     rows.reserve(count);
     frames.reserve(count * write.rows.columns.size() * kLikelyValueBytes);
     for (const PartitionId partition : partitions) {
-      // A first try has no age, or it could pass the sender's earlier ones.
-      if (was_sent[partition]) request.age = router.runtime().now() - began;
-      was_sent[partition] = true;
       const size_t first = rows.size();
       std::ranges::remove_copy_if(rows_of[partition], std::back_inserter(rows), is_answered);
       if (rows.size() == first) continue;

@@ -14,7 +14,6 @@ using partition::Outcome;
 
 // Long enough to ride out a failover.
 constexpr Duration kPatience = 8s;
-constexpr size_t kWritesInFlightMax = 8;
 constexpr size_t kUnzonedKeysMax = 900'000;
 
 class StreamWriter : public Writer {
@@ -41,7 +40,7 @@ class StreamWriter : public Writer {
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
 
   Task<uint64_t> finish() override {
-    co_await wait_for_fewer_than(1);
+    co_await await_last_write();
     const partition::TableId table = request_.table()->id;
     const feed::Tally& tally = request_.tally();
     const auto hold = session_.holds.find(table);
@@ -70,8 +69,9 @@ class StreamWriter : public Writer {
     throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
   }
 
+  // One at a time, or a later row of a key could be saved first.
   Task<> start(Task<std::vector<Outcome>> write) {
-    co_await wait_for_fewer_than(kWritesInFlightMax);
+    co_await await_last_write();
     writes_.spawn(follow(std::move(write)));
   }
 
@@ -100,8 +100,8 @@ class StreamWriter : public Writer {
     }
   }
 
-  Task<> wait_for_fewer_than(size_t writes) {
-    while (writes_.size() >= writes) co_await ended_one_.wait();
+  Task<> await_last_write() {
+    while (writes_.size() > 0) co_await ended_one_.wait();
     if (failure_) rethrow_failure();
     if (const uint64_t rows = request_.tally()[Outcome::kUnacknowledged]; rows > 0) {
       throw Error(sqlstate::kUnavailable,
