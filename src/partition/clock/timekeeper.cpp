@@ -297,7 +297,11 @@ void Timekeeper::apply(const ClockCommand::OpenFeed& command, const Moment& /*mo
 void Timekeeper::apply(const ClockCommand::CloseFeed& command, const Moment& moment) {
   if (!record_.feeds.contains(command.feed))
     throw Error(sqlstate::kInvalidParameter, "the table has no feed \"{}\"", command.feed);
-  take_small_load(command.feed, moment);
+  if (moment.partitions_available) {
+    if (take_small_load(command.feed, moment)) advance(moment);
+  } else {
+    defer_last_median(command.feed, moment);
+  }
   if (record_.is_open(command.feed)) raise(record_.reached_by_closed, least_progress());
   close(command.feed, moment.now);
   end_absences_of(command.feed);
@@ -318,6 +322,7 @@ void Timekeeper::apply(const ClockCommand::RetireFeeds& command, const Moment& m
   add_absences({retired.begin(), retired.end()}, record_.event_time.value_or(kBeginningOfTime));
   // Earlier senders must not.
   record_.reached_by_closed.reset();
+  deferred_by_closed_.reset();
   if (record_.unnamed)
     record_.unnamed->progress = std::min(record_.unnamed->progress, record_.marks.watermark);
 }
@@ -330,15 +335,24 @@ void Timekeeper::close(const std::string& name, Instant now) {
 }
 
 // A load with too few records for a median of its own takes one together with the loads before it.
-void Timekeeper::take_small_load(const std::string& name, const Moment& moment) {
+bool Timekeeper::take_small_load(const std::string& name, const Moment& moment) {
   const std::vector<Timestamp> own = activity_[name].last_records.latest;
   last_loaded_.add({.latest = own});
-  if (own.empty() || has_median(own) || !has_median(last_loaded_.latest) || !moment.partitions_available)
-    return;
+  if (own.empty() || has_median(own) || !has_median(last_loaded_.latest)) return false;
   const Timestamp median =
       std::min({sample_of(last_loaded_.latest).median(), std::ranges::max(own), moment.cluster_time});
   follow_median(name, median, moment);
-  advance(moment);
+  return true;
+}
+
+// Notes how far a closing feed would have taken the watermark, if no partition were missing.
+void Timekeeper::defer_last_median(const std::string& name, const Moment& moment) {
+  std::optional<Timestamp>& progress = record_.feeds.at(name).progress;
+  const std::optional<Timestamp> standing = progress;
+  if (with_new_times_.contains(name)) take_median(name, moment);
+  take_small_load(name, moment);
+  if (record_.is_open(name)) raise(deferred_by_closed_, least_progress());
+  progress = standing;
 }
 
 void Timekeeper::hear_of_node(const NodeReport& report) {
@@ -509,7 +523,8 @@ void Timekeeper::follow_feeds(const Moment& moment) {
   was_held_ = !holds_.limited(kEndOfTime);
   std::optional<Timestamp> watermark;
   if (moment.partitions_available) {
-    take_medians(moment);
+    raise(record_.reached_by_closed, std::exchange(deferred_by_closed_, std::nullopt));
+    for (const std::string& name : std::exchange(with_new_times_, {})) take_median(name, moment);
     give_up_on_silent_feeds(moment);
     const std::optional<Duration> idle_advance = moment.options.idle_advance;
     if (idle_advance && !moment.time_may_be_ahead && moment.now - delivered_at_ >= *idle_advance &&
@@ -542,18 +557,16 @@ void Timekeeper::note_restated(const Census& census) {
   }
 }
 
-void Timekeeper::take_medians(const Moment& moment) {
-  for (const std::string& name : std::exchange(with_new_times_, {})) {
-    const Activity& activity = activity_.at(name);
-    TimeSample times;
-    for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
-    if (times.records() < TimeSample::kRecordsMin - 0.5) times = sample_of(activity.last_records.latest);
-    if (times.empty()) continue;
-    const Timestamp median = std::min(times.median(), moment.cluster_time);
-    raise(record_.event_time, median);
-    if (times.records() < TimeSample::kRecordsMin - 0.5) continue;
-    follow_median(name, median, moment);
-  }
+void Timekeeper::take_median(const std::string& name, const Moment& moment) {
+  const Activity& activity = activity_.at(name);
+  TimeSample times;
+  for (const auto& [heard_at, sample] : activity.last_second) times.add(sample);
+  if (times.records() < TimeSample::kRecordsMin - 0.5) times = sample_of(activity.last_records.latest);
+  if (times.empty()) return;
+  const Timestamp median = std::min(times.median(), moment.cluster_time);
+  raise(record_.event_time, median);
+  if (times.records() < TimeSample::kRecordsMin - 0.5) return;
+  follow_median(name, median, moment);
 }
 
 void Timekeeper::give_up_on_silent_feeds(const Moment& moment) {

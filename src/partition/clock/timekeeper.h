@@ -136,7 +136,8 @@ class Timekeeper {
   void raise_progress(const std::string& name, Timestamp to, std::optional<Timestamp> incomplete_through);
   void follow_median(const std::string& name, Timestamp median, const Moment& moment);
   void close(const std::string& name, Instant now);
-  void take_small_load(const std::string& name, const Moment& moment);
+  bool take_small_load(const std::string& name, const Moment& moment);
+  void defer_last_median(const std::string& name, const Moment& moment);
   void follow_feeds(const Moment& moment);
   void move_watermark(std::optional<Timestamp> to);
   void add_absences(const std::vector<std::string>& names, Timestamp through = kEndOfTime);
@@ -145,7 +146,7 @@ class Timekeeper {
   void end_absences(const std::function<bool(const Absence&)>& is_back);
   void end_absences_of(const std::string& name);
   void note_delivery(const Moment& moment);
-  void take_medians(const Moment& moment);
+  void take_median(const std::string& name, const Moment& moment);
   void give_up_on_silent_feeds(const Moment& moment);
   std::optional<Timestamp> least_progress() const;
   void raise_cutoff(Timestamp cutoff);
@@ -192,6 +193,8 @@ class Timekeeper {
   bool was_held_ = false;  // When the watermark last tried to move.
   bool waits_for_writes_ = false;
   TimeSample last_loaded_;  // The last records of feeds that have closed.
+  // What the record's `reached_by_closed` rises to, once no partition is missing.
+  std::optional<Timestamp> deferred_by_closed_;
 
   // The time in this term during which feeds were delivering and could be heard. Silence is measured in it.
   Duration delivery_{};

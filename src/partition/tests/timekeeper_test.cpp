@@ -170,6 +170,78 @@ TEST_F(TimekeeperTest, DefaultProgressStandsStillWhileAPartitionHasNoMajority) {
   EXPECT_EQ(marks().watermark, at(70));
 }
 
+class ClosingWhileAPartitionIsMissing : public TimekeeperTest {
+ protected:
+  void SetUp() override { moment_.partitions_available = false; }
+  void load(const std::string& feed, size_t records, int64_t second) {
+    send(feed, std::vector(records, second));
+    perform(ClockCommand::CloseFeed{feed});
+  }
+  void bring_it_back() {
+    moment_.partitions_available = true;
+    wait(1s);
+  }
+};
+
+TEST_F(ClosingWhileAPartitionIsMissing, ALoadCountsOnceItIsBack) {
+  load("north", 5, 100);
+  wait(60s);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  EXPECT_EQ(keeper_.record().feeds.at("north").progress, std::nullopt);
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(70));
+}
+
+TEST_F(ClosingWhileAPartitionIsMissing, SoDoSmallLoads) {
+  load("north", 3, 100);
+  load("north", 3, 100);
+  EXPECT_EQ(marks().watermark, std::nullopt);
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(70));
+}
+
+TEST_F(ClosingWhileAPartitionIsMissing, ItCountsNoFurtherThanTheOtherFeedsHadCome) {
+  state("south", 50);
+  load("north", 5, 100);
+  perform(ClockCommand::CloseFeed{"south"});
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(50));
+}
+
+TEST_F(ClosingWhileAPartitionIsMissing, ItPassesNoFeedThatHasOpenedSince) {
+  load("north", 5, 100);
+  state("north", 20);
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(20));
+}
+
+TEST_F(ClosingWhileAPartitionIsMissing, NorOneThatWasThenRetired) {
+  load("north", 5, 100);
+  state("south", 20);
+  perform(ClockCommand::RetireFeeds{{"south"}});
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(20));
+}
+
+TEST_F(ClosingWhileAPartitionIsMissing, AStalledRequestThatItPassedIsMarked) {
+  state("north", 100);
+  FeedReport report{.feed = "north", .incomplete_through = at(200)};
+  report.times.add(std::vector(5, micros(at(200))));
+  hear(report);
+  perform(ClockCommand::CloseFeed{"north"});
+  bring_it_back();
+  EXPECT_EQ(marks().watermark, at(170));
+  EXPECT_THAT(marks().absences, ElementsAre(Absence{"north", at(100), at(170)}));
+}
+
+// Expected to fail (core-73): progress that waits for a partition is not in the clock's record.
+TEST_F(ClosingWhileAPartitionIsMissing, ALoadCountsAfterAFailoverToo) {
+  load("north", 5, 100);
+  fail_over();
+  bring_it_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks().watermark, at(70)), "watermark");
+}
+
 TEST_F(TimekeeperTest, ASilentFeedIsGivenUpOnlyWhileOthersDeliver) {
   state("south", 100);
   state("north", 100);
