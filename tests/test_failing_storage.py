@@ -1,6 +1,7 @@
 """One node's storage fails beside two sound replicas."""
 
 import shutil
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -9,7 +10,8 @@ import psycopg
 import pytest
 
 from cluster import Cluster, eventually
-from meters import Meters, at
+from meters import Meters, at, reading
+from test_waiting_groups import set_disk
 
 
 def test_a_replica_whose_folder_is_gone_is_rebuilt(make_cluster: Callable[..., Cluster]) -> None:
@@ -112,3 +114,26 @@ def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Clust
             with suppress(psycopg.OperationalError):
                 sound.sql("INSERT INTO other VALUES (1, now())")
         assert sorted(scan.result()) == expected
+
+
+def test_dropping_a_table_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    old = Meters(cluster[0], view=False, partitions=64)
+    old.save(*(reading(meter, 1) for meter in range(2000)))
+    eventually(lambda: all(len(list(node.data.glob("tables/*/*/manifest"))) == 128 for node in cluster.nodes))
+    folders = [folder for node in cluster.nodes for folder in node.data.glob("tables/*")]
+    live = Meters(cluster[0], view=False, partitions=1)
+    live.save(reading(0, 1))
+    for node in cluster.nodes:
+        set_disk(node, sync_ms=200)
+    began = time.monotonic()
+    cluster[0].sql(f"DROP TABLE {old.table}")
+    live.save(reading(1, 1))
+    assert time.monotonic() - began < 20   # One sync for each of the trees would take longer.
+    for node in cluster.nodes:
+        set_disk(node)
+    eventually(lambda: not any(list(folder.glob("*")) for folder in folders))
+    eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))

@@ -1,6 +1,5 @@
 #include "lsm/folder.h"
 
-#include <filesystem>
 #include <set>
 
 #include "lsm/manifest.h"
@@ -114,15 +113,12 @@ void Folder::close() {
   closed_ = true;
 }
 
-void Folder::destroy() {
+void Folder::destroy(Burial& burial) {
   const std::unique_lock lock(mutex_);
   closed_ = true;
   if (!disk().exists(directory_)) return;
-  const std::string grave = fmt::format("{}/{:016x}", Storage::kTrash, storage_->runtime.random());
-  disk().make_directory(Storage::kTrash);
-  disk().rename(directory_, grave);
+  directory_ = burial.bury(directory_);
   destroyed_ = true;
-  disk().sync_directory(std::filesystem::path(std::exchange(directory_, grave)).parent_path());
 }
 
 }  // namespace millrace::lsm

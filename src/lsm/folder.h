@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/runtime.h"
+#include "lsm/burial.h"
 #include "lsm/cache.h"
 #include "lsm/tuning.h"
 
@@ -78,7 +79,7 @@ class Folder : public std::enable_shared_from_this<Folder> {
   // On the loop. From here on files can be read but not made, so another tree may take the directory.
   void close();
   // Closes the folder, and deletes it once nothing refers to it.
-  void destroy();
+  void destroy(Burial& burial);
 
  private:
   Disk& disk() const { return storage_->runtime.disk(); }

@@ -53,7 +53,7 @@ class Store {
   // These two replace everything, so no apply() may be running. `components` are copies of the manifest's.
   Task<> adopt(Manifest manifest, Components components);
   Task<> install(Bytes meta, std::vector<std::string> paths);
-  void destroy() { folder_->destroy(); }
+  void destroy(Burial& burial) { folder_->destroy(burial); }
 
  private:
   void show(Manifest head, Components components);

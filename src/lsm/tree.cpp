@@ -297,10 +297,10 @@ Task<> Tree::install(Bytes meta, std::vector<std::string> paths) {
   return impl_->install(std::move(meta), std::move(paths));
 }
 
-void Tree::destroy() {
+void Tree::destroy(Burial& burial) {
   impl_->stop_background();
   try {
-    impl_->store.destroy();
+    impl_->store.destroy(burial);
   } catch (const Error& error) {
     spdlog::warn("cannot delete a dropped tree: {}", error.message());
   }

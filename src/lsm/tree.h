@@ -9,6 +9,7 @@
 
 #include "base/task.h"
 #include "lsm/arrival.h"
+#include "lsm/burial.h"
 #include "lsm/courier.h"
 #include "lsm/scheduler.h"
 #include "lsm/snapshot.h"
@@ -129,7 +130,7 @@ class Tree {
   // meanwhile, and end the task before the tree. Throws if a file is damaged or missing.
   Task<> install(Bytes meta, std::vector<std::string> paths);
   // Deletes the tree's directory, in the background. Only the destructor may follow.
-  void destroy();
+  void destroy(Burial& burial);
 
  private:
   class Impl;

@@ -53,7 +53,8 @@ void HostedTable::update(TablePtr table) {
     } else if (held) {
       replica->second->follow_table();
     } else {
-      replica->second->destroy();
+      lsm::Burial burial(context_.runtime);
+      replica->second->destroy(burial);
       replicas_.erase(replica);
     }
   }
@@ -95,7 +96,10 @@ void HostedTable::follow_views(ViewDemands views) {
 
 void HostedTable::destroy() {
   tasks_.cancel();
-  for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy();
+  {
+    lsm::Burial burial(context_.runtime);
+    for (const auto& [id, replica] : std::exchange(replicas_, {})) replica->destroy(burial);
+  }
   if (clock_replica_) std::exchange(clock_replica_, nullptr)->destroy();
   for (const std::shared_ptr<ShardGroup>& group : std::exchange(shard_groups_, {})) {
     if (group) group->destroy();

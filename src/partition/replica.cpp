@@ -38,10 +38,10 @@ void Replica::close() {
   group_ = nullptr;
 }
 
-void Replica::destroy() {
+void Replica::destroy(lsm::Burial& burial) {
   close();
   groups_.drop(id_);
-  store_.destroy();
+  store_.destroy(burial);
 }
 
 void Replica::follow_table() {

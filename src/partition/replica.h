@@ -28,7 +28,7 @@ class Replica : private consensus::StateMachine {
   Task<std::optional<View>> read(ReadLevel level, Instant deadline);
 
   // Stops the replica, which then leads nothing and whose reads end, and deletes its log and files.
-  void destroy();
+  void destroy(lsm::Burial& burial);
   // Stops it, and leaves its log and files.
   void close();
 

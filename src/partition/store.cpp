@@ -111,9 +111,9 @@ Task<> Store::install(consensus::ReceivedSnapshot snapshot) {
   if (damaged()) throw Error(sqlstate::kDamaged, "more damage was found while the snapshot was installed");
 }
 
-void Store::destroy() {
-  records_.destroy();
-  aside_.destroy();
+void Store::destroy(lsm::Burial& burial) {
+  records_.destroy(burial);
+  aside_.destroy(burial);
 }
 
 }  // namespace millrace::partition

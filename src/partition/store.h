@@ -43,7 +43,7 @@ class Store {
   consensus::Snapshot snapshot() const;
   bool holds(std::string_view file) const { return records_.holds(file) || aside_.holds(file); }
   Task<> install(consensus::ReceivedSnapshot snapshot);
-  void destroy();
+  void destroy(lsm::Burial& burial);
 
  private:
   void adopt(const Bytes& header);

@@ -305,7 +305,10 @@ TEST_F(TreeTest, ASnapshotOutlivesMergesAndItsTree) {
   std::optional<Snapshot> snapshot = leader.tree->snapshot();
   const Records expected = sorted(written);
   stream(600);
-  leader.tree->destroy();
+  {
+    Burial burial(leader.machine.runtime());
+    leader.tree->destroy(burial);
+  }
   world.run_for(10s);
   EXPECT_EQ(scan(*snapshot), expected);
   snapshot.reset();
