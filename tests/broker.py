@@ -18,21 +18,27 @@ _BROKER_ID = 1
 
 
 class Broker:
-    def __init__(self) -> None:
+    def __init__(self, brokers: int = 1) -> None:
         config = ctypes.c_void_p(_library.rd_kafka_conf_new())
         _library.rd_kafka_conf_set(config, b"log_level", b"0", None, ctypes.c_size_t(0))
         self._handle = ctypes.c_void_p(_library.rd_kafka_new(0, config, None, ctypes.c_size_t(0)))
-        self._mock = ctypes.c_void_p(_library.rd_kafka_mock_cluster_new(self._handle, 1))
+        self._mock = ctypes.c_void_p(_library.rd_kafka_mock_cluster_new(self._handle, brokers))
         self.address: str = _library.rd_kafka_mock_cluster_bootstraps(self._mock).decode()
 
     def create_topic(self, topic: str, partitions: int) -> None:
         assert _library.rd_kafka_mock_topic_create(self._mock, topic.encode(), partitions, 1) == 0
 
-    def stop(self) -> None:
-        _library.rd_kafka_mock_broker_set_down(self._mock, _BROKER_ID)
+    def place(self, topic: str, leaders: Iterable[int], group: str) -> None:
+        """Gives each partition its broker, counted from 1, and the group the first."""
+        _library.rd_kafka_mock_coordinator_set(self._mock, b"group", group.encode(), _BROKER_ID)
+        for partition, leader in enumerate(leaders):
+            _library.rd_kafka_mock_partition_set_leader(self._mock, topic.encode(), partition, leader)
 
-    def start(self) -> None:
-        _library.rd_kafka_mock_broker_set_up(self._mock, _BROKER_ID)
+    def stop(self, broker: int = _BROKER_ID) -> None:
+        _library.rd_kafka_mock_broker_set_down(self._mock, broker)
+
+    def start(self, broker: int = _BROKER_ID) -> None:
+        _library.rd_kafka_mock_broker_set_up(self._mock, broker)
 
     def produce(self, topic: str, partition: int, messages: Iterable[str | bytes], *options: str) -> None:
         data = b"|".join(text.encode() if isinstance(text, str) else text for text in messages)

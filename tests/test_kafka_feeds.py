@@ -1,4 +1,4 @@
-"""What becomes of a subscription's feeds when it is dropped."""
+"""What becomes of a subscription's feeds when it is dropped, or when one of its brokers is down."""
 
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -63,3 +63,70 @@ def test_the_feeds_of_a_topic_that_is_taken_out_close(topic: Topic) -> None:
     topic.node.sql(create % name)
     eventually(lambda: topic.feeds()[f"{name}/other/0"] == "closed", 20)
     assert topic.feeds()[f"{name}/{name}/0"] == "open"
+
+
+@pytest.fixture
+def spread(cluster: Cluster) -> Iterator[Topic]:
+    """Partitions 0 and 1 are on the first broker and 2 is on the second. Each has readings of time 10."""
+    with closing(Broker(brokers=2)) as broker:
+        made = Topic(cluster[0], broker, partitions=3)
+        broker.place(made.table, [1, 1, 2], group=made.table)
+        for partition in range(3):
+            made.produce(partition, [10])
+        yield made
+
+
+def states(topic: Topic) -> list[str]:
+    return [state for _, state in sorted(topic.feeds().items())]
+
+
+@pytest.mark.parametrize("leader", [2, -1], ids=["unreachable", "leaderless"])
+def test_an_idle_partition_follows_though_another_broker_is_down(spread: Topic, leader: int) -> None:
+    def progress() -> list[object]:
+        return [time for (time,) in spread.node.sql("SELECT progress FROM millrace.feeds ORDER BY feed")]
+
+    def follows() -> bool:
+        spread.produce(0, [100])
+        busy, idle, _ = progress()
+        return busy == idle != before
+
+    spread.subscribe(", readers = 1, idle_after = '1 second'")
+    eventually(lambda: [spread.committed(partition) for partition in range(3)] == [5] * 3)
+    eventually(lambda: spread.watermark() == at(5))
+    before = progress()[2]
+    spread.broker.stop(2)
+    spread.broker.place(spread.table, [1, 1, leader], group=spread.table)
+    eventually(lambda: spread.readers("state") == [("failing",)])
+    eventually(follows)
+    assert (progress()[2], spread.watermark()) == (before, at(5))
+    assert spread.readers("state, lag, error IS NOT NULL") == [("failing", None, True)]
+    spread.broker.place(spread.table, [1, 1, 2], group=spread.table)
+    spread.broker.start(2)
+    eventually(lambda: spread.watermark() == at(95) and spread.readers("state, lag") == [("running", 0)])
+
+
+def test_silent_feeds_stay_so_if_a_reader_starts_while_a_broker_is_down(cluster: Cluster,
+                                                                        spread: Topic) -> None:
+    def time_out() -> bool:
+        spread.produce(0, [20])
+        return states(spread) == ["open", "silent", "silent"]
+
+    def goes_on() -> bool:
+        spread.produce(0, [100])
+        return spread.watermark() == at(95)
+
+    spread.subscribe(", readers = 1")
+    eventually(lambda: [spread.committed(partition) for partition in range(3)] == [5] * 3)
+    spread.node.sql(f"ALTER TABLE {spread.table} SET (feed_timeout = '3 seconds')")
+    eventually(time_out)
+    spread.node.sql(f"ALTER TABLE {spread.table} SET (feed_timeout = '1 hour')")
+    spread.broker.stop(2)
+    cluster.restart()
+    spread.produce(0, [100])
+    eventually(lambda: spread.count() == 25)
+    assert states(spread) == ["open", "silent", "silent"]
+    eventually(goes_on)
+    eventually(lambda: spread.readers("state") == [("failing",)])
+    spread.broker.start(2)
+    spread.produce(2, [100])
+    eventually(lambda: spread.count() == 30 and states(spread) == ["open", "silent", "open"])

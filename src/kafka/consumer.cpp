@@ -8,6 +8,7 @@
 #include <syslog.h>
 
 #include <array>
+#include <future>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -19,6 +20,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kBrokerTimeoutMillis = 3000;
+constexpr int32_t kNoLeader = -1;
 constexpr std::chrono::milliseconds kWaitForFirst = 500ms;
 // Large batches are what makes a record cheap in every later stage.
 constexpr std::chrono::milliseconds kWaitForMore = 50ms;
@@ -189,20 +191,31 @@ Consumer::Consumer(Properties properties, Purpose purpose, size_t queue_bytes) {
 
 Consumer::~Consumer() { rd_kafka_destroy(handle_); }
 
-Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& name) {
+Result<std::vector<TopicPartition>> Consumer::list_partitions(const std::string& topic) {
+  const Result<Leaders> leaders = list_leaders(topic);
+  if (!leaders) return std::unexpected(leaders.error());
+  const auto partitions = std::views::keys(*leaders);
+  return std::vector(partitions.begin(), partitions.end());
+}
+
+Result<Consumer::Leaders> Consumer::list_leaders(const std::string& name) {
   const std::string what = "topic " + name;
   const Owned<rd_kafka_topic_t, rd_kafka_topic_destroy> topic(rd_kafka_topic_new(handle_, name.c_str(), {}));
   if (!topic) expect_success(rd_kafka_last_error(), what);
   const rd_kafka_metadata_t* answer = nullptr;
   expect_success(rd_kafka_metadata(handle_, 0, topic.get(), &answer, kBrokerTimeoutMillis), what);
   const Owned<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> metadata(answer);
-  std::vector<TopicPartition> partitions;
+  Leaders leaders;
   for (const rd_kafka_metadata_topic_t& found : std::span(metadata->topics, metadata->topic_cnt)) {
     if (found.err != RD_KAFKA_RESP_ERR_NO_ERROR)
       return fail(kNoSuchPartition, "{}: {}", what, rd_kafka_err2str(found.err));
-    for (int32_t number = 0; number < found.partition_cnt; ++number) partitions.push_back({name, number});
+    for (int32_t number = 0; number < found.partition_cnt; ++number) leaders[{name, number}] = kNoLeader;
+    for (const rd_kafka_metadata_partition_t& partition : std::span(found.partitions, found.partition_cnt)) {
+      if (const auto entry = leaders.find({name, partition.id}); entry != leaders.end())
+        entry->second = partition.leader;
+    }
   }
-  return partitions;
+  return leaders;
 }
 
 Offsets Consumer::first_offsets(const std::vector<TopicPartition>& partitions) {
@@ -213,15 +226,38 @@ Offsets Consumer::end_offsets(const std::vector<TopicPartition>& partitions) {
   return offsets_at(partitions, RD_KAFKA_OFFSET_END);
 }
 
-Offsets Consumer::high_watermarks(const std::vector<TopicPartition>& partitions) {
-  // Nothing else takes its errors off the queue.
-  while (Message(rd_kafka_consumer_poll(handle_, 0))) {
-  }
+// librdkafka gives all the offsets of a call or none, so each leader gets a call, and all at the same time.
+Ends Consumer::reachable_ends(const std::vector<TopicPartition>& partitions) {
   // A consumer that does not fetch might not learn of new partitions and leaders for minutes.
   std::set<std::string> topics;
   for (const TopicPartition& partition : partitions) topics.insert(partition.topic);
-  for (const std::string& topic : topics) std::ignore = list_partitions(topic);
-  return end_offsets(partitions);
+  Leaders leaders;
+  for (const std::string& topic : topics) leaders.merge(list_leaders(topic).value_or(Leaders()));
+  std::map<int32_t, std::vector<TopicPartition>> shares;
+  for (const TopicPartition& partition : partitions)
+    shares[leaders.contains(partition) ? leaders.at(partition) : kNoLeader].push_back(partition);
+
+  std::vector<std::future<Offsets>> answers;
+  answers.reserve(shares.size());
+  for (const std::vector<TopicPartition>& share : std::views::values(shares))
+    answers.push_back(std::async(std::launch::async, [this, &share] { return end_offsets(share); }));
+  Ends ends;
+  for (std::future<Offsets>& answer : answers) {
+    try {
+      ends.offsets.merge(answer.get());
+    } catch (const Error& error) {
+      if (!error.is(sqlstate::kUnavailable)) throw;
+      ends.failure = error;
+    }
+  }
+  return ends;
+}
+
+Ends Consumer::high_watermarks(const std::vector<TopicPartition>& partitions) {
+  // Nothing else takes its errors off the queue.
+  while (Message(rd_kafka_consumer_poll(handle_, 0))) {
+  }
+  return reachable_ends(partitions);
 }
 
 Offsets Consumer::offsets_at(const std::vector<TopicPartition>& partitions, int64_t end) {

@@ -24,6 +24,12 @@ struct Messages {
   std::optional<Error> stop;
 };
 
+// Where the logs end, for the partitions whose brokers have answered.
+struct Ends {
+  Offsets offsets;
+  std::optional<Error> failure;  // Why some are missing.
+};
+
 // Several threads may use it at once. Calls that wait for a broker say so, and throw kUnavailable if it does
 // not answer. Destroying it may also wait.
 class Consumer {
@@ -46,8 +52,10 @@ class Consumer {
   // Wait. For each partition, the offset of its oldest message, and the one that its next will have.
   Offsets first_offsets(const std::vector<TopicPartition>& partitions);
   Offsets end_offsets(const std::vector<TopicPartition>& partitions);
-  // Waits. The ends, counting what an open transaction keeps from readers, as end_offsets() may not.
-  Offsets high_watermarks(const std::vector<TopicPartition>& partitions);
+  // Waits. As end_offsets(), but a broker that fails takes only its own partitions out of the answer.
+  Ends reachable_ends(const std::vector<TopicPartition>& partitions);
+  // Waits. The same, counting what an open transaction keeps from readers, as the others may not.
+  Ends high_watermarks(const std::vector<TopicPartition>& partitions);
 
   // Waits. The group's, for those that have one.
   Bookmarks committed(const std::vector<TopicPartition>& partitions);
@@ -70,6 +78,9 @@ class Consumer {
   std::string take_complaint();
 
  private:
+  using Leaders = std::map<TopicPartition, int32_t>;
+
+  Result<Leaders> list_leaders(const std::string& topic);
   Offsets offsets_at(const std::vector<TopicPartition>& partitions, int64_t end);
   void complain(std::string_view complaint);
   void unassign(const TopicPartition& partition);

@@ -191,22 +191,25 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
   });
 }
 
-// One that is known already, and has nothing to read, is left as it is: it may have timed out.
+// One that is known already, and has nothing to read, is left as it is: it may have timed out. So is one that
+// has timed out and whose broker does not answer.
 Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts) {
   std::vector<TopicPartition> known;
   std::ranges::copy_if(partitions, std::back_inserter(known), [&](const TopicPartition& partition) {
     const std::string& state = states[feed_of(partition)];
     return (state == "open" || state == "silent") && starts.contains(partition);
   });
-  const Offsets ends = co_await blocking(runtime_, [consumer = consumer_, known] {
+  const Ends ends = co_await blocking(runtime_, [consumer = consumer_, known] {
     try {
-      return consumer->end_offsets(known);
+      return consumer->reachable_ends(known);
     } catch (const Error&) {
-      return Offsets();  // A partition without a leader must not keep the others from being read.
+      return Ends();  // Reading must start all the same, so all are opened.
     }
   });
   std::erase_if(partitions, [&](const TopicPartition& partition) {
-    return ends.contains(partition) && ends.at(partition) == starts.at(partition).next_offset;
+    if (ends.offsets.contains(partition))
+      return ends.offsets.at(partition) == starts.at(partition).next_offset;
+    return ends.failure && starts.contains(partition) && states[feed_of(partition)] == "silent";
   });
   co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, [&](size_t i) {
     return partition::open_feed(router_, table_, feed_of(partitions[i]));
@@ -437,14 +440,15 @@ Task<> Reader::watch() {
     if (feed.state != "closed") furthest = std::max(furthest, feed.progress);
   }
   const auto mine = std::views::keys(positions_);
-  const Offsets ends =
+  const Ends ends =
       co_await blocking(runtime_, [gauge = gauge_, partitions = std::vector(mine.begin(), mine.end())] {
         return gauge->high_watermarks(partitions);
       });
 
   status_.lag = 0;
+  if (ends.failure) status_.lag.reset();
   std::vector<Task<>> reports;
-  for (const auto& [partition, end] : ends) {
+  for (const auto& [partition, end] : ends.offsets) {
     Position& position = positions_.at(partition);
     const std::optional<int64_t>& acknowledged = position.acknowledged;
     status_.lag = status_.lag && acknowledged
@@ -462,6 +466,7 @@ Task<> Reader::watch() {
     }
   }
   co_await when_all(runtime_, std::move(reports));
+  if (ends.failure) throw Error(*ends.failure);
 }
 
 Task<> Reader::report(TopicPartition partition, Progress progress) {
