@@ -7,6 +7,54 @@ namespace millrace::window {
 namespace {
 
 constexpr Duration kSetsRememberedFor = 1min;
+// While a pull has taken this long, the disk is asked after at this interval.
+constexpr Duration kLookAtDiskEvery = 1s;
+// A replica says this only if its log's write is overdue, and its group has a majority and a leader.
+constexpr std::string_view kDiskHangs = "its disk is not answering";
+
+bool has_handed_over_for_its_disk(const Context& context, partition::TableId table) {
+  bool hangs = false;
+  for (const partition::ReplicaStatus& replica : context.partitions.status()) {
+    if (replica.table != table) continue;
+    if (replica.role == "leader") return false;
+    hangs |= replica.waiting_for == kDiskHangs;
+  }
+  return hangs;
+}
+
+// A node whose disk hangs still answers, so a merger would wait for it. A change of leader alone is no reason
+// to give way, since the views stay good and a long pull might never end.
+Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::TableId table,
+                                         Task<PullPanes::Reply> answer) {
+  const Future<std::exception_ptr> ended(context.runtime);
+  PullPanes::Reply reply;
+  const auto work = [&]() -> Task<> {
+    try {
+      reply = co_await answer;
+      ended.set(nullptr);
+    } catch (...) {
+      ended.set(std::current_exception());
+    }
+  };
+  const auto watch = [&]() -> Task<> {
+    do {
+      co_await sleep(context.runtime, kLookAtDiskEvery);
+    } while (!has_handed_over_for_its_disk(context, table));
+    ended.set(std::make_exception_ptr(Error(sqlstate::kUnavailable, "{}", kDiskHangs)));
+  };
+  TaskScope tasks;
+  tasks.spawn(work());
+  tasks.spawn(watch());
+  if (const std::exception_ptr failure = co_await ended) std::rethrow_exception(failure);
+  co_return reply;
+}
+
+// A merger asks again for as long as it takes. A reader would fail if its pull had outlasted its patience.
+Task<PullPanes::Reply> watched(const Context& context, const PullTerms& terms,
+                               Task<PullPanes::Reply> answer) {
+  if (terms.purpose == PullTerms::Purpose::kOnce) return answer;
+  return unless_disk_hangs(context, terms.table, std::move(answer));
+}
 
 // The catalog may not have told this node of a new table yet.
 void check_known(const Context& context, partition::TableId table) {
@@ -95,17 +143,20 @@ Task<PullPanes::Reply> PaneServer::answer_with(PullPanes request, Find find) {
 }
 
 Task<PullPanes::Reply> PaneServer::answer(PullPanes request) {
-  return answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_));
+  const PullTerms terms = request.terms;
+  return watched(context_, terms,
+                 answer_with(std::move(request), std::bind_front(&PaneCache::answer, &cache_)));
 }
 
 Task<GatherPanes::Reply> PaneServer::answer(GatherPanes request) {
-  return answer_with(std::move(request.pull), [this, patience = request.patience](
-                                                  PullPanes asked, std::vector<PaneCache::Known> sets) {
+  const PullTerms terms = request.pull.terms;
+  const auto find = [this, patience = request.patience](PullPanes asked, std::vector<PaneCache::Known> sets) {
     Pull pull{asked.terms};
     for (size_t i = 0; PanesWanted& wanted : asked.sets)
       pull.sets.push_back({sets[i++].set, wanted.range, std::move(wanted.receipts), wanted.is_readers});
     return gather(context_, std::move(pull), std::move(asked.partitions), patience);
-  });
+  };
+  return watched(context_, terms, answer_with(std::move(request.pull), find));
 }
 
 Task<SurveyRecords::Reply> PaneServer::answer(SurveyRecords request) const {
