@@ -143,6 +143,16 @@ std::shared_ptr<void> Host::yield_to_finals(Precedence::FinalsAreLate are_late) 
   return on_release([this] { finals_are_late_ = nullptr; });
 }
 
+bool Host::has_handed_over_for_its_disk(TableId table) const {
+  const auto hosted = tables_.find(table);
+  if (hosted == tables_.end()) return false;
+  const auto replicas = std::views::values(hosted->second->replicas());
+  return std::ranges::none_of(replicas, [](const auto& replica) { return replica->group().leading(); }) &&
+         std::ranges::any_of(replicas, [](const auto& replica) {
+           return replica->group().status().waiting == consensus::GroupStatus::kDiskHangs;
+         });
+}
+
 std::vector<ReplicaStatus> Host::status() const {
   constexpr std::string_view kRoles[] = {"leader", "follower", "recovering"};
   std::vector<ReplicaStatus> status;

@@ -12,7 +12,6 @@ constexpr size_t kLanesMax = 8;
 constexpr Duration kPromptTime = 100ms;
 // A job takes milliseconds. While one has taken this long, the disk is asked after at this interval.
 constexpr Duration kJobTimeMax = 1s;
-constexpr std::string_view kDiskHangs = consensus::GroupStatus::kDiskHangs;
 
 class FragmentRunner {
  public:
@@ -23,9 +22,7 @@ class FragmentRunner {
         inbox_(inbox),
         work_(std::move(work)),
         run_{.engine = engine, .memory = work_->memory},
-        lanes_ended_(runtime_) {
-    for (const partition::View& view : work_->partitions) served_.insert(view.partition);
-  }
+        lanes_ended_(runtime_) {}
 
   Task<RunFragment::Reply> run() {
     std::vector<Task<>> lanes;
@@ -77,17 +74,10 @@ class FragmentRunner {
   Task<> watch_disk() {
     while (lanes_left_ > 0) {
       const bool is_stuck = !job_starts_.empty() && runtime_.now() - *job_starts_.begin() >= kJobTimeMax;
-      if (is_stuck && has_handed_over_for_its_disk()) throw Error(sqlstate::kIo, "{}", kDiskHangs);
+      if (is_stuck && engine_.partitions.has_handed_over_for_its_disk(work_->table->id))
+        throw Error(sqlstate::kIo, "{}", consensus::GroupStatus::kDiskHangs);
       co_await lanes_ended_.wait_for(kJobTimeMax);
     }
-  }
-
-  bool has_handed_over_for_its_disk() const {
-    const auto was_handed_over = [this](const partition::ReplicaStatus& replica) {
-      return replica.table == work_->table->id && served_.contains(replica.partition) &&
-             replica.role != "leader" && replica.waiting_for == kDiskHangs;
-    };
-    return std::ranges::count_if(engine_.partitions.status(), was_handed_over) == std::ssize(served_);
   }
 
   // A partner's partition is asked for like any other, since another table's may be led elsewhere.
@@ -125,7 +115,6 @@ class FragmentRunner {
   uint64_t inbox_;
   std::shared_ptr<FragmentWork> work_;
   Run run_;
-  std::set<partition::PartitionId> served_;
   size_t lanes_left_ = 0;
   Signal lanes_ended_;
   std::multiset<Instant> job_starts_;  // Of those that are with the workers.

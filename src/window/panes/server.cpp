@@ -9,18 +9,6 @@ namespace {
 constexpr Duration kSetsRememberedFor = 1min;
 // While a pull has taken this long, the disk is asked after at this interval.
 constexpr Duration kLookAtDiskEvery = 1s;
-// A replica says this only if its log's write is overdue, and its group has a majority and a leader.
-constexpr std::string_view kDiskHangs = "its disk is not answering";
-
-bool has_handed_over_for_its_disk(const Context& context, partition::TableId table) {
-  bool hangs = false;
-  for (const partition::ReplicaStatus& replica : context.partitions.status()) {
-    if (replica.table != table) continue;
-    if (replica.role == "leader") return false;
-    hangs |= replica.waiting_for == kDiskHangs;
-  }
-  return hangs;
-}
 
 // A node whose disk hangs still answers, so a merger would wait for it. A change of leader alone is no reason
 // to give way, since the views stay good and a long pull might never end.
@@ -39,8 +27,9 @@ Task<PullPanes::Reply> unless_disk_hangs(const Context& context, partition::Tabl
   const auto watch = [&]() -> Task<> {
     do {
       co_await sleep(context.runtime, kLookAtDiskEvery);
-    } while (!has_handed_over_for_its_disk(context, table));
-    ended.set(std::make_exception_ptr(Error(sqlstate::kUnavailable, "{}", kDiskHangs)));
+    } while (!context.partitions.has_handed_over_for_its_disk(table));
+    ended.set(
+        std::make_exception_ptr(Error(sqlstate::kUnavailable, "{}", consensus::GroupStatus::kDiskHangs)));
   };
   TaskScope tasks;
   tasks.spawn(work());
