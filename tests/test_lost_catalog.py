@@ -332,6 +332,27 @@ def test_nodes_that_took_replicas_unknown_to_the_survivor_do_not_take_the_groups
     assert survivor.metric("millrace_raft_divergences_total") == 0
 
 
+def test_a_stopped_replica_is_not_discarded_if_it_is_the_last(cluster: Cluster) -> None:
+    given_up, wiped, survivor = cluster.nodes
+    meters = Meters(given_up, view=False, partitions=2)
+    meters.save(*(reading(meter, 1) for meter in range(60)))
+    cluster.await_health()
+    survivor.kill()
+    meters.save(*(reading(meter, 2) for meter in range(60)))
+    carry_on_without_two(cluster)
+    given_up.start()
+    eventually(lambda: len(stopped_copies(cluster)) == 2)
+    for node in wiped, survivor:
+        node.wipe()
+
+    refused = cluster.run("recover", "--accept-loss", check=False)
+    assert refused.returncode == 1 and f"partition 0 of {meters.table} has stopped on" in refused.stdout
+    assert "group 1.0 is rebuilt" not in given_up.log.read_text()
+    given_up.restart()
+    eventually(lambda: cluster.run("recover", "--accept-loss", check=False).returncode == 0, 120)
+    assert meters.count() == 120
+
+
 def test_a_node_that_was_given_up_and_replaced_keeps_its_records(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, ["--scrub-every", 2])   # So that records soon leave the log for files.

@@ -37,6 +37,7 @@ struct Stuck {
   std::vector<Address> diverged;   // They hold entries that the leader lacks.
   std::vector<Address> survivors;  // Empty unless the group cannot elect a leader.
   std::vector<Address> gone;       // Neither this command nor any survivor can reach them.
+  bool has_no_other_copy = false;  // Than those that have diverged.
   bool has_trusted_survivor = false;
   bool may_have_begun = false;  // A survivor has seen a term, or would not remember one.
   std::vector<Address> damaged;
@@ -97,6 +98,10 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
       }
     }
   }
+  stuck.has_no_other_copy =
+      !stuck.diverged.empty() && std::ranges::none_of(stuck.survivors, [&](const Address& node) {
+        return reach_of(*survey.status_on(node, group.id)) > 0;
+      });
   const auto is_starting = [&](const Address& node) {
     return survey.nodes.contains(node) && survey.status_on(node, group.id) == nullptr;
   };
@@ -137,6 +142,13 @@ Task<Findings> investigate(Client& client, Duration patience) {
 }
 
 void describe(const Stuck& stuck, std::ostream& out) {
+  if (stuck.has_no_other_copy) {
+    return fmt::print(
+        out,
+        "{} has stopped on {}, and no other copy answers, so nothing is discarded.\n"
+        "  Start the nodes that it went on with. If they are gone, restart these to go on from theirs.\n",
+        stuck.name, fmt::join(stuck.diverged, " and "));
+  }
   if (!stuck.diverged.empty()) {
     return fmt::print(
         out, "{} has gone on without saved writes that are kept on {}.\n  Will be lost: those writes.\n",
@@ -348,7 +360,7 @@ void name_retentions_in_doubt(const catalog::State& state, std::ostream& out) {
 
 Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::ostream& out) {
   Client client{rpc, std::move(seeds), out};
-  const auto [stuck, unreachable, first_state, lost_tables] = co_await investigate(client, kElectionWait);
+  auto [stuck, unreachable, first_state, lost_tables] = co_await investigate(client, kElectionWait);
   for (const std::string& group : unreachable)
     fmt::print(out, "No replica of {} answers, so it cannot carry on.\n", group);
   if (stuck.empty() && lost_tables.empty()) {
@@ -371,6 +383,7 @@ Task<int> recover(Rpc& rpc, std::vector<Address> seeds, bool accept_loss, std::o
     co_return 1;
   }
 
+  std::erase_if(stuck, std::mem_fn(&Stuck::has_no_other_copy));
   for (const Address& node : std::views::keys(lost_tables))
     or_throw(co_await client.rpc.call(node, catalog::DiscardLostTables{}, kCallTimeout));
   // What the clocks must be told of goes last, so that it is still stuck if this command is interrupted.

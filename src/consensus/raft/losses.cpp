@@ -110,7 +110,9 @@ void Raft::set_voters(std::vector<Address> voters, Term last_loss) {
 // Replicas that the survivors of a loss had given up, or never knew of, can be a majority of their own. Their
 // leader's term may be any. The survivors may have called on only one of its followers, so that tells it too.
 bool Raft::turns_away(const Address& leader, Term last_loss) {
-  const Term known = std::max(superseded_in_, diverged_ ? 0 : log_.members_at(log_.commit()).last_loss);
+  const bool survivors_call = world_.now() - superseded_at_ <= kGroupSilenceMax;
+  const Term known =
+      std::max(survivors_call ? superseded_in_ : 0, diverged_ ? 0 : log_.members_at(log_.commit()).last_loss);
   if (last_loss >= known) return false;
   world_.send(leader, Hello{known});
   return true;

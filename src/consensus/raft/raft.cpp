@@ -70,11 +70,16 @@ void Raft::on_message(const Address& from, Message message) {
   }
   if (is<Append, Rebase>(message)) leader_loss_ = message.last_loss;
   std::visit([&](auto& body) { handle(from, body); }, message.body);
-  if (diverged_) superseded_in_ = std::max(superseded_in_, leader_loss_);
+  if (diverged_ && is<Append, Rebase>(message)) {
+    superseded_in_ = leader_loss_;
+    superseded_at_ = world_.now();
+  }
 }
 
 void Raft::on_peer_lost(const Address& peer) {
-  if (leader_ == peer) lose_leader();
+  if (leader_ != peer) return;
+  lose_leader();
+  superseded_in_ = 0;
 }
 
 void Raft::on_peer_found(const Address& peer) {

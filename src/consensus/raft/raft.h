@@ -133,7 +133,8 @@ class Raft {
   std::optional<Membership> forced_members_;  // After an accepted loss, until there is a leader.
   Instant forced_at_;
   bool diverged_ = false;
-  Term superseded_in_ = 0;  // The last loss of any leader that has found it diverged.
+  Term superseded_in_ = 0;  // The last loss of the leader that last found it diverged.
+  Instant superseded_at_;
 
   std::optional<Address> leader_;
   Instant leader_heard_at_;

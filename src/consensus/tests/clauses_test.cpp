@@ -154,6 +154,18 @@ TEST_F(Clauses, AFollowerThatASurvivorHasStoppedTellsItsOldLeader) {
   EXPECT_EQ(log.last_index(), 0);
 }
 
+TEST_F(Clauses, ButNotOnceThatSurvivorHasFallenSilentOrEnded) {
+  receive("b", 5, Rebase{.base = {{5, 20}, 20, {.voters = {"a", "b", "c"}}}});
+  for (const bool has_ended : {false, true}) {
+    const Term term = raft.term() + 100;
+    receive("d", term, Rebase{.base = {{100, 10}, 10, {.voters = {"d"}, .last_loss = 100}}}, 100);
+    ASSERT_TRUE(raft.diverged());
+    has_ended ? raft.on_peer_lost("d") : wait(kGroupSilenceMax + 1ms);
+    for (const Term old : {Term{5}, term + 1, term + 1}) receive("b", old, Append{.previous = {5, 20}});
+  }
+  for (const Hello& hello : world.sent_to<Hello>("b")) EXPECT_EQ(hello.superseded_in, 0);
+}
+
 TEST_F(Clauses, ALeaderYieldsToOneOfItsOwnTermThatWentOnAfterALoss) {
   win_election();
   raft.on_message("d", {1, Append{}, 1});
