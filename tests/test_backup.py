@@ -276,20 +276,29 @@ def test_a_backup_holds_what_has_taken_the_place_of_a_dropped_table(
     assert target[0].sql("SELECT note FROM t") == [("new" if started_over else "old",)]
 
 
-def test_a_backup_turns_from_a_damaged_replica(cluster: Cluster, tmp_path: Path) -> None:
-    damaged, node = cluster[0], cluster[1]
-    node.sql("""CREATE TABLE a (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
-                WITH (event_time = 'ts', partitions = 3)""")
-    node.sql("INSERT INTO a SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
-    eventually(lambda: all(list(damaged.data.glob(f"tables/*/{each}/*.component")) for each in range(3)), 180)
-    damaged.restart()   # It forgets what it has read.
-    eventually(lambda: node.sql(f"""SELECT 1 FROM millrace.replicas
-                                    WHERE role = 'leader' AND node = '{damaged.address}'"""))
-    for path in damaged.data.rglob("*.component"):
+def fill_and_damage(cluster: Cluster, damaged: list[Node]) -> None:
+    cluster[0].sql("""CREATE TABLE a (id int, ts timestamptz, note text, PRIMARY KEY (id, ts))
+                      WITH (event_time = 'ts', partitions = 3)""")
+    cluster[0].sql("INSERT INTO a SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
+    eventually(lambda: all(list(node.data.glob(f"tables/*/{each}/*.component"))
+                           for node in damaged for each in range(3)), 180)
+    cluster.restart()   # The nodes forget what they have read.
+    eventually(lambda: cluster[0].sql(f"""SELECT 1 FROM millrace.replicas
+                                          WHERE role = 'leader' AND node = '{damaged[0].address}'"""))
+    for path in [path for node in damaged for path in node.data.rglob("*.component")]:
         with suppress(FileNotFoundError), path.open("r+b") as file:   # It may have been merged just now.
             file.seek(path.stat().st_size // 2)
             file.write(b"\xff" * 16)
+
+
+def test_a_backup_turns_from_a_damaged_replica(cluster: Cluster, tmp_path: Path) -> None:
+    fill_and_damage(cluster, [cluster[0]])
     assert "200000 records" in cluster.run("backup", tmp_path / "backup").stdout
+
+
+def test_a_backup_names_damage_that_every_copy_has(cluster: Cluster, tmp_path: Path) -> None:
+    fill_and_damage(cluster, cluster.nodes)
+    assert "damaged" in cluster.run("backup", tmp_path / "backup", check=False).stderr
 
 
 def test_a_backup_outlasts_all_the_nodes_that_it_began_with(cluster: Cluster, tmp_path: Path) -> None:

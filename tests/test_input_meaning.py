@@ -250,7 +250,8 @@ def test_unzoned_times_that_are_no_literals_do_not_lose_a_pass(shared_cluster: C
 
 
 @pytest.mark.parametrize("source", [
-    "VALUES (%s, %s)", "SELECT %s, %s", "VALUES (%s, to_timestamp(%s, 'YYYY-MM-DD HH24:MITZH'))"])
+    "VALUES (%s, %s)", "SELECT %s, %s", "SELECT %s::int, %s UNION ALL SELECT 0, now() WHERE false",
+    "VALUES (%s, to_timestamp(%s, 'YYYY-MM-DD HH24:MITZH'))"])
 def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Cluster, source: str) -> None:
     meters = Meters(shared_cluster[0], view=False)
     insert = f"INSERT INTO {meters.table} (meter, ts) {source}"
@@ -258,6 +259,21 @@ def test_a_drivers_batch_without_a_zone_does_not_lose_a_pass(shared_cluster: Clu
         with pytest.raises(psycopg.DataError, match="comes twice"):
             connection.cursor().executemany(insert.replace("TZH", ""), [(1, "2025-10-26 02:30")] * 2)
         connection.cursor().executemany(insert, [(2, "2025-10-26 02:30+00")] * 2)
+
+
+def test_a_time_that_is_listed_after_a_star_is_watched(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} (meter, kw, ts) SELECT r.*, %s FROM (VALUES (1, 1)) AS r"
+    with meters.node.connect() as connection, pytest.raises(psycopg.DataError, match="comes twice"):
+        connection.cursor().executemany(insert, [("2025-10-26 02:30",)] * 2)
+
+
+def test_a_template_of_a_date_gives_no_repeated_hour(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, to_timestamp(%s, 'YYYY-MM-DD'))"
+    with meters.node.connect() as connection:
+        connection.cursor().executemany(insert, [("2025-10-26",)] * 2)
+    assert meters.count() == 1
 
 
 @pytest.mark.parametrize("way", ["text", "datetime", "expression", "pipeline", "block", "pages"])

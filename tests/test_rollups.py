@@ -194,6 +194,36 @@ def test_a_window_that_was_never_saved_refuses_no_record_after_a_restore(
     assert target[0].sql("SELECT * FROM v") == []
 
 
+def test_a_saved_window_without_rows_still_refuses_records_after_a_restore(
+        cluster: Cluster, make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    node = cluster[0]
+    end = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) - timedelta(days=11)
+    offset = int(end.timestamp()) // 86400 % 10
+    node.sql("""CREATE TABLE t (id int, ts timestamptz, PRIMARY KEY (id, ts))
+                WITH (event_time = 'ts', partitions = 2)""")
+    node.sql(f"""CREATE MATERIALIZED VIEW v WITH (retention = '5 years') AS SELECT window_end, count(*)
+                 FROM TUMBLE(t, ts, '10 days', "offset" => interval '{offset} days')
+                 WHERE id < 0 GROUP BY 1""")
+    node.sql("INSERT INTO t SELECT 1, now() - g * interval '1 hour' FROM generate_series(1, 720) g")
+    node.sql("CALL seal('t', now())")
+    node.sql("ALTER TABLE t SET (retention = '7 days')")
+    eventually(lambda: node.sql(f"SELECT min(ts) > '{end - timedelta(days=9)}' FROM t") == [(True,)], 120)
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.form()
+    target.run("restore", tmp_path / "backup")
+    eventually(lambda: target[0].sql(f"SELECT 1 FROM millrace.views WHERE saved_through >= '{end}'"))
+    target[0].sql("ALTER TABLE t SET (retention = '90 days')")
+
+    def refusal_at(time: datetime) -> str:
+        with pytest.raises(psycopg.DataError) as refusal:
+            target[0].sql(f"INSERT INTO t VALUES (1, '{time}')")
+        return str(refusal.value)
+
+    eventually(lambda: "1 late" in refusal_at(end + timedelta(hours=2)))
+    assert "1 expired" in refusal_at(end - timedelta(hours=2))
+
+
 def test_a_retention_is_given_changed_and_taken_with_its_view(cluster: Cluster) -> None:
     node = cluster[0]
     meters = Meters(node)

@@ -52,6 +52,8 @@ struct Manifest {
   std::map<partition::TableId, SavedTable> tables;
   Since<3> since_3;
   DroppedViews dropped_views;
+  Since<5> since_5;
+  std::map<partition::TableId, Timestamp> saved_from;  // RollupMark::from, by the table of the saved windows.
 };
 
 inline std::string table_path(partition::TableId table) { return std::to_string(table); }

@@ -109,10 +109,14 @@ class TableRestorer {
     const window::Windows windows(window::window_of(view.plan));
     kept_.end = window::first_whole_end(windows, records.cutoff);
     partition::Rollup rollup{view.id, original_.rollup->retention};
-    co_await each_batch(false, [&](const Batch& batch) -> Task<> {
-      rollup.is_restored |= !kept_rows(batch).empty();
-      co_return;
-    });
+    if (const auto from = manifest_.saved_from.find(original_.id); from != manifest_.saved_from.end()) {
+      rollup.is_restored = window::first_whole_end(windows, from->second) < kept_.end;
+    } else {  // Before 0.4.0 only its rows tell, which an empty window does not leave.
+      co_await each_batch(false, [&](const Batch& batch) -> Task<> {
+        rollup.is_restored |= !kept_rows(batch).empty();
+        co_return;
+      });
+    }
     TableDef saved_in = window::define_saved_windows(source, view.name, rollup, view.id);
     saved_in.options.retention_in_doubt = original_.options.retention_in_doubt;
     // The cluster places them anew.

@@ -4,6 +4,7 @@
 #include "catalog/client.h"
 #include "partition/clock/client.h"
 #include "partition/protocol.h"
+#include "window/context.h"
 
 namespace millrace::backup {
 namespace {
@@ -24,11 +25,15 @@ class TableSaver {
   TableSaver(Rpc& rpc, partition::TablePtr table, const partition::TablePtr& placed)
       : runtime_(rpc.runtime()), table_(std::move(table)), router_(rpc, [placed](auto) { return placed; }) {}
 
-  Task<SavedTable> run(DroppedViews& dropped_views) {
+  Task<SavedTable> run(Manifest& manifest) {
     const partition::ClockReading clock = co_await partition::read_clock(router_, table_->id);
     if (clock.kept_for_dropped_view > 0s)
-      dropped_views.window_sizes[table_->id] = clock.kept_for_dropped_view;
+      manifest.dropped_views.window_sizes[table_->id] = clock.kept_for_dropped_view;
     marks_ = clock.marks;
+    for (const auto& view : std::views::values(manifest.catalog.views)) {
+      if (const partition::RollupMark* rollup = marks_.rollups.of_view(view->plan_id()))
+        manifest.saved_from[rollup->saved_in] = rollup->from;
+    }
     saved_ = {.watermark = marks_.watermark, .sealing = marks_.sealing};
     for (const partition::FeedStatus& feed : co_await partition::list_feeds(router_, table_->id)) {
       if (feed.state == "open") saved_.open_feeds.push_back(feed.feed);
@@ -44,11 +49,17 @@ class TableSaver {
  private:
   // A failure far into a large partition comes after scatter() has run out of patience, hence the tries.
   Task<> save_partition(PartitionId partition) {
-    const auto attempt = [&](Address node, auto) { return copy_from(std::move(node), partition); };
+    std::string damage;
+    const auto attempt = [&](Address node, auto) -> Task<Result<Redirects>> {
+      Result<Redirects> left = co_await copy_from(std::move(node), partition);
+      if (left || left.error().is(sqlstate::kUnavailable)) co_return left;
+      damage = fmt::format(" ({})", left.error().message());
+      co_return std::unexpected(window::for_caller(left.error()));
+    };
     for (int tries = 0; tries < kTriesMax; ++tries) {
       if ((co_await scatter(router_, table_->id, {partition}, kLeaderPatience, attempt)).empty()) co_return;
     }
-    throw unreachable(*table_, {&partition, 1});
+    throw Error(sqlstate::kUnavailable, "{}{}", unreachable(*table_, {&partition, 1}).message(), damage);
   }
 
   Task<Result<Redirects>> copy_from(Address node, PartitionId partition) {
@@ -96,12 +107,12 @@ class TableSaver {
 
 // Nodes tell of a move, but not once all that held a partition are gone.
 Task<SavedTable> save_table(Rpc& rpc, std::vector<Address> seeds, partition::TablePtr table,
-                            DroppedViews& dropped_views) {
+                            Manifest& manifest) {
   for (partition::TablePtr placed = table;;) {
     std::optional<Error> failure;
     try {
       TableSaver saver(rpc, table, placed);
-      co_return co_await saver.run(dropped_views);
+      co_return co_await saver.run(manifest);
     } catch (const Error& error) {
       if (!error.is(sqlstate::kUnavailable)) throw;
       failure = error;
@@ -124,8 +135,7 @@ Task<std::optional<std::pair<partition::TablePtr, Error>>> save_tables(Rpc& rpc,
   std::ranges::partition(tables, [](const auto& table) { return !table->rollup; });
   for (const partition::TablePtr& table : tables) {
     try {
-      const SavedTable& saved = manifest.tables[table->id] =
-          co_await save_table(rpc, seeds, table, manifest.dropped_views);
+      const SavedTable& saved = manifest.tables[table->id] = co_await save_table(rpc, seeds, table, manifest);
       report(fmt::format("Table {}: {} records, and {} set aside", table->name,
                          saved.rows(&SavedPartition::records), saved.rows(&SavedPartition::aside)));
     } catch (const Error& error) {

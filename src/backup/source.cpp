@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "partition/aside.h"
-#include "window/context.h"
 
 namespace millrace::backup {
 namespace {
@@ -78,12 +77,8 @@ Task<ReadChunk::Reply> Source::read(Caller caller, ReadChunk request) {
   }
 
   Runtime& runtime = router_.runtime();
-  ReadChunk::Reply chunk;
-  try {
-    chunk = co_await offload(runtime, Priority::kScan, [reading] { return reading->next_chunk(); });
-  } catch (const Error& error) {
-    throw window::for_caller(error);
-  }
+  ReadChunk::Reply chunk =
+      co_await offload(runtime, Priority::kScan, [reading] { return reading->next_chunk(); });
   if (!chunk.last) {
     resting_[request.reading] = {
         reading, request.step + 1,

@@ -1,4 +1,6 @@
 // Building and folding calls. Overloads are chosen as in chapter 10 of PostgreSQL's manual.
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cctype>
 
@@ -136,6 +138,12 @@ std::optional<Expr> evaluate_if_cheap(const Expr& call) {
   }
 }
 
+bool has_time_of_day(const Expr& time_template) {
+  if (!time_template.is_constant() || time_template.is_null()) return false;
+  const std::string fields = absl::AsciiStrToUpper(std::string(*time_template.value));
+  return fields.contains("HH") || fields.contains("SSSS");
+}
+
 }  // namespace
 
 void no_such_function(std::string_view name, std::span<const Expr> args) {
@@ -210,7 +218,7 @@ Expr call(std::string_view name, std::vector<Expr> args, const Context& context)
     args[i] = convert_to(std::move(args[i]), overload.parameters[i], context);
   if (context.refuses_unclear_times && overload.zoned) {
     if (name == "make_timestamptz") return cast(call("make_timestamp", std::move(args)), kTimestamp, context);
-    if (name == "to_timestamp" && context.unzoned) {
+    if (name == "to_timestamp" && context.unzoned && has_time_of_day(args[1])) {
       return noting_unzoned(context, [&](const Context& plain) { return call(name, args, plain); });
     }
     if (name == "to_timestamp") name = "clear to_timestamp";

@@ -95,22 +95,26 @@ std::optional<size_t> count_plain_values(const PgQuery__InsertStmt& insert, cons
   return rows;
 }
 
-// Those that an INSERT's SELECT lists as they are. The event time's is added to `storing.unzoned`.
-std::set<size_t> note_listed_parameters(const Binder& binder, const PgQuery__InsertStmt& insert,
-                                        const expr::Context& storing) {
-  std::set<size_t> listed;
-  const Nodes targets = MILLRACE_LIST(*insert.select_stmt->select_stmt, target_list);
-  for (size_t place = 0; storing.refuses_unclear_times && place < targets.size(); ++place) {
+// Adds those that an INSERT's SELECT lists as they are. The event time's is added to `storing.unzoned`.
+void note_listed_parameters(const Binder& binder, const PgQuery__SelectStmt& select,
+                            const expr::Context& storing, std::set<size_t>& listed) {
+  for (const PgQuery__SelectStmt* side : {select.larg, select.rarg}) {
+    if (side != nullptr) note_listed_parameters(binder, *side, storing, listed);
+  }
+  const Nodes targets = MILLRACE_LIST(select, target_list);
+  bool follows_star = false;  // Then its place is not known here.
+  for (size_t place = 0; place < targets.size(); ++place) {
     const Node* value = targets[place]->res_target->val;
+    follows_star |= is(value, PG_QUERY__NODE__NODE_COLUMN_REF) &&
+                    is(MILLRACE_LIST(*value->column_ref, fields).back(), PG_QUERY__NODE__NODE_A_STAR);
     if (!is(value, PG_QUERY__NODE__NODE_PARAM_REF)) continue;
     const size_t parameter = value->param_ref->number - 1;
     listed.insert(parameter);
     for (const auto& [index, time] : binder.environment.unzoned_parameters) {
-      if (storing.unzoned && index == parameter && place == binder.event_time_place)
+      if (storing.unzoned && index == parameter && (follows_star || place == binder.event_time_place))
         storing.unzoned->times.insert(time);
     }
   }
-  return listed;
 }
 
 Task<ExecutionPtr> change_rows(SessionState& session, const Environment& environment, Target target,
@@ -251,6 +255,8 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
     binder.environment.context = storing;
   Plan plan = bind_insert(binder, insert, target.columns(), event_time, storing);
   const std::optional<size_t> rows = count_plain_values(insert, plan);
+  std::set<size_t> listed;
+  if (target.stream) note_listed_parameters(binder, *insert.select_stmt->select_stmt, storing, listed);
   if (std::optional<Batch> batch = parameters_as_rows(binder.environment, insert, target)) {
     return {{},
             [target, batch = std::move(*batch), unzoned](SessionState& session) {
@@ -273,7 +279,7 @@ Command insert_command(Binder& binder, const PgQuery__InsertStmt& insert) {
       },
       rows,
       target.stream != nullptr,
-      note_listed_parameters(binder, insert, storing)};
+      std::move(listed)};
 }
 
 Command update_command(Binder& binder, const PgQuery__UpdateStmt& update) {
