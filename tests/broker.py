@@ -37,6 +37,9 @@ class Broker:
     def stop(self, broker: int = _BROKER_ID) -> None:
         _library.rd_kafka_mock_broker_set_down(self._mock, broker)
 
+    def delay(self, broker: int, seconds: int) -> None:
+        _library.rd_kafka_mock_broker_set_rtt(self._mock, broker, seconds * 1000)
+
     def start(self, broker: int = _BROKER_ID) -> None:
         _library.rd_kafka_mock_broker_set_up(self._mock, broker)
 

@@ -8,7 +8,7 @@ import pytest
 
 from broker import Broker
 from cluster import Cluster, eventually
-from meters import at
+from meters import at, reading
 from test_kafka import Topic
 
 
@@ -103,6 +103,17 @@ def test_an_idle_partition_follows_though_another_broker_is_down(spread: Topic, 
     spread.broker.place(spread.table, [1, 1, 2], group=spread.table)
     spread.broker.start(2)
     eventually(lambda: spread.watermark() == at(95) and spread.readers("state, lag") == [("running", 0)])
+
+
+@pytest.mark.xfail(reason="end-2: the leaders may be asked of that broker", strict=False)
+def test_an_idle_partition_follows_though_another_broker_hangs(spread: Topic) -> None:
+    spread.subscribe(", readers = 1, idle_after = '1 second'")
+    eventually(lambda: spread.watermark() == at(5))
+    spread.broker.delay(2, 600)
+    eventually(lambda: spread.readers("state") == [("failing",)])
+    spread.save(reading(99, 100), feed="ahead", progress=at(100))
+    followers = f"SELECT count(*) FROM millrace.feeds WHERE progress = '{at(100)}'"
+    eventually(lambda: spread.node.sql(followers) == [(3,)], 20)
 
 
 def test_silent_feeds_stay_so_if_a_reader_starts_while_a_broker_is_down(cluster: Cluster,

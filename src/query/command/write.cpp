@@ -29,8 +29,9 @@ Task<ExecutionPtr> insert_rows(SessionState& session, Target target, Plan plan, 
   Runtime& runtime = session.engine.runtime();
   // Each scan takes its snapshot when it starts, and again after a failure. So none may start after a write.
   const bool reads_first = target.stream && reads(plan, target.stream->id);
+  const RowOrder order = std::holds_alternative<Values>(plan.source) ? RowOrder::kListed : RowOrder::kAny;
   Rowset rows(session, std::move(plan), traits);
-  const std::unique_ptr<Writer> writer = co_await open_writer(session, target);
+  const std::unique_ptr<Writer> writer = co_await open_writer(session, target, order);
   Pages pages;
   while (std::optional<Batch> batch = co_await rows.next()) {
     check_unzoned_keys(session, target, unzoned, *batch);

@@ -14,12 +14,14 @@ using partition::Outcome;
 
 // Long enough to ride out a failover.
 constexpr Duration kPatience = 8s;
+constexpr size_t kWritesInFlightMax = 8;
 constexpr size_t kUnzonedKeysMax = 900'000;
 
 class StreamWriter : public Writer {
  public:
-  StreamWriter(SessionState& session, partition::TablePtr table)
+  StreamWriter(SessionState& session, partition::TablePtr table, RowOrder order)
       : session_(session),
+        writes_max_(order == RowOrder::kListed ? 1 : kWritesInFlightMax),
         feed_(session.settings.show("millrace.feed")),
         request_(session.engine.feeds.begin(
             std::move(table), feed_, {.authorise = [this] { authorise(); }},
@@ -40,7 +42,7 @@ class StreamWriter : public Writer {
   std::shared_ptr<void> note_wait() override { return request_.note_wait(); }
 
   Task<uint64_t> finish() override {
-    co_await await_last_write();
+    co_await wait_for_fewer_than(1);
     const partition::TableId table = request_.table()->id;
     const feed::Tally& tally = request_.tally();
     const auto hold = session_.holds.find(table);
@@ -69,9 +71,8 @@ class StreamWriter : public Writer {
     throw Error(sqlstate::kNotAllowed, "permission denied for table {}", table.name);
   }
 
-  // One at a time, or a later row of a key could be saved first.
   Task<> start(Task<std::vector<Outcome>> write) {
-    co_await await_last_write();
+    co_await wait_for_fewer_than(writes_max_);
     writes_.spawn(follow(std::move(write)));
   }
 
@@ -100,8 +101,8 @@ class StreamWriter : public Writer {
     }
   }
 
-  Task<> await_last_write() {
-    while (writes_.size() > 0) co_await ended_one_.wait();
+  Task<> wait_for_fewer_than(size_t writes) {
+    while (writes_.size() >= writes) co_await ended_one_.wait();
     if (failure_) rethrow_failure();
     if (const uint64_t rows = request_.tally()[Outcome::kUnacknowledged]; rows > 0) {
       throw Error(sqlstate::kUnavailable,
@@ -113,6 +114,7 @@ class StreamWriter : public Writer {
   }
 
   SessionState& session_;
+  size_t writes_max_;
   std::string feed_;
   feed::Request request_;
   Signal ended_one_;
@@ -219,11 +221,11 @@ Task<partition::TablePtr> ready_for_records(SessionState& session, partition::Ta
   co_return co_await session.commit_definition(table);
 }
 
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target) {
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target, RowOrder order) {
   if (target.stream) {
     const partition::TablePtr table = co_await ready_for_records(session, target.stream);
     co_await hold_watermark(session, table);
-    co_return std::make_unique<StreamWriter>(session, table);
+    co_return std::make_unique<StreamWriter>(session, table, order);
   }
   session.check_may_change();
   co_return std::make_unique<ReferenceWriter>(session, std::move(target));

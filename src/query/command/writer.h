@@ -29,7 +29,11 @@ class Writer {
   virtual Task<uint64_t> finish() = 0;
 };
 
-Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target);
+// Rows that a client has listed are written one part at a time, or a key's later row could be saved first.
+enum class RowOrder : uint8_t { kListed, kAny };
+
+Task<std::unique_ptr<Writer>> open_writer(SessionState& session, Target target,
+                                          RowOrder order = RowOrder::kListed);
 // As format::UnzonedTimes, for the INSERTs of one transaction: a driver sends one load as many statements.
 // `unzoned` is of the event times of `rows`, which have all of the table's columns.
 void check_unzoned_keys(SessionState& session, const Target& target, const expr::Unzoned& unzoned,
