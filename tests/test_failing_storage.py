@@ -88,9 +88,11 @@ def test_a_crash_after_a_flush_in_the_middle_of_a_replay(make_cluster: Callable[
 
 
 @pytest.mark.parametrize("select, writes", [
-    ("count(*), max(note)", True), ("id, note", True),
-    pytest.param("id, note", False, marks=pytest.mark.xfail(
-        reason="core-71: a node with nothing to log does not find that its disk hangs", strict=False))])
+    ("count(*), max(note) FROM t", True), ("id, note FROM t", True),
+    pytest.param("id, note FROM t", False, marks=pytest.mark.xfail(
+        reason="core-71: a node with nothing to log does not find that its disk hangs", strict=False)),
+    pytest.param("* FROM v", True, marks=pytest.mark.xfail(
+        reason="end-3: a reader's own pulls are not watched", strict=False))])
 def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Cluster], select: str,
                                                writes: bool) -> None:
     cluster = make_cluster()
@@ -103,13 +105,17 @@ def test_a_scan_leaves_a_node_whose_disk_hangs(make_cluster: Callable[..., Clust
                       WITH (event_time = 'ts', partitions = 6)""")
     sound.sql("INSERT INTO t SELECT g, to_timestamp(0), md5(g::text) FROM generate_series(1, 200000) g")
     eventually(lambda: all(list(hung.data.glob(f"tables/*/{each}/*.component")) for each in range(6)), 180)
-    expected = sorted(sound.sql(f"SELECT {select} FROM t"))
+    if select.endswith("FROM v"):
+        sound.sql("CALL seal('t', now())")
+        sound.sql("""CREATE MATERIALIZED VIEW v AS SELECT window_end, max(note)
+                     FROM TUMBLE(t, ts, '10 seconds') GROUP BY 1""")
+    expected = sorted(sound.sql(f"SELECT {select}"))
     hung.restart()   # It forgets what it has read.
     eventually(lambda: sound.sql(f"""SELECT count(*) FROM millrace.replicas WHERE table_name = 't'
                                      AND role = 'leader' AND node = '{hung.address}'""") == [(2,)])
     stall.touch()
     with ThreadPoolExecutor() as pool:
-        scan = pool.submit(sound.sql, f"SELECT {select} FROM t", options="-c statement_timeout=25s")
+        scan = pool.submit(sound.sql, f"SELECT {select}", options="-c statement_timeout=25s")
         while writes and not wait([scan], timeout=0.5).done:   # So that the node has to log.
             with suppress(psycopg.OperationalError):
                 sound.sql("INSERT INTO other VALUES (1, now())")
@@ -137,3 +143,22 @@ def test_dropping_a_table_on_slow_disks_stops_no_other(make_cluster: Callable[..
         set_disk(node)
     eventually(lambda: not any(list(folder.glob("*")) for folder in folders))
     eventually(lambda: not any(list(node.data.glob("trash/*")) for node in cluster.nodes))
+
+
+@pytest.mark.xfail(reason="end-6: each table is synced by itself, on the loop", strict=False)
+def test_dropping_many_tables_on_slow_disks_stops_no_other(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(arguments=["--scrub-every", 2])
+    for node in cluster.nodes:
+        set_disk(node)
+    cluster.form()
+    old = [Meters(cluster[0], view=False, partitions=1) for _ in range(40)]
+    for meters in old:
+        meters.save(reading(0, 1))
+    eventually(lambda: all(len(list(node.data.glob("tables/*/0/manifest"))) == 40 for node in cluster.nodes))
+    live = Meters(cluster[0], view=False, partitions=1)
+    for node in cluster.nodes:
+        set_disk(node, sync_ms=100)
+    began = time.monotonic()
+    cluster[0].sql("DROP TABLE " + ", ".join(meters.table for meters in old))
+    live.save(reading(1, 1))
+    assert time.monotonic() - began < 5

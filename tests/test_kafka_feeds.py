@@ -116,15 +116,11 @@ def test_an_idle_partition_follows_though_another_broker_hangs(spread: Topic) ->
     eventually(lambda: spread.node.sql(followers) == [(3,)], 20)
 
 
-def test_silent_feeds_stay_so_if_a_reader_starts_while_a_broker_is_down(cluster: Cluster,
-                                                                        spread: Topic) -> None:
+def test_a_reader_that_starts_opens_only_the_silent_feeds_whose_ends_it_cannot_see(
+        cluster: Cluster, spread: Topic) -> None:
     def time_out() -> bool:
         spread.produce(0, [20])
         return states(spread) == ["open", "silent", "silent"]
-
-    def goes_on() -> bool:
-        spread.produce(0, [100])
-        return spread.watermark() == at(95)
 
     spread.subscribe(", readers = 1")
     eventually(lambda: [spread.committed(partition) for partition in range(3)] == [5] * 3)
@@ -135,9 +131,8 @@ def test_silent_feeds_stay_so_if_a_reader_starts_while_a_broker_is_down(cluster:
     cluster.restart()
     spread.produce(0, [100])
     eventually(lambda: spread.count() == 25)
-    assert states(spread) == ["open", "silent", "silent"]
-    eventually(goes_on)
+    assert states(spread) == ["open", "silent", "open"]
     eventually(lambda: spread.readers("state") == [("failing",)])
     spread.broker.start(2)
-    spread.produce(2, [100])
-    eventually(lambda: spread.count() == 30 and states(spread) == ["open", "silent", "open"])
+    spread.produce(2, [30])   # It stands for a backlog, which is not late.
+    eventually(lambda: spread.count() == 30)

@@ -191,8 +191,7 @@ Task<> Reader::skip_history(std::string topic, std::vector<TopicPartition> parti
   });
 }
 
-// One that is known already, and has nothing to read, is left as it is: it may have timed out. So is one that
-// has timed out and whose broker does not answer.
+// One that is known already, and has nothing to read, is left as it is: it may have timed out.
 Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates states, Bookmarks starts) {
   std::vector<TopicPartition> known;
   std::ranges::copy_if(partitions, std::back_inserter(known), [&](const TopicPartition& partition) {
@@ -207,9 +206,7 @@ Task<> Reader::open_feeds(std::vector<TopicPartition> partitions, FeedStates sta
     }
   });
   std::erase_if(partitions, [&](const TopicPartition& partition) {
-    if (ends.offsets.contains(partition))
-      return ends.offsets.at(partition) == starts.at(partition).next_offset;
-    return ends.failure && starts.contains(partition) && states[feed_of(partition)] == "silent";
+    return ends.offsets.contains(partition) && ends.offsets.at(partition) == starts.at(partition).next_offset;
   });
   co_await for_each_index(runtime_, partitions.size(), kFeedsAtOnce, [&](size_t i) {
     return partition::open_feed(router_, table_, feed_of(partitions[i]));
