@@ -31,11 +31,17 @@ def copy(node: Node, text: str) -> None:
         stream.write(text)
 
 
+def insert_sorted(node: Node, _: str) -> None:
+    with pytest.raises(psycopg.DataError, match="conflict"):
+        node.sql(f"""INSERT INTO t (id, ts, v) SELECT g, to_timestamp(0), v
+                     FROM generate_series(1, {ROWS}) g, generate_series(1, 2) v ORDER BY g + 500 * v""")
+
+
 def upload(node: Node, text: str) -> None:
     node.http("/v1/tables/t/records?on_error=aside", "id,ts,v\n" + text, {"Content-Type": "text/csv"})
 
 
-@pytest.mark.parametrize("send", [copy, pytest.param(upload, marks=pytest.mark.xfail(
+@pytest.mark.parametrize("send", [copy, insert_sorted, pytest.param(upload, marks=pytest.mark.xfail(
     reason="side-1: each part under way is sent again by itself", strict=False))])
 def test_when_a_leader_is_lost(cluster: Cluster, send: Callable[[Node, str], None]) -> None:
     node, text = cluster[0], lines()

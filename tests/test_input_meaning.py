@@ -268,6 +268,16 @@ def test_a_time_that_is_listed_after_a_star_is_watched(shared_cluster: Cluster) 
         connection.cursor().executemany(insert, [("2025-10-26 02:30",)] * 2)
 
 
+@pytest.mark.xfail(reason="tail-4: any parameter after a star may be the time", raises=psycopg.DataError)
+def test_another_time_after_a_star_is_not_watched(shared_cluster: Cluster) -> None:
+    meters = Meters(shared_cluster[0], view=False)
+    meters.node.sql(f"ALTER TABLE {meters.table} ADD COLUMN seen timestamptz")
+    insert = f"""INSERT INTO {meters.table} (meter, ts, seen)
+                 SELECT r.*, %s FROM (VALUES (1, timestamptz '2025-10-26 02:30Z')) AS r"""
+    with meters.node.connect() as connection:
+        connection.cursor().executemany(insert, [("2025-10-26 02:30",)] * 2)
+
+
 def test_a_template_of_a_date_gives_no_repeated_hour(shared_cluster: Cluster) -> None:
     meters = Meters(shared_cluster[0], view=False)
     insert = f"INSERT INTO {meters.table} (meter, ts) VALUES (1, to_timestamp(%s, 'YYYY-MM-DD'))"

@@ -353,6 +353,50 @@ def test_a_stopped_replica_is_not_discarded_if_it_is_the_last(cluster: Cluster) 
     assert meters.count() == 120
 
 
+@pytest.mark.xfail(reason="tail-1: a node that has met the survivor keeps its catalog", strict=False)
+def test_a_lost_table_comes_back_once_the_survivor_is_gone(cluster: Cluster) -> None:
+    given_up, wiped, survivor = cluster.nodes
+    cluster.await_health()
+    survivor.kill()
+    meters = Meters(given_up, view=False, partitions=1)
+    meters.save(reading(1, 1))
+    carry_on_without_two(cluster)
+    given_up.start()
+    eventually(lambda: "that the catalog has lost" in cluster.run("status", check=False).stdout)
+    for node in wiped, survivor:
+        node.wipe()
+    given_up.restart()
+    cluster.run("recover", "--accept-loss", check=False)
+    assert meters.count() == 1
+
+
+def test_stopped_replicas_are_not_discarded_for_a_stale_one(cluster: Cluster) -> None:
+    meters = Meters(cluster[1], view=False, partitions=1)
+    meters.save(reading(1, 1))
+    survivor, *others = cluster.nodes
+    stale = cluster.add_node()
+    eventually(lambda: survivor.sql("SELECT count(*) FROM millrace.nodes") == [(4,)])
+    cluster.restart()   # So that the survivor surely has the record, and knows that node.
+    survivor.kill()
+    eventually(lambda: cluster.run("drain", survivor.address, "--remove", check=False).returncode == 0)
+    cluster.await_health()
+    stale.kill()
+    meters.save(reading(2, 1))
+    for node in others:
+        node.kill()
+    survivor.start()
+    cluster.run("recover", "--accept-loss")
+    for node in others:
+        node.start()
+    eventually(lambda: stopped_copies(cluster) == [2])
+    survivor.wipe()
+    stale.start()
+    eventually(lambda: stale.metric("millrace_catalog_version"))
+
+    cluster.run("recover", "--accept-loss", check=False)
+    assert not any("group 1.0 is rebuilt" in node.log.read_text() for node in others)
+
+
 def test_a_node_that_was_given_up_and_replaced_keeps_its_records(
         make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, ["--scrub-every", 2])   # So that records soon leave the log for files.

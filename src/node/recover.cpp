@@ -98,10 +98,14 @@ std::optional<Stuck> diagnose(const node::GroupHealth& group, const node::Survey
       }
     }
   }
-  stuck.has_no_other_copy =
-      !stuck.diverged.empty() && std::ranges::none_of(stuck.survivors, [&](const Address& node) {
-        return reach_of(*survey.status_on(node, group.id)) > 0;
-      });
+  // Without a leader, only a later loss shows that a copy has gone on rather than stayed behind.
+  const auto loss_on = [&](const Address& node) {
+    return survey.status_on(node, group.id)->members.last_loss;
+  };
+  stuck.has_no_other_copy = !stuck.diverged.empty() && !group.leader &&
+                            std::ranges::none_of(stuck.survivors, [&](const Address& node) {
+                              return loss_on(node) > loss_on(std::ranges::max(stuck.diverged, {}, loss_on));
+                            });
   const auto is_starting = [&](const Address& node) {
     return survey.nodes.contains(node) && survey.status_on(node, group.id) == nullptr;
   };
@@ -145,7 +149,7 @@ void describe(const Stuck& stuck, std::ostream& out) {
   if (stuck.has_no_other_copy) {
     return fmt::print(
         out,
-        "{} has stopped on {}, and no other copy answers, so nothing is discarded.\n"
+        "{} has stopped on {}, and no later copy answers, so nothing is discarded.\n"
         "  Start the nodes that it went on with. If they are gone, restart these to go on from theirs.\n",
         stuck.name, fmt::join(stuck.diverged, " and "));
   }
